@@ -1,0 +1,1 @@
+//! Events, state, authorization and state resolution.
