@@ -1,0 +1,117 @@
+//! The specification's standard error response.
+
+use std::{fmt, time::Duration};
+
+use axum::response::{IntoResponse, Response};
+use http::{StatusCode, header};
+use ruma::api::error::ErrorCode;
+use serde_json::{Map, Value};
+
+pub type Result<T, E = MatrixError> = std::result::Result<T, E>;
+
+/// A refusal, as the caller will see it.
+#[derive(Clone, Debug)]
+pub struct MatrixError {
+    status: StatusCode,
+    errcode: ErrorCode,
+    message: String,
+    fields: Map<String, Value>,
+    retry_after: Option<Duration>,
+}
+
+macro_rules! constructors {
+    ($($name:ident => $status:ident, $errcode:ident;)*) => {$(
+        #[doc = concat!("`", stringify!($status), "` with [`ErrorCode::", stringify!($errcode), "`].")]
+        pub fn $name(message: impl fmt::Display) -> Self {
+            Self::new(StatusCode::$status, ErrorCode::$errcode, message)
+        }
+    )*};
+}
+
+impl MatrixError {
+    /// `errcode` is an [`ErrorCode`], or a string for one outside the specification.
+    pub fn new(
+        status: StatusCode,
+        errcode: impl Into<ErrorCode>,
+        message: impl fmt::Display,
+    ) -> Self {
+        Self {
+            status,
+            errcode: errcode.into(),
+            message: message.to_string(),
+            fields: Map::new(),
+            retry_after: None,
+        }
+    }
+
+    constructors! {
+        bad_json => BAD_REQUEST, BadJson;
+        forbidden => FORBIDDEN, Forbidden;
+        invalid_param => BAD_REQUEST, InvalidParam;
+        missing_param => BAD_REQUEST, MissingParam;
+        not_found => NOT_FOUND, NotFound;
+        not_json => BAD_REQUEST, NotJson;
+        too_large => PAYLOAD_TOO_LARGE, TooLarge;
+        unauthorized => UNAUTHORIZED, Unauthorized;
+    }
+
+    /// Status 400, for the many error codes that go with it.
+    pub fn bad_request(errcode: impl Into<ErrorCode>, message: impl fmt::Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, errcode, message)
+    }
+
+    /// The caller is over a rate limit until `wait` has passed.
+    pub fn limit_exceeded(wait: Duration) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, ErrorCode::LimitExceeded, "Too many requests")
+            .with_field("retry_after_ms", u64::try_from(wait.as_millis()).unwrap_or(u64::MAX))
+            .with_retry_after(wait)
+    }
+
+    /// Our own failure. The cause goes to the log, and not to the caller.
+    pub fn internal(cause: impl fmt::Display) -> Self {
+        tracing::error!("a request failed: {cause:#}");
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, ErrorCode::Unknown, "Internal server error")
+    }
+
+    /// Adds a field beside `errcode` and `error`.
+    pub fn with_field(mut self, name: &str, value: impl Into<Value>) -> Self {
+        self.fields.insert(name.to_owned(), value.into());
+        self
+    }
+
+    /// Adds a `Retry-After` header, rounded up to whole seconds.
+    pub fn with_retry_after(mut self, wait: Duration) -> Self {
+        self.retry_after = Some(wait);
+        self
+    }
+
+    pub fn status(&self) -> StatusCode {
+        self.status
+    }
+
+    pub fn errcode(&self) -> &ErrorCode {
+        &self.errcode
+    }
+}
+
+impl fmt::Display for MatrixError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.errcode, self.message)
+    }
+}
+
+impl std::error::Error for MatrixError {}
+
+impl IntoResponse for MatrixError {
+    fn into_response(self) -> Response {
+        let mut body = self.fields;
+        body.insert("errcode".into(), self.errcode.as_str().into());
+        body.insert("error".into(), self.message.into());
+        let mut response = (self.status, axum::Json(body)).into_response();
+        if let Some(wait) = self.retry_after {
+            let seconds = wait.as_secs().saturating_add(u64::from(wait.subsec_nanos() > 0));
+            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        }
+        response
+    }
+}

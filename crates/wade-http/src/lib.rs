@@ -1,0 +1,37 @@
+//! The glue between axum and ruma that the client and federation APIs share.
+//!
+//! It owns the route table, the way a request becomes a typed value and a value becomes a
+//! response, and Matrix's error format. It never knows what an endpoint does, nor how a caller
+//! proves who they are: each API supplies a [`Caller`].
+//!
+//! A handler takes the state it uses, its caller and its request. Its method and paths come from
+//! the request's type:
+//!
+//! ```
+//! use ruma::api::client::discovery::get_supported_versions::{Request, Response};
+//! use wade_http::{Anyone, Result, Routes};
+//!
+//! async fn versions(_: (), _: Anyone, _: Request) -> Result<Response> {
+//!     Ok(Response::new(vec!["v1.12".into()]))
+//! }
+//!
+//! let router = Routes::new((), 64 * 1024).serve(versions).into_router();
+//! ```
+
+mod caller;
+mod cors;
+mod error;
+mod incoming;
+mod reply;
+mod routes;
+mod stream;
+
+pub use self::{
+    caller::{Anyone, Caller, Satisfies},
+    cors::allow_browsers,
+    error::{MatrixError, Result},
+    incoming::{Incoming, RemoteAddress},
+    reply::{Json, Reply},
+    routes::{Route, Routes},
+    stream::JsonStream,
+};

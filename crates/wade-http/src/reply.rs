@@ -1,0 +1,37 @@
+//! What a handler may answer with.
+
+use axum::{body::Body, response::Response};
+use http::{HeaderValue, header};
+use ruma::api::{OutgoingResponse, OutgoingResponseExt};
+use serde::Serialize;
+
+use crate::{MatrixError, Result};
+
+/// A ruma response, a [`Json`] value or a [`JsonStream`](crate::JsonStream).
+pub trait Reply {
+    fn render(self) -> Result<Response>;
+}
+
+impl<T: OutgoingResponse> Reply for T {
+    fn render(self) -> Result<Response> {
+        let response = self.try_into_http_response::<Vec<u8>>().map_err(MatrixError::internal)?;
+        Ok(response.map(Body::from))
+    }
+}
+
+/// An answer that ruma has no type for, such as one with our own fields.
+#[derive(Debug)]
+pub struct Json<T>(pub T);
+
+impl<T: Serialize> Reply for Json<T> {
+    fn render(self) -> Result<Response> {
+        Ok(json_response(serde_json::to_vec(&self.0).map_err(MatrixError::internal)?.into()))
+    }
+}
+
+pub(crate) fn json_response(body: Body) -> Response {
+    let mut response = Response::new(body);
+    let json = HeaderValue::from_static("application/json");
+    response.headers_mut().insert(header::CONTENT_TYPE, json);
+    response
+}

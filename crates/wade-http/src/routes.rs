@@ -1,0 +1,148 @@
+//! The table of what an API serves.
+
+use std::{sync::Arc, time::Instant};
+
+use axum::{
+    Router,
+    extract::{FromRef, Request},
+    response::{IntoResponse, Response},
+    routing::{MethodFilter, on},
+};
+use futures_util::future::BoxFuture;
+use http::{Method, StatusCode};
+use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
+
+use crate::{Caller, Incoming, MatrixError, Reply, Result, Satisfies};
+
+/// One line of the table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub method: Method,
+    /// With its arguments in braces, as in `/_matrix/client/v3/profile/{user_id}`.
+    pub path: &'static str,
+}
+
+type Endpoint = Arc<dyn Fn(Incoming) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
+
+/// Builds a router whose handlers each take a part of the state `S`, through [`FromRef`].
+pub struct Routes<S> {
+    state: Arc<S>,
+    body_limit: usize,
+    router: Router,
+    table: Vec<Route>,
+}
+
+impl<S: Send + Sync + 'static> Routes<S> {
+    /// Requests with a body of more than `body_limit` bytes are refused.
+    pub fn new(state: S, body_limit: usize) -> Self {
+        Self { state: Arc::new(state), body_limit, router: Router::new(), table: Vec::new() }
+    }
+
+    /// Serves a ruma endpoint under every path it has had.
+    pub fn serve<H, T, C, R, F, A>(self, handler: H) -> Self
+    where
+        H: Fn(T, C, R) -> F + Copy + Send + Sync + 'static,
+        T: FromRef<S>,
+        C: Caller<S> + Satisfies<R::Authentication>,
+        R: IncomingRequest,
+        F: Future<Output = Result<A>> + Send,
+        A: Reply,
+    {
+        R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
+            routes.serve_raw(R::METHOD, path, move |state: T, caller: C, incoming: Incoming| {
+                let answer = incoming.parse().map(|request| handler(state, caller, request));
+                async move { answer?.await }
+            })
+        })
+    }
+
+    /// Serves a path whose handler parses for itself: ruma does not know it, or it carries fields
+    /// of our own.
+    pub fn serve_raw<H, T, C, F, A>(
+        mut self,
+        method: Method,
+        path: &'static str,
+        handler: H,
+    ) -> Self
+    where
+        H: Fn(T, C, Incoming) -> F + Copy + Send + Sync + 'static,
+        T: FromRef<S>,
+        C: Caller<S>,
+        F: Future<Output = Result<A>> + Send,
+        A: Reply,
+    {
+        let state = Arc::clone(&self.state);
+        let endpoint: Endpoint = Arc::new(move |incoming| {
+            let state = Arc::clone(&state);
+            Box::pin(async move {
+                let caller = C::authenticate(&incoming, &state).await?;
+                let answer = handler(T::from_ref(&state), caller, incoming);
+                answer.await?.render()
+            })
+        });
+        let route = Route { method, path };
+        self.router = mount(self.router, &route, &endpoint, self.body_limit);
+        self.table.push(route);
+        self
+    }
+
+    pub fn table(&self) -> &[Route] {
+        &self.table
+    }
+
+    /// The finished router, which answers `M_UNRECOGNIZED` to whatever is not in the table.
+    pub fn into_router(self) -> Router {
+        let unrecognized = |status| {
+            move || async move {
+                MatrixError::new(status, ErrorCode::Unrecognized, "Unrecognized request")
+            }
+        };
+        self.router
+            .fallback(unrecognized(StatusCode::NOT_FOUND))
+            .method_not_allowed_fallback(unrecognized(StatusCode::METHOD_NOT_ALLOWED))
+    }
+}
+
+fn mount(router: Router, route: &Route, endpoint: &Endpoint, body_limit: usize) -> Router {
+    let filter = MethodFilter::try_from(route.method.clone()).expect("Matrix uses common methods");
+    let (path, endpoint) = (route.path, Arc::clone(endpoint));
+    let handler = move |request: Request| async move {
+        let (method, started) = (request.method().clone(), Instant::now());
+        let arity = path.matches('{').count();
+        let response = run(endpoint, request, arity, body_limit).await.into_response();
+        // The route and not the URI, whose query may hold an access token.
+        let status = response.status().as_u16();
+        tracing::debug!(status, took = ?started.elapsed(), "{method} {path}");
+        response
+    };
+    spellings(path).fold(router, |router, path| router.route(&path, on(filter, handler.clone())))
+}
+
+async fn run(
+    endpoint: Endpoint,
+    request: Request,
+    arity: usize,
+    body_limit: usize,
+) -> Result<Response> {
+    let incoming = Incoming::read(request, arity, body_limit).await?;
+    if incoming.http().method().is_safe() {
+        return endpoint(incoming).await;
+    }
+    // This future is dropped when the caller hangs up, which must not leave a change half made.
+    tokio::spawn(endpoint(incoming)).await.map_err(MatrixError::internal)?
+}
+
+/// The patterns that match `path`. An empty state key may be left out, with or without its slash.
+fn spellings(path: &str) -> impl Iterator<Item = String> {
+    let stem = path.strip_suffix("/{state_key}");
+    let stems = stem.into_iter().flat_map(|stem| [stem.to_owned(), format!("{stem}/")]);
+    stems.chain([path.to_owned()]).map(|path| with_numbered_arguments(&path))
+}
+
+/// Two endpoints on one path may name its arguments differently, which the router would refuse.
+fn with_numbered_arguments(path: &str) -> String {
+    let segments = path.split('/').enumerate().map(|(position, segment)| {
+        if segment.starts_with('{') { format!("{{{position}}}") } else { segment.to_owned() }
+    });
+    segments.collect::<Vec<_>>().join("/")
+}

@@ -1,0 +1,81 @@
+//! Answers too large to hold in memory.
+
+use std::{
+    io::{self, Write},
+    mem,
+    time::Duration,
+};
+
+use axum::{body::Body, response::Response};
+use bytes::Bytes;
+use futures_util::stream;
+use tokio::{runtime::Handle, sync::mpsc, task::JoinHandle};
+
+use crate::{Reply, Result, reply::json_response};
+
+const CHUNK_BYTES: usize = 64 * 1024;
+const CHUNKS_AHEAD: usize = 4;
+
+/// A reader who takes nothing for this long loses the answer, and we get the thread back.
+const STALL_LIMIT: Duration = Duration::from_secs(60);
+
+/// A JSON body written on a blocking thread, no faster than the caller reads it.
+#[derive(Debug)]
+pub struct JsonStream {
+    chunks: mpsc::Receiver<Bytes>,
+    producer: JoinHandle<io::Result<()>>,
+}
+
+impl JsonStream {
+    /// Writes fail once the caller has gone. The status is sent before `produce` ends, so its
+    /// failure breaks the connection instead: a cut answer is never taken for a whole one.
+    pub fn spawn(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
+        let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+        let producer = tokio::task::spawn_blocking(move || {
+            let mut writer = ChunkWriter { chunk: Vec::new(), sender };
+            produce(&mut writer)?;
+            writer.flush()
+        });
+        Self { chunks, producer }
+    }
+
+    async fn next(mut self) -> io::Result<Option<(Bytes, Self)>> {
+        if let Some(chunk) = self.chunks.recv().await {
+            return Ok(Some((chunk, self)));
+        }
+        self.producer.await?.inspect_err(|error| tracing::warn!("cut an answer short: {error}"))?;
+        Ok(None)
+    }
+}
+
+impl Reply for JsonStream {
+    fn render(self) -> Result<Response> {
+        Ok(json_response(Body::from_stream(stream::try_unfold(self, Self::next))))
+    }
+}
+
+struct ChunkWriter {
+    chunk: Vec<u8>,
+    sender: mpsc::Sender<Bytes>,
+}
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.chunk.len() + bytes.len() > CHUNK_BYTES {
+            self.flush()?;
+            self.chunk.reserve(CHUNK_BYTES);
+        }
+        self.chunk.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if self.chunk.is_empty() {
+            return Ok(());
+        }
+        let chunk = mem::take(&mut self.chunk).into();
+        Handle::current()
+            .block_on(self.sender.send_timeout(chunk, STALL_LIMIT))
+            .map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the caller stopped reading"))
+    }
+}
