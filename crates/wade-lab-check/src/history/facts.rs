@@ -1,0 +1,186 @@
+//! The run's own facts: what was there, what was done to it, and what it cost.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Id, IdSet, Time};
+
+/// What was run. A history has exactly one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    pub scenario: String,
+    /// A sentence or two for the top of the report.
+    pub description: String,
+    /// Also draws the oracle's sample.
+    pub seed: u64,
+    /// The server build, as it names itself.
+    pub build: String,
+    /// The links and limits that were applied, a sentence each.
+    pub conditions: Vec<String>,
+    /// What the link model leaves out, a sentence each.
+    pub left_out: Vec<String>,
+}
+
+/// A machine that took part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Machine {
+    pub name: String,
+    pub cores: usize,
+    /// How far its [`Clock`](super::Clock) may be from the leader's.
+    pub clock_error_us: u64,
+}
+
+/// A server that has, or will have, members in the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Server {
+    pub name: String,
+    pub kind: ServerKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServerKind {
+    /// A real process that holds the room from the start.
+    Founder,
+    /// A real process that starts cold, and is in the room once a [`Join`](super::Join) succeeds.
+    Joiner,
+    /// Played by the lab. Its [`Delivery`](super::Delivery)s are all recorded.
+    StandIn,
+    /// Never answers, so nothing is owed to it.
+    Dead,
+}
+
+/// The room as it was before the run. A history has exactly one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Room {
+    pub id: String,
+    pub version: String,
+    /// Its events, one a line, relative to the run's folder. With a [`KnownState`] for each head, the
+    /// heads and the state events are enough. `None` if every event is recorded as a PDU instead.
+    pub file: Option<PathBuf>,
+    /// How many messages of history the founders were given.
+    pub history_messages: u64,
+}
+
+/// The state after an event of the generated room, on the generator's word.
+///
+/// Without these the oracle works through the room from its creation, which suits small rooms. For
+/// a large one, record one for each head and for each older event that the run will cite.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownState {
+    pub after: Id,
+    pub state: IdSet,
+}
+
+/// Names a [`Client`]. Unique in the run, across machines.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ClientId(pub u32);
+
+/// One device that follows `/sync` with one filter, which must not leave out any type of event.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Client {
+    pub id: ClientId,
+    pub server: String,
+    pub user: String,
+    pub members: Members,
+}
+
+/// Which members a client's filter asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Members {
+    Lazy,
+    All,
+}
+
+/// The start of a stage of the run. Before the first, the run is being set up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Phase {
+    pub at: Time,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Traffic, joins and faults. Rates and latencies are measured from here.
+    Load,
+    /// No more traffic or faults; the servers catch up.
+    Settle,
+    /// Every client has caught up, or patience ran out. The audits follow.
+    Audit,
+    /// The run finished. A history without this was cut short, and proves nothing.
+    End,
+}
+
+/// A fault that the scenario planned, whether or not it happened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    /// The servers it was done to; for a partition, one side.
+    pub servers: Vec<String>,
+    /// Just before it was applied.
+    pub from: Time,
+    /// When it had been undone and the servers answered again. `None` if that never happened.
+    pub until: Option<Time>,
+    /// What was seen that shows it took effect, such as "exited on signal 9". `None` fails the run.
+    pub evidence: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    /// A clean stop, and a start.
+    Restart,
+    Pause,
+    PowerLoss,
+    /// The active process was killed while another stood by.
+    Failover,
+    FullDisk,
+    /// Restarted on a copy of its disk that was begun at `copied`.
+    OldDisk {
+        copied: Time,
+    },
+    /// Restarted with nothing but its key. It is out of the room until it joins again.
+    EmptyDisk,
+    ClockSkew {
+        ms: i64,
+    },
+    /// Traffic between `servers` and `others` was lost, in one direction or both.
+    Partition {
+        others: Vec<String>,
+    },
+    /// Delay, bandwidth or CPU worse than the run's conditions. It excuses nothing.
+    Slow {
+        how: String,
+    },
+    /// The servers stalled, truncated, omitted or lied.
+    Misbehave {
+        how: String,
+    },
+}
+
+/// A sample of a real server's process. Counters are totals, and may fall back at a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub server: String,
+    pub at: Time,
+    pub cpu_us: u64,
+    /// The process's high-water mark, so that no peak falls between samples.
+    pub peak_rss_bytes: u64,
+    /// Federation traffic, where the links count it.
+    pub sent_bytes: Option<u64>,
+    pub received_bytes: Option<u64>,
+}
+
+/// What a resident sent to one storm's joiners, from their joins until they had full state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Upload {
+    pub resident: String,
+    pub storm: u32,
+    pub bytes: u64,
+}

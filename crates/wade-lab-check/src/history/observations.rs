@@ -1,0 +1,180 @@
+//! What clients and peers sent, and what they got back.
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::{ClientId, Id, IdSet, Time};
+
+/// An event in its federation form. The checker works out its ID and its verdict for itself, but
+/// not whether its signatures hold: leave out an event that the lab forged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pdu(pub Box<RawValue>);
+
+/// How a request ended, when it did not end in 200.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    Refused {
+        status: u16,
+        errcode: String,
+    },
+    /// No connection, a broken one, or the client gave up. The request may still have happened.
+    NoAnswer(String),
+}
+
+/// One attempt by a real server's user to make an event: a message, state, a ban, a leave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sent {
+    pub server: String,
+    pub user: String,
+    /// When the schedule wanted it sent; the same for every retry. Latency counts from here.
+    pub due: Time,
+    /// Just before this attempt left.
+    pub sent: Time,
+    pub done: Time,
+    /// The ID that came back. Use `PUT /state` for memberships, since it returns one.
+    pub outcome: Result<Id, Failure>,
+}
+
+/// One attempt at `POST /join`, by a server that is not in the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub server: String,
+    pub user: String,
+    /// The residents.
+    pub via: Vec<String>,
+    /// The non-resident server, drawn at random beforehand, that must show the joiner's first message
+    /// to one of its clients or, if it is a stand-in, receive it.
+    pub witness: Option<String>,
+    /// When the first attempt was due; the same for every retry.
+    pub due: Time,
+    pub done: Time,
+    pub outcome: Result<(), Failure>,
+}
+
+/// One answer to `/sync`. An answer may be left out only if it has no entry for the room and its
+/// `next_batch` equals `since`, or if the request got no answer at all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Synced {
+    pub client: ClientId,
+    /// When the answer had arrived.
+    pub at: Time,
+    /// `None` starts afresh: the client forgets all that it has been shown.
+    pub since: Option<String>,
+    /// `next_batch`; empty with a failure.
+    pub next: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failure: Option<Failure>,
+    /// The room's entry under `join` or `leave`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub room: Option<RoomUpdate>,
+}
+
+/// The room's entry in a sync, field for field.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RoomUpdate {
+    /// It was under `leave`.
+    #[serde(skip_serializing_if = "is_false")]
+    pub left: bool,
+    pub timeline: Vec<Id>,
+    #[serde(skip_serializing_if = "is_false")]
+    pub limited: bool,
+    /// `state`: applies before the timeline's state events.
+    #[serde(skip_serializing_if = "IdSet::is_empty")]
+    pub state: IdSet,
+    /// `state_after`, if present: then the timeline's state events do not count.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state_after: Option<IdSet>,
+    /// `org.riverbendcommons.partial_state`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partial: Option<bool>,
+    /// The summary's `m.joined_member_count`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub joined_count: Option<u64>,
+    /// `events` of `org.riverbendcommons.withdrawn`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_events: Vec<Id>,
+    /// `state` of `org.riverbendcommons.withdrawn`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_state: Vec<(String, String)>,
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
+}
+
+/// A joined user's request for the room's members or state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub server: String,
+    pub question: Question,
+    pub sent: Time,
+    pub done: Time,
+    pub outcome: Result<Answer, Failure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    /// `/state`, answered with event IDs.
+    State,
+    /// `/members` without parameters, answered with event IDs.
+    Members,
+    /// `/joined_members`, answered with [`Id::of`] each user ID.
+    JoinedMembers,
+    /// `/state/m.room.member/{user}?format=event`, answered with one event ID. Record a 404 as the
+    /// refusal it looks like; the checker takes it as a claim that there is no such member.
+    Member { user: String },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub ids: IdSet,
+    /// It carried `org.riverbendcommons.partial_state: true`.
+    pub flagged: bool,
+}
+
+/// A transaction that a stand-in sent to a real server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    pub from: String,
+    pub to: String,
+    pub sent: Time,
+    pub done: Time,
+    /// The events that a 200 acknowledged without an `error`.
+    pub acknowledged: Vec<Id>,
+}
+
+/// An event that a stand-in made: its equivalent of a successful [`Sent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Publish {
+    pub server: String,
+    pub due: Time,
+    pub event: Id,
+}
+
+/// Events that reached a stand-in, pushed or fetched.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub to: String,
+    pub at: Time,
+    pub events: Vec<Id>,
+}
+
+/// What a real server holds once all is quiet, asked afresh: nothing here comes from earlier syncs.
+///
+/// Page back through `/messages` to the start of the run. Then ask federation `/event` for each event
+/// of the run that did not turn up, since a hidden event is held too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub server: String,
+    pub at: Time,
+    /// The IDs in a joined user's `/state`.
+    pub state: Result<IdSet, Failure>,
+    /// The events that `/messages` showed.
+    pub shown: IdSet,
+    /// The further events that it served over federation.
+    pub served: IdSet,
+}
