@@ -1,0 +1,95 @@
+//! Who is on the network, and where.
+
+use std::{
+    net::{SocketAddr, SocketAddrV4},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+/// A server's connection to the internet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// Between two servers, the longer of their two round trips holds.
+    pub round_trip: Duration,
+    pub up_bit_s: Option<u64>,
+    pub down_bit_s: Option<u64>,
+}
+
+impl Link {
+    /// No delay and no limit. Its traffic is still counted and can still be cut.
+    pub const PERFECT: Self = Self { round_trip: Duration::ZERO, up_bit_s: None, down_bit_s: None };
+
+    /// The design's small server.
+    pub const SMALL: Self = Self {
+        round_trip: Duration::from_millis(80),
+        up_bit_s: Some(100_000_000),
+        down_bit_s: Some(100_000_000),
+    };
+}
+
+/// A host's place in [`Plan::hosts`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HostId(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HostKind {
+    Real,
+    /// Talks only to real servers, so fewer connections are planned for.
+    StandIn,
+}
+
+/// A server, real or stand-in, as the network sees it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Host {
+    /// Where its peers dial it: a loopback address whose IP is this host's alone. The network listens
+    /// there on every machine, so the address is the same wherever the peer runs.
+    ///
+    /// The host's own connections must come from this IP: see [`ServerSpec::address`](crate::ServerSpec).
+    /// Callers from any other, such as the lab itself, pass straight through, and are counted
+    /// in [`Network::unknown_callers`](crate::Network::unknown_callers).
+    pub dial: SocketAddrV4,
+    /// Where it really listens, on the loopback of its own machine.
+    pub listen: SocketAddrV4,
+    pub kind: HostKind,
+    pub link: Link,
+    /// Its machine's place in [`Plan::machines`], or 0 if there is only one.
+    pub machine: usize,
+}
+
+/// The whole network. Every machine is given the same plan.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    pub hosts: Vec<Host>,
+    /// Where the machines reach each other; empty if there is only one. Each listens on
+    /// [`Plan::relays`] ports in a row, starting at the one given.
+    pub machines: Vec<SocketAddr>,
+}
+
+/// A relay may have 20,000 open files, and a connection takes two. This leaves room for each pair
+/// of servers to hold more than one.
+const CONNECTIONS_PER_RELAY: usize = 6_000;
+
+impl Plan {
+    /// How many relay processes each machine needs if every server calls every other.
+    pub fn relays(&self) -> usize {
+        let real = self.hosts.iter().filter(|host| host.kind == HostKind::Real).count();
+        let peers = |host: &Host| if host.kind == HostKind::Real { self.hosts.len() } else { real };
+        let ends_on =
+            |machine| self.hosts.iter().filter(|host| host.machine == machine).map(peers).sum();
+        let busiest: usize = (0..self.machines.len().max(1)).map(ends_on).max().unwrap_or(0);
+        // Between machines, a connection passes a relay at each end.
+        let connections = if self.machines.len() > 1 { 2 * busiest } else { busiest };
+        connections.div_ceil(CONNECTIONS_PER_RELAY).max(1)
+    }
+
+    /// The hosts whose incoming connections one of `relays` carries. Real servers, which are
+    /// called far more, are dealt out first.
+    pub(super) fn share(&self, relay: usize, relays: usize) -> impl Iterator<Item = HostId> {
+        let mut hosts: Vec<_> = (0..self.hosts.len()).map(HostId).collect();
+        hosts.sort_by_key(|id| {
+            (self.hosts[id.0].kind == HostKind::StandIn, self.hosts[id.0].machine)
+        });
+        hosts.into_iter().skip(relay).step_by(relays)
+    }
+}

@@ -1,0 +1,248 @@
+//! A relay process, which carries the connections to its share of the hosts.
+//!
+//! A connection within a machine passes one relay. One between machines passes two, joined by a
+//! trunk: the caller's relay adds the delay and obeys partitions, and each limits its own host.
+
+use std::{
+    collections::HashMap,
+    fs, io,
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::FutureExt;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, Interest, copy_bidirectional},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Notify,
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    HostId, Plan,
+    pipe::{Pipe, wait_until},
+    table::{Flow, Global, Table},
+};
+
+/// The variables that tell a relay where its [`Orders`] are, and which relay it is.
+pub(super) const ORDERS: &str = "LAB_RELAY_ORDERS";
+pub(super) const NUMBER: &str = "LAB_RELAY_NUMBER";
+/// The line that a relay prints once it listens.
+pub(super) const LISTENING: &str = "the relay is listening";
+
+const HEAL_CHECK: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub(super) plan: Plan,
+    pub(super) machine: usize,
+    pub(super) table: PathBuf,
+}
+
+/// The whole of a relay process: see [`Network::start`](crate::Network::start). Returns only if it fails.
+pub fn run_relay() -> io::Result<()> {
+    let variable =
+        |name| std::env::var(name).map_err(|_| io::Error::other("only the lab starts a relay"));
+    let orders: Orders = serde_json::from_slice(&fs::read(variable(ORDERS)?)?)?;
+    let number = variable(NUMBER)?.parse().map_err(io::Error::other)?;
+    let relay = Arc::new(Relay {
+        table: Table::open(&orders.table)?,
+        callers: (0..)
+            .zip(&orders.plan.hosts)
+            .map(|(id, host)| ((*host.dial.ip()).into(), HostId(id)))
+            .collect(),
+        plan: orders.plan,
+        machine: orders.machine,
+        number,
+        healed: Notify::new(),
+    });
+    // On a thread of its own, so that it may be called from inside another runtime.
+    let run = move || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(relay.run())
+    };
+    std::thread::spawn(run).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+pub(super) struct Relay {
+    pub(super) table: Table,
+    plan: Plan,
+    callers: HashMap<IpAddr, HostId>,
+    machine: usize,
+    number: u16,
+    healed: Notify,
+}
+
+/// What a listener is for.
+#[derive(Clone, Copy)]
+enum Door {
+    Host(HostId),
+    Trunk,
+}
+
+/// Stands for a caller that is no host, in a trunk's header.
+const NOBODY: u32 = u32::MAX;
+
+impl Relay {
+    async fn run(self: Arc<Self>) -> io::Result<()> {
+        let hosts = self.plan.share(self.number.into(), self.plan.relays());
+        let doors = hosts.map(|id| (self.plan.hosts[id.0].dial.into(), Door::Host(id)));
+        let mut listeners = JoinSet::new();
+        for (address, door) in
+            doors.chain(self.trunk(self.machine).map(|address| (address, Door::Trunk)))
+        {
+            let listener = listen(address).map_err(|error| {
+                io::Error::new(error.kind(), format!("listening on {address}: {error}"))
+            })?;
+            listeners.spawn(Arc::clone(&self).accept(listener, door));
+        }
+        println!("\n{LISTENING}");
+
+        let mut heals = 0;
+        loop {
+            sleep(HEAL_CHECK).await;
+            let now = self.table.get(Global::Heals);
+            if std::mem::replace(&mut heals, now) != now {
+                self.healed.notify_waiters();
+            }
+        }
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener, door: Door) {
+        loop {
+            match listener.accept().await {
+                Ok((caller, from)) => {
+                    drop(tokio::spawn(Arc::clone(&self).serve(caller, from.ip(), door)))
+                }
+                Err(error) => {
+                    self.note(&error);
+                    sleep(HEAL_CHECK).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, mut caller: TcpStream, from: IpAddr, door: Door) {
+        if let Err(error) = self.carry(&mut caller, from, door).await {
+            self.note(&error);
+            let _ = caller.set_zero_linger();
+        }
+    }
+
+    async fn carry(&self, caller: &mut TcpStream, from: IpAddr, door: Door) -> io::Result<()> {
+        caller.set_nodelay(true)?;
+        let (from, to) = match door {
+            Door::Host(to) => (self.callers.get(&from).copied(), to),
+            Door::Trunk => {
+                let host = |id| Some(HostId(id as usize)).filter(|id| id.0 < self.plan.hosts.len());
+                let (from, to) = (host(caller.read_u32().await?), host(caller.read_u32().await?));
+                (from, to.filter(|&to| self.is_here(to)).ok_or(io::ErrorKind::InvalidData)?)
+            }
+        };
+        let Some(from) = from else {
+            self.table.count(Global::UnknownCallers);
+            return Box::pin(async {
+                copy_bidirectional(caller, &mut self.dial(None, to).await?).await.map(drop)
+            })
+            .await;
+        };
+
+        let flow = Flow { from, to, caller: from };
+        // Boxed, so that its state is freed before the connection's long idle life.
+        let mut callee = Box::pin(async {
+            self.shake_hands(caller, flow).await?;
+            self.dial(Some(from), to).await
+        })
+        .await?;
+        let ((requests, to_caller), (answers, to_callee)) = (caller.split(), callee.split());
+        let (there, back) = (Pipe::new(self, flow), Pipe::new(self, flow.reversed()));
+        let carried =
+            tokio::try_join!(there.run(requests, to_callee), back.run(answers, to_caller));
+        carried.map(drop).inspect_err(|_| drop(callee.set_zero_linger()))
+    }
+
+    /// Spends the round trip of TCP's handshake, once both directions are open.
+    async fn shake_hands(&self, caller: &TcpStream, flow: Flow) -> io::Result<()> {
+        for flow in [flow, flow.reversed()] {
+            let mut healed = std::pin::pin!(self.until_healed(flow));
+            while timeout(Duration::from_secs(1), &mut healed).await.is_err() {
+                // Callers that gave up would otherwise pile up for as long as the partition lasts.
+                if let Some(ready) = caller.ready(Interest::READABLE).now_or_never()
+                    && ready?.is_read_closed()
+                {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+            }
+        }
+        wait_until(Instant::now() + self.round_trip(flow)).await;
+        Ok(())
+    }
+
+    async fn dial(&self, from: Option<HostId>, to: HostId) -> io::Result<TcpStream> {
+        let host = &self.plan.hosts[to.0];
+        let Some(trunk) = self.trunk(host.machine).filter(|_| !self.is_here(to)) else {
+            let socket = TcpSocket::new_v4()?;
+            socket.set_nodelay(true)?;
+            if let Some(from) = from {
+                socket.set_reuseaddr(true)?;
+                socket.bind((*self.plan.hosts[from.0].dial.ip(), 0).into())?;
+            }
+            return socket.connect(host.listen.into()).await;
+        };
+        let mut stream = TcpStream::connect(trunk).await?;
+        stream.set_nodelay(true)?;
+        let header = [from.map_or(NOBODY, |from| from.0 as u32), to.0 as u32].map(u32::to_be_bytes);
+        stream.write_all(header.as_flattened()).await?;
+        Ok(stream)
+    }
+
+    /// Where this relay's counterpart listens on a machine.
+    fn trunk(&self, machine: usize) -> Option<SocketAddr> {
+        let first = self.plan.machines.get(machine)?;
+        Some(SocketAddr::new(first.ip(), first.port() + self.number))
+    }
+
+    pub(super) fn is_here(&self, host: HostId) -> bool {
+        self.plan.hosts[host.0].machine == self.machine
+    }
+
+    pub(super) fn round_trip(&self, flow: Flow) -> Duration {
+        if self.is_here(flow.caller) { self.table.round_trip(flow) } else { Duration::ZERO }
+    }
+
+    pub(super) fn is_cut(&self, flow: Flow) -> bool {
+        self.is_here(flow.caller) && self.table.cuts(flow) != 0
+    }
+
+    /// Holds a flow for as long as it is cut, and tells each partition that does so.
+    pub(super) async fn until_healed(&self, flow: Flow) {
+        let mut blamed = 0;
+        while self.is_cut(flow) {
+            let cuts = self.table.cuts(flow);
+            self.table.blame(cuts & !blamed);
+            blamed = cuts;
+            self.healed.notified().await;
+        }
+    }
+
+    /// Counts an error that is the relay's own doing, and not a peer's.
+    fn note(&self, error: &io::Error) {
+        use Errno as E;
+        if let Some(E::MFILE | E::NFILE | E::NOBUFS | E::NOMEM | E::ADDRINUSE | E::ADDRNOTAVAIL) =
+            Errno::from_io_error(error)
+        {
+            self.table.count(Global::Failures);
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
