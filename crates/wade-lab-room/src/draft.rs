@@ -1,0 +1,104 @@
+//! What a user wants to say, before it has a place in the graph.
+
+use rand::{Rng, RngExt};
+use ruma::{
+    CanonicalJsonObject, OwnedUserId, ServerName, UserId,
+    events::{StateEventType, TimelineEventType},
+};
+
+use crate::graph::{Membership, StateKey};
+
+pub(crate) struct Draft {
+    pub(crate) sender: OwnedUserId,
+    pub(crate) event_type: TimelineEventType,
+    pub(crate) state_key: Option<String>,
+    pub(crate) content: CanonicalJsonObject,
+}
+
+impl Draft {
+    pub(crate) fn message(sender: &UserId, rng: &mut impl Rng) -> Self {
+        let length = rng.random_range(2..24);
+        Self {
+            sender: sender.to_owned(),
+            event_type: TimelineEventType::RoomMessage,
+            state_key: None,
+            content: strings([("body", words(length, rng)), ("msgtype", "m.text".into())]),
+        }
+    }
+
+    pub(crate) fn state(
+        sender: &UserId,
+        event_type: impl Into<TimelineEventType>,
+        state_key: &str,
+        content: CanonicalJsonObject,
+    ) -> Self {
+        let (sender, state_key) = (sender.to_owned(), Some(state_key.to_owned()));
+        Self { sender, event_type: event_type.into(), state_key, content }
+    }
+
+    /// A join under a fresh display name, which for a joined user is a rename.
+    pub(crate) fn join(user: &UserId, rng: &mut impl Rng) -> Self {
+        let mut content = strings([("displayname", words(2, rng)), ("membership", "join".into())]);
+        if rng.random() {
+            let url = format!("mxc://{}/{:024x}", user.server_name(), rng.random::<u128>() >> 32);
+            content.insert("avatar_url".into(), url.into());
+        }
+        Self::state(user, StateEventType::RoomMember, user.as_str(), content)
+    }
+
+    pub(crate) fn leave(user: &UserId) -> Self {
+        let content = strings([("membership", "leave")]);
+        Self::state(user, StateEventType::RoomMember, user.as_str(), content)
+    }
+
+    pub(crate) fn ban(moderator: &UserId, user: &UserId) -> Self {
+        let content = strings([("membership", "ban"), ("reason", "spam")]);
+        Self::state(moderator, StateEventType::RoomMember, user.as_str(), content)
+    }
+
+    /// The piece of state that this sets.
+    pub(crate) fn key(&self) -> Option<StateKey> {
+        Some((self.event_type.to_string().into(), self.state_key.clone()?))
+    }
+
+    pub(crate) fn membership(&self) -> Option<Membership> {
+        if self.event_type != TimelineEventType::RoomMember {
+            return None;
+        }
+        Some(match self.content.get("membership")?.as_str()? {
+            "join" => Membership::Joined,
+            "ban" => Membership::Banned,
+            _ => Membership::Outside,
+        })
+    }
+}
+
+/// A JSON object whose values are all strings.
+pub(crate) fn strings<const N: usize>(
+    fields: [(&str, impl Into<String>); N],
+) -> CanonicalJsonObject {
+    fields.into_iter().map(|(name, value)| (name.into(), value.into().into())).collect()
+}
+
+/// A user whom `number` tells apart from all others.
+pub(crate) fn user(number: usize, server: &ServerName, rng: &mut impl Rng) -> OwnedUserId {
+    let id = format!("@{}{number}:{server}", words(1, rng));
+    id.try_into().expect("letters and digits make a valid localpart")
+}
+
+/// Pronounceable nonsense, which compresses about as well as chat does.
+pub(crate) fn words(count: usize, rng: &mut impl Rng) -> String {
+    const CONSONANTS: &[u8; 16] = b"bdfghklmnprstvwz";
+    const VOWELS: &[u8; 8] = b"aaeeioou";
+
+    let mut text = String::with_capacity(count * 7);
+    for _ in 0..count {
+        let [length, syllables @ ..] = rng.next_u32().to_le_bytes();
+        for bits in syllables.into_iter().take(1 + usize::from(length % 3)).map(usize::from) {
+            text.extend([CONSONANTS[bits % 16], VOWELS[bits / 16 % 8]].map(char::from));
+        }
+        text.push(' ');
+    }
+    text.pop();
+    text
+}
