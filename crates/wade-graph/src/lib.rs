@@ -1,1 +1,38 @@
 //! Events, state, authorization and state resolution.
+//!
+//! This crate owns every rule on which servers must agree. It never knows a clock, a socket or a
+//! disk: it reads a room through the [`Graph`] trait, and the same inputs give the same answer.
+//!
+//! An event moves through three types. [`Unverified`] is well-formed, [`Verified`] is also
+//! properly signed, and an [`Event`] is held by a room together with its whole auth chain.
+
+mod access;
+mod auth;
+mod draft;
+mod graph;
+mod hash;
+mod keys;
+mod membership;
+mod pdu;
+mod receipt;
+mod resolve;
+mod state;
+mod version;
+
+pub use self::{
+    access::{HistoryVisibility, ServerAcl},
+    auth::{AuthEvents, Unauthorized},
+    draft::{Citations, Draft},
+    graph::{Event, EventIndex, Graph, GraphMut, NodeId},
+    hash::EventHash,
+    keys::{Identity, SignatureError, Signatures, VerifyKey, verify_json},
+    membership::Membership,
+    pdu::Pdu,
+    receipt::{Body, MAX_PDU_BYTES, Malformed, Unverified, Verified},
+    resolve::resolve,
+    state::{
+        Change, Digest, Edits, Entries, Entry, FullState, Lookup, Node, PartialState, Prefix,
+        RoomState, Slot, State, Tally,
+    },
+    version::{RoomVersion, UnsupportedVersion},
+};

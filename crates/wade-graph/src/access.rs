@@ -1,0 +1,70 @@
+//! Who may see what: history visibility and server ACLs.
+
+use ruma::{
+    ServerName,
+    events::{StateEventType, room::server_acl::RoomServerAclEventContent},
+};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::{Graph, Membership, Pdu, RoomState};
+
+/// From the strictest to the most open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryVisibility {
+    Joined,
+    Invited,
+    Shared,
+    WorldReadable,
+}
+
+impl HistoryVisibility {
+    pub fn in_state<G: Graph>(graph: &G, state: RoomState) -> Result<Self, G::Error> {
+        let event = state.event(graph, StateEventType::RoomHistoryVisibility)?;
+        Ok(event.map_or(Self::Shared, |event| Self::set_by(&event)))
+    }
+
+    /// What an `m.room.history_visibility` event says. Anything unknown means `shared`.
+    pub fn set_by(pdu: &Pdu) -> Self {
+        #[derive(Deserialize)]
+        struct Content {
+            history_visibility: HistoryVisibility,
+        }
+        pdu.content_as::<Content>().map_or(Self::Shared, |content| content.history_visibility)
+    }
+
+    /// Whether an event is visible to someone who had `membership` when it was sent. Under
+    /// `shared` it is also visible to whoever joins later, which is the caller's to know.
+    pub fn shows_to(self, membership: Option<Membership>) -> bool {
+        match membership {
+            Some(Membership::Join) => true,
+            Some(Membership::Invite) if self >= Self::Invited => true,
+            _ => self == Self::WorldReadable,
+        }
+    }
+}
+
+/// A room's `m.room.server_acl`.
+#[derive(Clone, Debug, Default)]
+pub struct ServerAcl(Option<RoomServerAclEventContent>);
+
+impl ServerAcl {
+    pub fn in_state<G: Graph>(graph: &G, state: RoomState) -> Result<Self, G::Error> {
+        let event = state.event(graph, StateEventType::RoomServerAcl)?;
+        // Like Synapse, skip what has the wrong type and keep the rest.
+        Ok(Self(event.and_then(|event| event.content_as::<Value>()).map(|content| {
+            let globs = |list: &Value| {
+                let globs = list.as_array().into_iter().flatten().filter_map(Value::as_str);
+                globs.map(str::to_owned).collect()
+            };
+            let ip_literals = content["allow_ip_literals"].as_bool().unwrap_or(true);
+            let (allow, deny) = (globs(&content["allow"]), globs(&content["deny"]));
+            RoomServerAclEventContent::new(ip_literals, allow, deny)
+        })))
+    }
+
+    pub fn allows(&self, server: &ServerName) -> bool {
+        self.0.as_ref().is_none_or(|acl| acl.is_allowed(server))
+    }
+}

@@ -1,0 +1,123 @@
+//! The authorization rules: ruma's, fed from our states and corrected where Synapse differs.
+
+mod levels;
+mod subject;
+
+use std::sync::Arc;
+
+use ruma::{
+    UserId,
+    events::{StateEventType, TimelineEventType},
+    state_res::{
+        auth_types_for_event, check_state_dependent_auth_rules, check_state_independent_auth_rules,
+    },
+};
+use serde_json::value::RawValue;
+
+use self::subject::Subject;
+use crate::{Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot};
+
+/// Why the rules do not allow an event.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unauthorized(pub String);
+
+/// The few state events against which one event is judged.
+#[derive(Clone, Debug, Default)]
+pub struct AuthEvents(Vec<Arc<Event>>);
+
+impl AuthEvents {
+    pub fn load<G: Graph>(graph: &G, indexes: &[EventIndex]) -> Result<Self, G::Error> {
+        indexes.iter().map(|&index| graph.event(index)).collect()
+    }
+
+    /// What `state` has in `slots`. Where a partial state does not know, `cited` stands in.
+    pub fn select<G: Graph>(
+        graph: &G,
+        state: RoomState,
+        slots: &[Slot],
+        cited: &Self,
+    ) -> Result<Self, G::Error> {
+        let mut events = Vec::with_capacity(slots.len());
+        for &slot in slots {
+            events.extend(match state.lookup(graph, slot)? {
+                Lookup::Found(entry) => Some(graph.event(entry.event)?),
+                Lookup::Unknown => cited.in_slot(slot).cloned(),
+                Lookup::Absent => None,
+            });
+        }
+        Ok(Self(events))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Event>> {
+        self.0.iter()
+    }
+
+    pub fn in_slot(&self, slot: Slot) -> Option<&Arc<Event>> {
+        self.iter().find(|event| event.slot() == Some(slot))
+    }
+
+    /// Whether both would give every verdict alike, so that checking twice is a waste.
+    pub fn same_as(&self, other: &Self) -> bool {
+        let has = |event: &Arc<Event>| other.iter().any(|theirs| theirs.index == event.index);
+        self.0.len() == other.0.len() && self.iter().all(has)
+    }
+
+    /// Check 4 on a received event: these are the right events to cite, and they allow it.
+    /// The caller knows whether any of them was itself rejected.
+    pub fn check_cited(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
+        let by_id = |id: &_| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
+        check_state_independent_auth_rules(
+            &version.rules().authorization,
+            Subject::new(pdu),
+            by_id,
+        )
+        .map_err(Unauthorized)?;
+        self.check(version, pdu)
+    }
+
+    /// The rules that depend on state, with these events as the state.
+    pub fn check(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
+        let content = self.as_synapse_reads_levels(version, pdu);
+        let subject = Subject { pdu, content: content.as_deref().unwrap_or(pdu.content()) };
+        let state = |kind: &StateEventType, state_key: &str| {
+            self.find(&kind.clone().into(), state_key).map(|event| Subject::new(event))
+        };
+        check_state_dependent_auth_rules(&version.rules().authorization, subject, state)
+            .map_err(Unauthorized)
+    }
+
+    pub(crate) fn find(&self, kind: &TimelineEventType, state_key: &str) -> Option<&Arc<Event>> {
+        self.iter().find(|event| event.kind() == kind && event.state_key() == Some(state_key))
+    }
+}
+
+impl FromIterator<Arc<Event>> for AuthEvents {
+    fn from_iter<I: IntoIterator<Item = Arc<Event>>>(events: I) -> Self {
+        Self(events.into_iter().collect())
+    }
+}
+
+impl Pdu {
+    /// The parts of the state that decide whether this event is allowed.
+    pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Unauthorized> {
+        slots_for(version, self.kind(), self.sender(), self.state_key(), self.content())
+    }
+}
+
+/// The auth events selection, with the create event even where the room ID cites it.
+pub(crate) fn slots_for(
+    version: RoomVersion,
+    kind: &TimelineEventType,
+    sender: &UserId,
+    state_key: Option<&str>,
+    content: &RawValue,
+) -> Result<Vec<Slot>, Unauthorized> {
+    let rules = &version.rules().authorization;
+    let mut keys =
+        auth_types_for_event(kind, sender, state_key, content, rules).map_err(Unauthorized)?;
+    if rules.room_create_event_id_as_room_id && *kind != TimelineEventType::RoomCreate {
+        keys.push((StateEventType::RoomCreate, String::new()));
+    }
+    Ok(keys.iter().map(|(kind, state_key)| Slot::new(&kind.to_string(), state_key)).collect())
+}

@@ -1,0 +1,70 @@
+//! An event as ruma's rules see it.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId, events::TimelineEventType, state_res,
+};
+use serde_json::value::RawValue;
+
+use crate::Pdu;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Subject<'a> {
+    pub(super) pdu: &'a Pdu,
+    pub(super) content: &'a RawValue,
+}
+
+impl<'a> Subject<'a> {
+    pub(super) fn new(pdu: &'a Pdu) -> Self {
+        Self { pdu, content: pdu.content() }
+    }
+}
+
+impl state_res::Event for Subject<'_> {
+    type Id = OwnedEventId;
+
+    fn event_id(&self) -> &OwnedEventId {
+        self.pdu.owned_id()
+    }
+
+    fn room_id(&self) -> Option<&RoomId> {
+        self.pdu.stated_room_id()
+    }
+
+    fn sender(&self) -> &UserId {
+        self.pdu.sender()
+    }
+
+    fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
+        self.pdu.origin_server_ts()
+    }
+
+    fn event_type(&self) -> &TimelineEventType {
+        self.pdu.kind()
+    }
+
+    fn content(&self) -> &RawValue {
+        self.content
+    }
+
+    fn state_key(&self) -> Option<&str> {
+        self.pdu.state_key()
+    }
+
+    fn prev_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
+        Box::new(self.pdu.prev_events().iter())
+    }
+
+    fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
+        Box::new(self.pdu.auth_events().iter())
+    }
+
+    /// Only the rules of versions 1 and 2 ask.
+    fn redacts(&self) -> Option<&OwnedEventId> {
+        None
+    }
+
+    /// A verdict belongs to the room, which refuses whatever cites a rejected event.
+    fn rejected(&self) -> bool {
+        false
+    }
+}

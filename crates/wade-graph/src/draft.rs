@@ -1,0 +1,85 @@
+//! An event that a user wants to send, before it has a place in the graph.
+
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
+    RoomId, UInt, UserId, events::TimelineEventType, signatures::hash_and_sign_event,
+};
+use serde_json::value::to_raw_value;
+
+use crate::{Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth};
+
+/// What the sender chooses. A redaction names its target in `content.redacts` in every version.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub sender: OwnedUserId,
+    pub kind: TimelineEventType,
+    pub state_key: Option<String>,
+    pub content: CanonicalJsonObject,
+}
+
+/// What the server chooses: where in the graph the event goes, and when.
+#[derive(Clone, Debug)]
+pub struct Citations {
+    pub prev_events: Vec<OwnedEventId>,
+    pub auth_events: Vec<OwnedEventId>,
+    pub depth: u64,
+    pub origin_server_ts: MilliSecondsSinceUnixEpoch,
+}
+
+impl Draft {
+    /// `sender` gives `target` a membership. `content` holds anything else, such as a reason.
+    pub fn membership(
+        sender: &UserId,
+        target: &UserId,
+        membership: Membership,
+        mut content: CanonicalJsonObject,
+    ) -> Self {
+        content.insert("membership".to_owned(), membership.as_str().into());
+        let state_key = Some(target.to_string());
+        Self { sender: sender.to_owned(), kind: TimelineEventType::RoomMember, state_key, content }
+    }
+
+    /// The parts of the state that the event must cite.
+    pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Malformed> {
+        let content = to_raw_value(&self.content)?;
+        auth::slots_for(version, &self.kind, &self.sender, self.state_key.as_deref(), &content)
+            .map_err(Malformed::because)
+    }
+
+    /// Completes and signs the event. Only a version 12 create event has no `room_id`.
+    pub fn sign(
+        &self,
+        version: RoomVersion,
+        room_id: Option<&RoomId>,
+        citations: &Citations,
+        identity: &Identity,
+    ) -> Result<Verified, Malformed> {
+        let mut content = self.content.clone();
+        let redacts = (self.kind == TimelineEventType::RoomRedaction
+            && !version.rules().redaction.content_field_redacts)
+            .then(|| content.remove("redacts"));
+        let ids = |ids: &[OwnedEventId]| {
+            CanonicalJsonValue::Array(ids.iter().map(|id| id.as_str().into()).collect())
+        };
+        let fields = [
+            ("auth_events", Some(ids(&citations.auth_events))),
+            ("content", Some(content.into())),
+            ("depth", Some(UInt::new_saturating(citations.depth).into())),
+            ("origin_server_ts", Some(citations.origin_server_ts.0.into())),
+            ("prev_events", Some(ids(&citations.prev_events))),
+            ("redacts", redacts.flatten()),
+            ("room_id", room_id.map(|id| id.as_str().into())),
+            ("sender", Some(self.sender.as_str().into())),
+            ("state_key", self.state_key.as_deref().map(Into::into)),
+            ("type", Some(self.kind.to_string().into())),
+        ];
+        let mut object: CanonicalJsonObject =
+            fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
+
+        let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
+        // We built every field that ruma looks at, so size is all that it can object to.
+        hash_and_sign_event(name, &identity.key_pair, &mut object, rules)
+            .map_err(|_| Malformed::TooLarge)?;
+        Ok(Unverified::from_object(version, object)?.vouch())
+    }
+}

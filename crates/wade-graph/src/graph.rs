@@ -1,0 +1,61 @@
+//! What the algorithms need from whoever keeps a room.
+
+use std::{num::NonZeroU64, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, Node, Pdu};
+
+/// An event's number within one room on this server. Never sent to peers.
+///
+/// An event is numbered only after its auth events are, so the numbers are a topological order
+/// of the auth graph that no sender can influence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EventIndex(pub u32);
+
+/// The number of a node of a room's state trie. A node never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub NonZeroU64);
+
+/// An event that the room holds together with its whole auth chain.
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub index: EventIndex,
+    pub pdu: Pdu,
+    /// The numbers of [`Pdu::authorizers`].
+    pub auth: Vec<EventIndex>,
+}
+
+impl Event {
+    /// The event as a part of some state, if it is a state event.
+    pub fn entry(&self) -> Option<Entry> {
+        let (hash, membership) = (self.hash(), self.membership());
+        Some(Entry { slot: self.slot()?, event: self.index, hash, membership })
+    }
+}
+
+impl std::ops::Deref for Event {
+    type Target = Pdu;
+
+    fn deref(&self) -> &Pdu {
+        &self.pdu
+    }
+}
+
+/// One room's events and state nodes. Asking for a number that was never given out is an error.
+pub trait Graph {
+    type Error;
+
+    fn event(&self, index: EventIndex) -> Result<Arc<Event>, Self::Error>;
+
+    fn node(&self, id: NodeId) -> Result<Arc<Node>, Self::Error>;
+
+    /// Some of the state events that cite `cited` as an auth event: the first few above `after`,
+    /// in ascending order. An empty answer means that there are no more.
+    fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Self::Error>;
+}
+
+/// A graph in which new states can be made.
+pub trait GraphMut: Graph {
+    fn add_node(&mut self, node: Node) -> NodeId;
+}

@@ -1,0 +1,196 @@
+//! An event as servers exchange it.
+
+use ruma::{
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedUserId, RoomId, UInt, UserId, canonical_json::redact_in_place, events::TimelineEventType,
+    signatures::sign_event,
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::{EventHash, Identity, Malformed, Membership, RoomVersion, Slot};
+
+/// A well-formed event whose signatures were checked, or that this server signed or vouches for.
+///
+/// It says nothing about whether the event is authorized.
+#[derive(Clone, Debug)]
+pub struct Pdu {
+    id: OwnedEventId,
+    hash: EventHash,
+    room_id: OwnedRoomId,
+    json: Box<RawValue>,
+    fields: Fields,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Fields {
+    room_id: Option<OwnedRoomId>,
+    sender: OwnedUserId,
+    #[serde(rename = "type")]
+    kind: TimelineEventType,
+    state_key: Option<String>,
+    content: Box<RawValue>,
+    prev_events: Vec<OwnedEventId>,
+    auth_events: Vec<OwnedEventId>,
+    depth: UInt,
+    origin_server_ts: MilliSecondsSinceUnixEpoch,
+}
+
+impl Pdu {
+    /// Brings back an event that was checked before it was stored.
+    pub fn from_storage(hash: EventHash, json: String) -> Result<Self, Malformed> {
+        Self::new(hash, RawValue::from_string(json)?)
+    }
+
+    pub(crate) fn from_object(
+        hash: EventHash,
+        object: &CanonicalJsonObject,
+    ) -> Result<Self, Malformed> {
+        Self::new(hash, to_raw_value(object)?)
+    }
+
+    fn new(hash: EventHash, json: Box<RawValue>) -> Result<Self, Malformed> {
+        let fields: Fields = serde_json::from_str(json.get())?;
+        let id = hash.event_id();
+        // From version 12, the create event names the room by its own ID.
+        let room_id = match &fields.room_id {
+            Some(room_id) => room_id.clone(),
+            None => id.as_str().replacen('$', "!", 1).try_into().map_err(Malformed::because)?,
+        };
+        Ok(Self { id, hash, room_id, json, fields })
+    }
+
+    pub fn id(&self) -> &EventId {
+        &self.id
+    }
+
+    pub fn hash(&self) -> EventHash {
+        self.hash
+    }
+
+    pub fn room_id(&self) -> &RoomId {
+        &self.room_id
+    }
+
+    pub fn sender(&self) -> &UserId {
+        &self.fields.sender
+    }
+
+    pub fn kind(&self) -> &TimelineEventType {
+        &self.fields.kind
+    }
+
+    pub fn state_key(&self) -> Option<&str> {
+        self.fields.state_key.as_deref()
+    }
+
+    pub fn content(&self) -> &RawValue {
+        &self.fields.content
+    }
+
+    pub fn prev_events(&self) -> &[OwnedEventId] {
+        &self.fields.prev_events
+    }
+
+    pub fn auth_events(&self) -> &[OwnedEventId] {
+        &self.fields.auth_events
+    }
+
+    /// The sender's claim: good for ordering work, never for a verdict.
+    pub fn depth(&self) -> u64 {
+        self.fields.depth.into()
+    }
+
+    pub fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
+        self.fields.origin_server_ts
+    }
+
+    /// Canonical JSON with signatures and without `unsigned`, ready for a peer.
+    pub fn json(&self) -> &RawValue {
+        &self.json
+    }
+
+    pub fn to_object(&self) -> CanonicalJsonObject {
+        serde_json::from_str(self.json.get()).expect("it was canonical when it was checked")
+    }
+
+    /// The content as `T`, if it has that shape.
+    pub fn content_as<T: DeserializeOwned>(&self) -> Option<T> {
+        serde_json::from_str(self.content().get()).ok()
+    }
+
+    /// Where the event goes in the state, if it is a state event.
+    pub fn slot(&self) -> Option<Slot> {
+        Some(Slot::new(&self.kind().to_string(), self.state_key()?))
+    }
+
+    /// What an `m.room.member` state event makes of its target.
+    pub fn membership(&self) -> Option<Membership> {
+        #[derive(Deserialize)]
+        struct Content {
+            membership: Membership,
+        }
+        let is_member = *self.kind() == TimelineEventType::RoomMember && self.state_key().is_some();
+        is_member.then(|| self.content_as::<Content>())?.map(|content| content.membership)
+    }
+
+    /// The user whom an `m.room.member` state event is about.
+    pub fn target(&self) -> Option<&UserId> {
+        self.state_key().filter(|_| *self.kind() == TimelineEventType::RoomMember)?.try_into().ok()
+    }
+
+    /// The event that this one asks to redact.
+    pub fn redacts(&self, version: RoomVersion) -> Option<OwnedEventId> {
+        #[derive(Deserialize)]
+        struct Redaction {
+            redacts: OwnedEventId,
+        }
+        if *self.kind() != TimelineEventType::RoomRedaction {
+            return None;
+        }
+        let in_content = version.rules().redaction.content_field_redacts;
+        let holder = if in_content { self.content() } else { self.json() };
+        serde_json::from_str::<Redaction>(holder.get()).ok().map(|redaction| redaction.redacts)
+    }
+
+    /// Every event needed to authorize this one: its `auth_events`, and from version 12 the
+    /// create event that the room ID implies.
+    pub fn authorizers(&self, version: RoomVersion) -> Vec<OwnedEventId> {
+        let implied = version.rules().authorization.room_create_event_id_as_room_id
+            && *self.kind() != TimelineEventType::RoomCreate;
+        let create = implied.then(|| self.room_id.as_str().replacen('!', "$", 1).try_into().ok());
+        self.auth_events().iter().cloned().chain(create.flatten()).collect()
+    }
+
+    /// The same event, stripped to what its ID and signatures cover.
+    pub fn redacted(&self, version: RoomVersion) -> Self {
+        self.edited(|object| redact_in_place(object, &version.rules().redaction, None).is_ok())
+    }
+
+    /// The same event with our signature added, as invites and restricted joins need.
+    pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
+        let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
+        self.edited(|object| {
+            // Whatever a peer wrote under our name must not get in the way of the real thing.
+            if let Some(signatures) = object.get_mut("signatures").and_then(|s| s.as_object_mut()) {
+                signatures.remove(name);
+            }
+            sign_event(name, &identity.key_pair, object, rules).is_ok()
+        })
+    }
+
+    fn edited(&self, edit: impl FnOnce(&mut CanonicalJsonObject) -> bool) -> Self {
+        let mut object = self.to_object();
+        assert!(edit(&mut object), "a checked event has the fields that ruma asks for");
+        Self::from_object(self.hash, &object).expect("the edit keeps the required fields")
+    }
+
+    /// The `room_id` field, which a version 12 create event must not have.
+    pub(crate) fn stated_room_id(&self) -> Option<&RoomId> {
+        self.fields.room_id.as_deref()
+    }
+
+    pub(crate) fn owned_id(&self) -> &OwnedEventId {
+        &self.id
+    }
+}

@@ -1,0 +1,144 @@
+//! The auth difference and the conflicted subgraph, without listing any whole auth chain.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::conflict::Conflict;
+use crate::{EventIndex, Graph};
+
+/// The events in some inputs' auth chains but not in all. As in Synapse, a state's chain
+/// includes its own events (ruling 2).
+///
+/// Walks down from the conflicted events, newest first, noting which inputs reach each event,
+/// and stops once everything left is reached by all. What the unconflicted state reaches is
+/// reached by all.
+pub(super) fn auth_difference<G: Graph>(
+    graph: &G,
+    conflict: &Conflict<'_>,
+) -> Result<Vec<EventIndex>, G::Error> {
+    let mut frontier = Frontier::new(conflict.inputs());
+    for (input, event) in conflict.holdings() {
+        frontier.reach(event, &BTreeSet::from([input]));
+    }
+    let conflicted = conflict.events();
+    let mut unconflicted = UnconflictedChain { graph, conflict, known: HashMap::new() };
+    let mut difference = Vec::new();
+    while let Some((event, mut inputs)) = frontier.pop() {
+        // A conflicted event is replayed either way, so the search is spared for it.
+        if inputs.len() < conflict.inputs() && !conflicted.contains(&event) {
+            if unconflicted.contains(event)? {
+                inputs.extend(0..conflict.inputs());
+            } else {
+                difference.push(event);
+            }
+        }
+        graph.event(event)?.auth.iter().for_each(|&cited| frontier.reach(cited, &inputs));
+    }
+    Ok(difference)
+}
+
+/// Events still to visit, with the inputs that reach them.
+struct Frontier {
+    inputs: usize,
+    reached: BTreeMap<EventIndex, BTreeSet<usize>>,
+    /// How many are not reached by every input.
+    open: usize,
+}
+
+impl Frontier {
+    fn new(inputs: usize) -> Self {
+        Self { inputs, reached: BTreeMap::new(), open: 0 }
+    }
+
+    fn reach(&mut self, event: EventIndex, by: &BTreeSet<usize>) {
+        let reached = self.reached.entry(event).or_default();
+        let is_open = |reached: &BTreeSet<usize>| (1..self.inputs).contains(&reached.len());
+        self.open -= usize::from(is_open(reached));
+        reached.extend(by);
+        self.open += usize::from(is_open(reached));
+    }
+
+    fn pop(&mut self) -> Option<(EventIndex, BTreeSet<usize>)> {
+        let (event, reached) = (self.open > 0).then(|| self.reached.pop_last())??;
+        self.open -= usize::from(reached.len() < self.inputs);
+        Some((event, reached))
+    }
+}
+
+/// The auth chain of the unconflicted state: nearly the whole room, so it is never listed.
+/// Instead we search upwards from the event in question for one that is in that state.
+struct UnconflictedChain<'a, G> {
+    graph: &'a G,
+    conflict: &'a Conflict<'a>,
+    known: HashMap<EventIndex, bool>,
+}
+
+/// An event on the search's path, and how far its citers have been tried.
+struct Step {
+    event: EventIndex,
+    untried: std::vec::IntoIter<EventIndex>,
+    last_tried: EventIndex,
+}
+
+impl<G: Graph> UnconflictedChain<'_, G> {
+    fn contains(&mut self, event: EventIndex) -> Result<bool, G::Error> {
+        let mut path: Vec<Step> = Vec::new();
+        let mut next = Some(event);
+        while let Some(event) = next {
+            match self.known.get(&event) {
+                Some(false) => {}
+                None if !self.is_in_state(event)? => {
+                    path.push(Step { event, untried: Vec::new().into_iter(), last_tried: event });
+                }
+                _ => {
+                    self.known.extend(path.iter().map(|step| (step.event, true)));
+                    return Ok(true);
+                }
+            }
+            next = self.advance(&mut path)?;
+        }
+        Ok(false)
+    }
+
+    /// The next citer to try, backing out of the events that have none left.
+    fn advance(&mut self, path: &mut Vec<Step>) -> Result<Option<EventIndex>, G::Error> {
+        while let Some(step) = path.last_mut() {
+            if step.untried.len() == 0 {
+                step.untried = self.graph.citers(step.event, step.last_tried)?.into_iter();
+            }
+            if let Some(citer) = step.untried.next() {
+                step.last_tried = citer;
+                return Ok(Some(citer));
+            }
+            self.known.insert(step.event, false);
+            path.pop();
+        }
+        Ok(None)
+    }
+
+    fn is_in_state(&self, event: EventIndex) -> Result<bool, G::Error> {
+        let Some(slot) = self.graph.event(event)?.slot() else { return Ok(false) };
+        Ok(self.conflict.unconflicted(self.graph, slot)?.is_some_and(|entry| entry.event == event))
+    }
+}
+
+/// The events on a path of auth events from one conflicted event to another.
+pub(super) fn conflicted_subgraph<G: Graph>(
+    graph: &G,
+    conflicted: &BTreeSet<EventIndex>,
+) -> Result<BTreeSet<EventIndex>, G::Error> {
+    let Some(&oldest) = conflicted.first() else { return Ok(BTreeSet::new()) };
+    let mut ancestors = Vec::new();
+    let mut frontier = conflicted.clone();
+    while let Some(index) = frontier.pop_last() {
+        let event = graph.event(index)?;
+        frontier.extend(event.auth.iter().filter(|&&cited| cited > oldest));
+        ancestors.push(event);
+    }
+    let mut subgraph = conflicted.clone();
+    for event in ancestors.iter().rev() {
+        if event.auth.iter().any(|cited| subgraph.contains(cited)) {
+            subgraph.insert(event.index);
+        }
+    }
+    Ok(subgraph)
+}

@@ -1,0 +1,43 @@
+//! State resolution, versions 2 and 2.1, in time proportional to how the states differ.
+
+mod conflict;
+mod difference;
+mod order;
+mod replay;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashSet;
+
+use self::conflict::Conflict;
+use crate::{GraphMut, RoomVersion, State};
+
+/// Resolves `states` into one, which is one of them whenever it has the same entries.
+pub fn resolve<G: GraphMut>(
+    graph: &mut G,
+    version: RoomVersion,
+    states: &[State],
+) -> Result<State, G::Error> {
+    // Oldest first, so that of several equal states everyone comes to use the same root.
+    let mut sorted = states.to_vec();
+    sorted.sort_unstable();
+    sorted.dedup();
+    let (mut distinct, mut digests) = (Vec::new(), HashSet::new());
+    for state in sorted {
+        if digests.insert(state.digest(graph)?) {
+            distinct.push(state);
+        }
+    }
+    if distinct.len() < 2 {
+        return Ok(distinct.pop().unwrap_or(State::EMPTY));
+    }
+
+    let conflict = Conflict::between(graph, &distinct)?;
+    let mut full_conflicted_set = conflict.events();
+    full_conflicted_set.extend(difference::auth_difference(graph, &conflict)?);
+    if version.resolution().consider_conflicted_state_subgraph {
+        full_conflicted_set.extend(difference::conflicted_subgraph(graph, &conflict.events())?);
+    }
+    let replayed = replay::replay(graph, version, &conflict, &full_conflicted_set)?;
+    conflict.settle(graph, replayed)
+}

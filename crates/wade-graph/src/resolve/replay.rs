@@ -1,0 +1,70 @@
+//! The iterative auth checks.
+//!
+//! ruma's `resolve` has this loop too, but with its own reading of power-level changes built in.
+//! A change that Synapse accepts would be accepted on receipt and then lost in the next merge.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use ruma::events::StateEventType;
+
+use super::{conflict::Conflict, order};
+use crate::{AuthEvents, Entry, Event, EventIndex, Graph, RoomVersion, Slot};
+
+/// Replays the full conflicted set, and gives the events that passed last in each slot.
+pub(super) fn replay<G: Graph>(
+    graph: &G,
+    version: RoomVersion,
+    conflict: &Conflict<'_>,
+    full_conflicted_set: &BTreeSet<EventIndex>,
+) -> Result<HashMap<Slot, Entry>, G::Error> {
+    let load = |&index| Ok((index, graph.event(index)?));
+    let mut events = full_conflicted_set.iter().map(load).collect::<Result<_, _>>()?;
+    let mut replay = Replay { graph, version, conflict, passed: HashMap::new() };
+
+    replay.apply(order::take_power_events(graph, version, &mut events)?)?;
+    let power_levels = replay.get(Slot::of(StateEventType::RoomPowerLevels))?;
+    replay.apply(order::by_mainline(graph, power_levels.map(|entry| entry.event), events)?)?;
+    Ok(replay.passed)
+}
+
+struct Replay<'a, G> {
+    graph: &'a G,
+    version: RoomVersion,
+    conflict: &'a Conflict<'a>,
+    passed: HashMap<Slot, Entry>,
+}
+
+impl<G: Graph> Replay<'_, G> {
+    fn get(&self, slot: Slot) -> Result<Option<Entry>, G::Error> {
+        match self.passed.get(&slot) {
+            Some(&entry) => Ok(Some(entry)),
+            None if self.version.resolution().begin_iterative_auth_checks_with_empty_state_map => {
+                Ok(None)
+            }
+            None => self.conflict.unconflicted(self.graph, slot),
+        }
+    }
+
+    fn apply(&mut self, events: Vec<Arc<Event>>) -> Result<(), G::Error> {
+        for event in events {
+            let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(self.version)) else {
+                continue;
+            };
+            let cited = AuthEvents::load(self.graph, &event.auth)?;
+            let mut state = Vec::new();
+            for slot in slots {
+                state.extend(match self.get(slot)? {
+                    Some(entry) => Some(self.graph.event(entry.event)?),
+                    None => cited.in_slot(slot).cloned(),
+                });
+            }
+            if AuthEvents::from_iter(state).check(self.version, &event).is_ok() {
+                self.passed.insert(entry.slot, entry);
+            }
+        }
+        Ok(())
+    }
+}
