@@ -1,0 +1,27 @@
+//! What Wade keeps.
+//!
+//! Every table is described once, in SQL that SQLite and PostgreSQL share, above the small
+//! [`Database`] trait. Reads are blocking methods of [`Store`]. Writes are methods of [`Batch`],
+//! and a batch is visible to nobody until it is on disk (ruling 8).
+//!
+//! This crate knows what the records are, and never what they mean for a room or a user.
+
+mod batch;
+mod commit;
+mod database;
+mod error;
+pub mod rooms;
+mod schema;
+mod sqlite;
+mod store;
+mod value;
+
+pub use self::{
+    batch::Batch,
+    commit::StreamPosition,
+    database::{Database, Transaction},
+    error::{Error, Result},
+    sqlite::Sqlite,
+    store::Store,
+    value::Value,
+};

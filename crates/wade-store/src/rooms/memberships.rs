@@ -1,0 +1,109 @@
+//! Which rooms each of our own users has to do with.
+
+use ruma::{
+    EventId, OwnedEventId, OwnedRoomId, RoomId, UserId, events::AnyStrippedStateEvent, serde::Raw,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use wade_graph::Membership;
+
+use super::Mark;
+use crate::{
+    Batch, Result, Store, StreamPosition,
+    value::{Packed, column_type, params},
+};
+
+#[derive(Clone, Debug)]
+pub struct MembershipRecord {
+    pub room_id: OwnedRoomId,
+    pub membership: Membership,
+    /// `None` if a correction took the user's only member event out of the state.
+    pub event_id: Option<OwnedEventId>,
+    pub outside: Option<Outside>,
+    /// Where the room stood when the user last stopped being joined.
+    pub departure: Option<Mark>,
+    /// When the user's member event last changed.
+    pub position: StreamPosition,
+}
+
+/// A member event that reached us outside the room's graph: an invite, a knock, or their end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outside {
+    pub pdu: Box<RawValue>,
+    pub stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
+}
+
+column_type!(Outside as Text:
+    |outside| serde_json::to_string(&outside).expect("it is made of JSON"),
+    |json| serde_json::from_str(&json).ok());
+
+type Columns = (
+    OwnedRoomId,
+    Packed<Membership>,
+    Option<OwnedEventId>,
+    Option<Outside>,
+    Option<Packed<Mark>>,
+    StreamPosition,
+);
+
+fn record(columns: Columns) -> MembershipRecord {
+    let (room_id, Packed(membership), event_id, outside, departure, position) = columns;
+    let departure = departure.map(|Packed(mark)| mark);
+    MembershipRecord { room_id, membership, event_id, outside, departure, position }
+}
+
+impl Store {
+    pub fn memberships(&self, user: &UserId) -> Result<Vec<MembershipRecord>> {
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position
+                   FROM memberships WHERE user_id = ?1";
+        Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
+    }
+
+    pub fn membership(&self, user: &UserId, room: &RoomId) -> Result<Option<MembershipRecord>> {
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position
+                   FROM memberships WHERE user_id = ?1 AND room_id = ?2";
+        Ok(self.row(sql, params![user, room])?.map(record))
+    }
+}
+
+impl Batch {
+    /// Records what the room's state says. An event already known from outside is not news.
+    pub fn set_membership(
+        &mut self,
+        user: &UserId,
+        room: &RoomId,
+        membership: Membership,
+        event: Option<&EventId>,
+        departure: Option<Mark>,
+    ) {
+        self.push_at_position(
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6)
+             ON CONFLICT (user_id, room_id) DO UPDATE SET
+                membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
+                departure = COALESCE(excluded.departure, memberships.departure),
+                position = CASE WHEN memberships.event_id = excluded.event_id
+                    THEN memberships.position ELSE excluded.position END",
+            params![user, room, Packed(membership), event, departure.map(Packed)],
+        );
+    }
+
+    /// Nobody outside the room's graph can end a join.
+    pub fn set_outside_membership(
+        &mut self,
+        user: &UserId,
+        room: &RoomId,
+        membership: Membership,
+        event: &EventId,
+        outside: Outside,
+    ) {
+        self.push_at_position(
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7)
+             ON CONFLICT (user_id, room_id) DO UPDATE SET
+                membership = excluded.membership, event_id = excluded.event_id,
+                outside = excluded.outside, position = excluded.position
+             WHERE memberships.membership <> ?6
+                AND memberships.event_id IS DISTINCT FROM excluded.event_id",
+            params![user, room, Packed(membership), event, outside, Packed(Membership::Join)],
+        );
+    }
+}

@@ -1,0 +1,57 @@
+//! Clients' transaction IDs, saved in the same commit as the events that they made.
+
+use ruma::{OwnedDeviceId, OwnedTransactionId, OwnedUserId};
+use wade_graph::EventIndex;
+
+use super::{RoomNumber, index_of};
+use crate::{Batch, Result, Store, value::params};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ClientTransaction {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    /// The rest of the request's path: the same ID on another endpoint is another request.
+    pub scope: String,
+    pub id: OwnedTransactionId,
+}
+
+impl Store {
+    pub fn event_of_transaction(
+        &self,
+        room: RoomNumber,
+        made_by: &ClientTransaction,
+    ) -> Result<Option<EventIndex>> {
+        let ClientTransaction { user, device, scope, id } = made_by.clone();
+        let key = self.value(
+            "SELECT key FROM client_transactions
+             WHERE room = ?1 AND user_id = ?2 AND device_id = ?3 AND scope = ?4 AND transaction_id = ?5",
+            params![room, user, device, scope, id],
+        )?;
+        Ok(key.map(index_of))
+    }
+
+    pub fn transaction_of_event(
+        &self,
+        room: RoomNumber,
+        event: EventIndex,
+    ) -> Result<Option<ClientTransaction>> {
+        let sql = "SELECT user_id, device_id, scope, transaction_id FROM client_transactions WHERE key = ?1";
+        let row = self.row(sql, params![room.key(event.0)])?;
+        Ok(row.map(|(user, device, scope, id)| ClientTransaction { user, device, scope, id }))
+    }
+}
+
+impl Batch {
+    pub fn add_transaction(
+        &mut self,
+        room: RoomNumber,
+        event: EventIndex,
+        made_by: ClientTransaction,
+    ) {
+        let ClientTransaction { user, device, scope, id } = made_by;
+        self.push(
+            "INSERT INTO client_transactions VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
+            params![room.key(event.0), room, user, device, scope, id],
+        );
+    }
+}

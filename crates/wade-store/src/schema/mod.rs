@@ -1,0 +1,31 @@
+//! The versioned schema. A database's version is the number of scripts that it has run.
+
+use crate::{
+    Database, Error, Result,
+    value::{Row, params},
+};
+
+/// Only ever added to: a released script has already run on somebody's disk.
+const SCRIPTS: &[&str] = &[
+    // One script a line, in the order in which they run.
+    include_str!("stream.sql"),
+    include_str!("rooms.sql"),
+];
+
+pub(crate) fn migrate(database: &impl Database) -> Result<()> {
+    database.transaction(&mut |transaction| {
+        transaction.define("CREATE TABLE IF NOT EXISTS migrations (version INTEGER PRIMARY KEY)")
+    })?;
+    let mut versions = database.query("SELECT COUNT(*) FROM migrations", &[])?;
+    let (found,): (u64,) = Row::read(versions.pop().unwrap_or_default())?;
+    let known = SCRIPTS.len() as u64;
+    if found > known {
+        return Err(Error::TooNew { found, known });
+    }
+    database.transaction(&mut |transaction| {
+        (1..=known).zip(SCRIPTS).skip(found as usize).try_for_each(|(version, script)| {
+            transaction.define(script)?;
+            transaction.execute("INSERT INTO migrations VALUES (?1)", &params![version])
+        })
+    })
+}

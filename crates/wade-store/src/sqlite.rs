@@ -1,0 +1,133 @@
+//! SQLite in WAL mode: one connection that writes, and a few that read beside it.
+
+use std::path::{Path, PathBuf};
+
+use parking_lot::{Condvar, Mutex};
+use rusqlite::{
+    Connection, ErrorCode, ToSql, TransactionBehavior, ffi, params_from_iter,
+    types::{Assign, ValueRef},
+};
+
+use crate::{Database, Error, Result, Transaction, Value};
+
+const MAX_READERS: usize = 4;
+
+const WRITER_SETTINGS: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA fullfsync = ON;
+    PRAGMA cache_size = -16384;
+    PRAGMA temp_store = MEMORY;
+    PRAGMA wal_autocheckpoint = 4096;
+    PRAGMA journal_size_limit = 33554432;";
+
+// Any commit empties a reader's cache, so a large one would only hold memory.
+const READER_SETTINGS: &str = "
+    PRAGMA query_only = ON;
+    PRAGMA cache_size = -1024;";
+
+pub struct Sqlite {
+    path: PathBuf,
+    writer: Mutex<Connection>,
+    /// The readers not in use. `None` is one that has not been needed yet.
+    readers: Mutex<Vec<Option<Connection>>>,
+    reader_returned: Condvar,
+}
+
+impl Sqlite {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self {
+            path: path.to_owned(),
+            writer: Mutex::new(connect(path, WRITER_SETTINGS)?),
+            readers: Mutex::new((0..MAX_READERS).map(|_| None).collect()),
+            reader_returned: Condvar::new(),
+        })
+    }
+
+    fn with_reader<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let mut idle = self.readers.lock();
+        self.reader_returned.wait_while(&mut idle, |idle| idle.is_empty());
+        let mut reader = idle.pop().flatten();
+        drop(idle);
+
+        let outcome = match &reader {
+            Some(reader) => read(reader),
+            None => connect(&self.path, READER_SETTINGS).and_then(|new| read(reader.insert(new))),
+        };
+        self.readers.lock().push(reader);
+        self.reader_returned.notify_one();
+        outcome
+    }
+}
+
+fn connect(path: &Path, settings: &str) -> Result<Connection> {
+    let connection = Connection::open(path)?;
+    connection.execute_batch(settings)?;
+    connection.set_prepared_statement_cache_capacity(128);
+    Ok(connection)
+}
+
+impl Database for Sqlite {
+    fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.with_reader(|reader| {
+            let mut statement = reader.prepare_cached(sql)?;
+            let columns = statement.column_count();
+            let read = |row: &rusqlite::Row<'_>| {
+                (0..columns).map(|column| owned(row.get_ref(column)?)).collect()
+            };
+            statement.query_and_then(params_from_iter(params), read)?.collect()
+        })
+    }
+
+    fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let mut transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        work(&mut transaction)?;
+        Ok(transaction.commit()?)
+    }
+}
+
+impl Transaction for rusqlite::Transaction<'_> {
+    fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()> {
+        self.prepare_cached(sql)?.execute(params_from_iter(params))?;
+        Ok(())
+    }
+
+    fn define(&mut self, script: &'static str) -> Result<()> {
+        Ok(self.execute_batch(script)?)
+    }
+}
+
+impl ToSql for Value {
+    fn to_sql(&self, param: Assign<'_>) -> rusqlite::Result<()> {
+        match self {
+            Self::Null => param.assign_null(),
+            Self::Integer(n) => n.to_sql(param),
+            Self::Text(text) => text.to_sql(param),
+            Self::Blob(bytes) => bytes.to_sql(param),
+        }
+    }
+}
+
+fn owned(value: ValueRef<'_>) -> Result<Value> {
+    Ok(match value {
+        ValueRef::Null => Value::Null,
+        ValueRef::Integer(n) => Value::Integer(n),
+        ValueRef::Text(text) => str::from_utf8(text).map_err(Error::damaged)?.into(),
+        ValueRef::Blob(bytes) => bytes.into(),
+        ValueRef::Real(_) => return Err(Error::damaged("no column holds a fraction")),
+    })
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        const DUPLICATE: [i32; 2] =
+            [ffi::SQLITE_CONSTRAINT_PRIMARYKEY, ffi::SQLITE_CONSTRAINT_UNIQUE];
+        match error.sqlite_error().map(|cause| (cause.code, cause.extended_code)) {
+            Some((_, code)) if DUPLICATE.contains(&code.get()) => Self::Conflict,
+            Some((ErrorCode::DiskFull, _)) => Self::Full,
+            Some((ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase, _)) => Self::damaged(error),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The handle through which everything is read and written.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    Batch, Database, Error, Result, Sqlite, StreamPosition, Value,
+    commit::{Committer, QUEUE_LIMIT, Request},
+    schema,
+    value::{Column, Row},
+};
+
+/// Cheap to clone. Each table's module adds the methods that read it, and they all block:
+/// from async code, call them inside [`Self::read`].
+#[derive(Clone)]
+pub struct Store {
+    database: Arc<dyn Database>,
+    durable: Arc<AtomicU64>,
+    commits: mpsc::Sender<Request>,
+}
+
+impl Store {
+    /// Opens the SQLite database in `folder`, creating it if need be.
+    pub fn open_in(folder: &Path) -> Result<Self> {
+        Self::new(Sqlite::open(&folder.join("wade.sqlite"))?)
+    }
+
+    /// Brings the schema up to date and starts committing.
+    pub fn new(database: impl Database) -> Result<Self> {
+        schema::migrate(&database)?;
+        let (commits, requests) = mpsc::channel(QUEUE_LIMIT);
+        let store = Self { database: Arc::new(database), durable: Arc::default(), commits };
+        let position = store.value("SELECT position FROM stream", vec![])?;
+        let position = position.ok_or_else(|| Error::damaged("the stream position is missing"))?;
+        store.durable.store(position, Ordering::Release);
+
+        let Self { database, durable, .. } = store.clone();
+        std::thread::Builder::new()
+            .name("commit".to_owned())
+            .spawn(move || Committer { database, durable }.run(requests))
+            .map_err(|error| Error::Failed(error.to_string()))?;
+        Ok(store)
+    }
+
+    /// Every batch up to this position is durable and can be read.
+    pub fn position(&self) -> StreamPosition {
+        StreamPosition(self.durable.load(Ordering::Acquire))
+    }
+
+    /// Returns once the batch is on disk.
+    pub async fn commit(&self, batch: Batch) -> Result<StreamPosition> {
+        let (reply, outcome) = oneshot::channel();
+        self.commits.send((batch, reply)).await.map_err(stopped)?;
+        outcome.await.map_err(stopped)?
+    }
+
+    /// [`Self::commit`] for threads that may block.
+    pub fn commit_blocking(&self, batch: Batch) -> Result<StreamPosition> {
+        let (reply, outcome) = oneshot::channel();
+        self.commits.blocking_send((batch, reply)).map_err(stopped)?;
+        outcome.blocking_recv().map_err(stopped)?
+    }
+
+    /// Runs blocking reads away from the async threads.
+    pub async fn read<T: Send + 'static, E: From<Error> + Send + 'static>(
+        &self,
+        read: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let store = self.clone();
+        let outcome = tokio::task::spawn_blocking(move || read(&store)).await;
+        outcome.map_err(|error| Error::Failed(error.to_string()))?
+    }
+
+    pub(crate) fn rows<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<R>> {
+        self.database.query(sql, &params)?.into_iter().map(R::read).collect()
+    }
+
+    /// The first row, if there is one.
+    pub(crate) fn row<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Option<R>> {
+        Ok(self.rows(sql, params)?.into_iter().next())
+    }
+
+    /// The rows of a query with one column.
+    pub(crate) fn values<C: Column>(
+        &self,
+        sql: &'static str,
+        params: Vec<Value>,
+    ) -> Result<Vec<C>> {
+        Ok(self.rows(sql, params)?.into_iter().map(|(value,)| value).collect())
+    }
+
+    pub(crate) fn value<C: Column>(
+        &self,
+        sql: &'static str,
+        params: Vec<Value>,
+    ) -> Result<Option<C>> {
+        Ok(self.row(sql, params)?.map(|(value,)| value))
+    }
+}
+
+fn stopped<E>(_: E) -> Error {
+    Error::Failed("the thread that commits has stopped".to_owned())
+}

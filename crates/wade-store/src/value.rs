@@ -1,0 +1,142 @@
+//! Values on their way into and out of columns.
+
+use ruma::{
+    DeviceId, EventId, OwnedDeviceId, OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName,
+    OwnedTransactionId, OwnedUserId, RoomAliasId, RoomId, ServerName, TransactionId, UserId,
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Value {
+    Null,
+    Integer(i64),
+    Text(String),
+    Blob(Vec<u8>),
+}
+
+/// The parameters of a statement, from anything that converts to a [`Value`].
+macro_rules! params {
+    ($($param:expr),* $(,)?) => { vec![$($crate::Value::from($param)),*] };
+}
+pub(crate) use params;
+
+pub(crate) trait Column: Sized {
+    /// `None` if the column does not hold what the schema promises.
+    fn read(value: Value) -> Option<Self>;
+}
+
+/// A tuple of columns.
+pub(crate) trait Row: Sized {
+    fn read(values: Vec<Value>) -> Result<Self>;
+}
+
+/// A record that SQL never looks inside, kept as one compact blob. Its layout is part of the
+/// schema: changing a type that is packed needs a migration.
+pub(crate) struct Packed<T>(pub(crate) T);
+
+impl<T: Serialize> From<Packed<T>> for Value {
+    fn from(Packed(record): Packed<T>) -> Self {
+        Self::Blob(postcard::to_stdvec(&record).expect("records are plain data"))
+    }
+}
+
+impl<T: DeserializeOwned> Column for Packed<T> {
+    fn read(value: Value) -> Option<Self> {
+        postcard::from_bytes(&<Vec<u8> as Column>::read(value)?).ok().map(Self)
+    }
+}
+
+impl<T: Into<Self>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, Into::into)
+    }
+}
+
+impl<T: Column> Column for Option<T> {
+    fn read(value: Value) -> Option<Self> {
+        if value == Value::Null { Some(None) } else { T::read(value).map(Some) }
+    }
+}
+
+/// Lets a type be a parameter and a column, given its conversions to and from a [`Value`]'s case.
+macro_rules! column {
+    ($type:ty as $case:ident: $write:expr, $read:expr) => {
+        impl From<$type> for $crate::Value {
+            fn from(value: $type) -> Self {
+                let write: fn($type) -> _ = $write;
+                Self::$case(write(value))
+            }
+        }
+
+        impl $crate::value::Column for $type {
+            fn read(value: $crate::Value) -> Option<Self> {
+                let $crate::Value::$case(inner) = value else { return None };
+                Some(inner).and_then($read)
+            }
+        }
+    };
+}
+pub(crate) use column as column_type;
+
+column!(i64 as Integer: |n| n, Some);
+column!(u64 as Integer: |n| n.try_into().unwrap_or(i64::MAX), |n| n.try_into().ok());
+column!(u32 as Integer: i64::from, |n| n.try_into().ok());
+column!(bool as Integer: i64::from, |n| Some(n != 0));
+column!(String as Text: |text| text, Some);
+column!(Vec<u8> as Blob: |bytes| bytes, Some);
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.to_owned())
+    }
+}
+
+impl From<&[u8]> for Value {
+    fn from(bytes: &[u8]) -> Self {
+        Self::Blob(bytes.to_vec())
+    }
+}
+
+macro_rules! identifiers {
+    ($($borrowed:ty, $owned:ty;)*) => {$(
+        column!($owned as Text: |id| id.to_string(), |text| text.as_str().try_into().ok());
+
+        impl From<&$borrowed> for Value {
+            fn from(id: &$borrowed) -> Self {
+                id.as_str().into()
+            }
+        }
+    )*};
+}
+
+identifiers! {
+    DeviceId, OwnedDeviceId;
+    EventId, OwnedEventId;
+    RoomAliasId, OwnedRoomAliasId;
+    RoomId, OwnedRoomId;
+    ServerName, OwnedServerName;
+    TransactionId, OwnedTransactionId;
+    UserId, OwnedUserId;
+}
+
+fn next<T: Column>(values: &mut impl Iterator<Item = Value>) -> Result<T> {
+    let value = values.next().and_then(T::read);
+    value.ok_or_else(|| Error::Damaged(format!("a column is not a {}", std::any::type_name::<T>())))
+}
+
+macro_rules! rows {
+    () => {};
+    ($first:ident $($rest:ident)*) => {
+        impl<$first: Column, $($rest: Column),*> Row for ($first, $($rest,)*) {
+            fn read(values: Vec<Value>) -> Result<Self> {
+                let values = &mut values.into_iter();
+                Ok((next::<$first>(values)?, $(next::<$rest>(values)?,)*))
+            }
+        }
+        rows!($($rest)*);
+    };
+}
+
+rows!(A B C D E F G H);
