@@ -1,0 +1,129 @@
+//! Reading an answer's body, decompressed and no larger than the caller allows.
+
+use std::{
+    fs::File,
+    io::{self, Seek, Write},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use flate2::write::GzDecoder;
+use http::{HeaderMap, Response, header::CONTENT_ENCODING};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use tokio::{task, time};
+
+use crate::Error;
+
+/// How much of a spooled body must arrive within each stall timeout. Counting any byte as progress
+/// would let a peer trickle for ever.
+const SPOOL_STEP: usize = 256 * 1024;
+
+pub(crate) async fn read(
+    response: Response<Incoming>,
+    max_bytes: u64,
+) -> Result<Response<Bytes>, Error> {
+    let (head, mut body) = response.into_parts();
+    let mut decoder = Decoder::new(&head.headers, Vec::new(), max_bytes)?;
+    while let Some(chunk) = next_chunk(&mut body).await? {
+        decoder.write(&chunk)?;
+    }
+    Ok(Response::from_parts(head, decoder.finish()?.into()))
+}
+
+/// Writes the body to `file`, and returns that rewound.
+pub(crate) async fn spool(
+    response: Response<Incoming>,
+    file: File,
+    max_bytes: u64,
+    stall: Duration,
+) -> Result<File, Error> {
+    let (head, mut body) = response.into_parts();
+    let mut decoder = Decoder::new(&head.headers, file, max_bytes)?;
+    loop {
+        let step = time::timeout(stall, next_step(&mut body)).await.or(Err(Error::TimedOut))??;
+        if step.is_empty() {
+            let mut file = blocking(|| decoder.finish()).await?;
+            return file.rewind().map(|()| file).map_err(Error::Local);
+        }
+        decoder = blocking(move || decoder.write(&step).map(|()| decoder)).await?;
+    }
+}
+
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    task::spawn_blocking(work).await.map_err(Error::local)?
+}
+
+async fn next_step(body: &mut Incoming) -> Result<Vec<u8>, Error> {
+    let mut step = Vec::new();
+    while step.len() < SPOOL_STEP
+        && let Some(chunk) = next_chunk(body).await?
+    {
+        step.extend_from_slice(&chunk);
+    }
+    Ok(step)
+}
+
+async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Error> {
+    let frame = body.frame().await.transpose().map_err(Error::unreachable)?;
+    Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+}
+
+enum Decoder<W: Write> {
+    Identity(Capped<W>),
+    Gzip(Box<GzDecoder<Capped<W>>>),
+}
+
+impl<W: Write> Decoder<W> {
+    fn new(headers: &HeaderMap, sink: W, max_bytes: u64) -> Result<Self, Error> {
+        let capped = Capped { sink, room: max_bytes };
+        match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
+            None | Some(b"identity") => Ok(Self::Identity(capped)),
+            Some(b"gzip" | b"x-gzip") => Ok(Self::Gzip(Box::new(GzDecoder::new(capped)))),
+            Some(_) => Err(Error::bad_answer("unknown content encoding")),
+        }
+    }
+
+    fn write(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        match self {
+            Self::Identity(capped) => capped.write_all(chunk),
+            Self::Gzip(gzip) => gzip.write_all(chunk),
+        }
+        .map_err(blame)
+    }
+
+    fn finish(self) -> Result<W, Error> {
+        match self {
+            Self::Identity(capped) => Ok(capped.sink),
+            Self::Gzip(gzip) => Ok(gzip.finish().map_err(blame)?.sink),
+        }
+    }
+}
+
+/// Only the disk fails with an operating system's error; every other is the answer's fault.
+fn blame(error: io::Error) -> Error {
+    match error.raw_os_error() {
+        Some(_) => Error::Local(error),
+        None => Error::bad_answer(error),
+    }
+}
+
+/// Sits after decompression, where a small body that expands without end is caught.
+struct Capped<W> {
+    sink: W,
+    room: u64,
+}
+
+impl<W: Write> Write for Capped<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let room = self.room.checked_sub(bytes.len() as u64);
+        self.room = room.ok_or_else(|| io::Error::other("the body is too large"))?;
+        self.sink.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.sink.flush()
+    }
+}

@@ -1,0 +1,132 @@
+//! Opening one HTTPS connection.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use http::{HeaderValue, Request, Response, header};
+use http_body_util::Full;
+use hyper::{body::Incoming, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName as CertificateName;
+use tokio::{net::TcpStream, sync::Semaphore, time};
+use tokio_rustls::TlsConnector;
+
+use crate::{
+    Error, Settings, SetupError,
+    address::AddressPolicy,
+    dns::{Dns, ip_literal},
+    tls,
+};
+
+/// For TCP and TLS together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The head start that each address has over the next (RFC 8305).
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+
+/// Leaves most of a process's 20,000 files to incoming connections.
+pub(crate) const MAX_CONNECTIONS: usize = 8192;
+
+/// Hyper's default lets each connection's buffer grow to 400 KiB, and keeps it while idle.
+const MAX_BUFFER: usize = 64 * 1024;
+
+/// Where to connect, and whom to expect there.
+pub(crate) struct Route {
+    pub(crate) addresses: Vec<SocketAddr>,
+    /// The name or IP literal that the certificate must be valid for.
+    pub(crate) host: String,
+    /// The `Host` header: `host`, and the port if the name had one.
+    pub(crate) authority: String,
+}
+
+pub(crate) struct Connector {
+    pub(crate) dns: Dns,
+    policy: AddressPolicy,
+    tls: TlsConnector,
+    sockets: Arc<Semaphore>,
+}
+
+impl Connector {
+    pub(crate) fn new(settings: &Settings) -> Result<Self, SetupError> {
+        Ok(Self {
+            dns: Dns::new(settings.name_servers.clone()),
+            policy: AddressPolicy::allowing(settings.allow_ips.clone()),
+            tls: tls::connector(&settings.extra_ca)?,
+            sockets: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+        })
+    }
+
+    pub(crate) async fn connect(&self, route: Route) -> Result<Connection, Error> {
+        let authority = HeaderValue::try_from(route.authority).map_err(Error::unreachable)?;
+        let name = match ip_literal(&route.host) {
+            Some(ip) => CertificateName::from(ip),
+            None => CertificateName::try_from(route.host).map_err(Error::unreachable)?,
+        };
+
+        let socket = self.sockets.clone().acquire_owned().await.map_err(Error::local)?;
+        let secured = async {
+            let tcp = self.first_to_accept(&route.addresses).await?;
+            tcp.set_nodelay(true).map_err(Error::unreachable)?;
+            self.tls.connect(name, tcp).await.map_err(Error::unreachable)
+        };
+        let stream = time::timeout(CONNECT_TIMEOUT, secured).await.or(Err(Error::TimedOut))??;
+
+        let (sender, driver) = http1::Builder::new()
+            .max_buf_size(MAX_BUFFER)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(Error::unreachable)?;
+        tokio::spawn(async move {
+            // Whoever is waiting for an answer hears of a failure through `sender`.
+            driver.await.ok();
+            drop(socket);
+        });
+        Ok(Connection { sender, authority })
+    }
+
+    /// Every connection is opened here, so the policy sees the very address that is dialled.
+    async fn first_to_accept(&self, addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
+        let mut failure = Error::unreachable(match addresses {
+            [] => "it has no address".to_owned(),
+            [first, ..] => format!("{} is private and not in federation.allow_ips", first.ip()),
+        });
+        let mut untried = addresses.iter().filter(|address| self.policy.permits(address.ip()));
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            attempts.extend(untried.next().map(TcpStream::connect));
+            match time::timeout(ATTEMPT_DELAY, attempts.next()).await {
+                Ok(Some(Ok(stream))) => return Ok(stream),
+                Ok(Some(Err(error))) => failure = Error::unreachable(error),
+                Ok(None) => return Err(failure),
+                Err(_still_trying) => {}
+            }
+        }
+    }
+}
+
+/// An HTTP/1.1 connection, which closes when it and any answer being read from it are dropped.
+pub(crate) struct Connection {
+    sender: http1::SendRequest<Full<Bytes>>,
+    authority: HeaderValue,
+}
+
+impl Connection {
+    pub(crate) fn is_open(&self) -> bool {
+        !self.sender.is_closed()
+    }
+
+    pub(crate) async fn send(
+        &mut self,
+        mut request: Request<Bytes>,
+    ) -> Result<Response<Incoming>, Error> {
+        const USER_AGENT: &str = concat!("Wade/", env!("CARGO_PKG_VERSION"));
+
+        let headers = request.headers_mut();
+        headers.insert(header::HOST, self.authority.clone());
+        headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
+        headers.insert(header::ACCEPT_ENCODING, HeaderValue::from_static("gzip"));
+        self.sender.ready().await.map_err(Error::unreachable)?;
+        self.sender.send_request(request.map(Full::new)).await.map_err(Error::unreachable)
+    }
+}

@@ -1,0 +1,94 @@
+//! Address and SRV look-ups.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::OnceLock,
+    time::Duration,
+};
+
+use hickory_resolver::{
+    TokioResolver,
+    config::{LookupIpStrategy, NameServerConfig, ResolverConfig},
+    net::{NetError, runtime::TokioRuntimeProvider},
+    proto::rr::{RData, rdata::SRV},
+};
+
+use crate::Error;
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// More targets than this are a way to make us query and connect, not a way to be reached.
+const MAX_SRV_TARGETS: usize = 8;
+
+pub(crate) struct Dns {
+    name_servers: Vec<SocketAddr>,
+    resolver: OnceLock<TokioResolver>,
+}
+
+impl Dns {
+    /// Asks `name_servers`, or the system's if there are none.
+    pub(crate) fn new(name_servers: Vec<SocketAddr>) -> Self {
+        Self { name_servers, resolver: OnceLock::new() }
+    }
+
+    /// The addresses of `host`, which may be an IP literal.
+    pub(crate) async fn addresses(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, Error> {
+        if let Some(ip) = ip_literal(host) {
+            return Ok(vec![SocketAddr::new(ip, port)]);
+        }
+        let lookup = async { self.resolver()?.lookup_ip(host).await };
+        let found =
+            lookup.await.map_err(|e| Error::unreachable(format!("cannot resolve {host}: {e}")))?;
+        Ok(found.iter().map(|ip| SocketAddr::new(ip, port)).collect())
+    }
+
+    /// The targets of `service` at `host`, in the order to try them.
+    ///
+    /// A failed look-up counts as finding none: the certificate decides whether we arrived.
+    pub(crate) async fn services(&self, service: &str, host: &str) -> Vec<SRV> {
+        let lookup = async { self.resolver()?.srv_lookup(format!("{service}._tcp.{host}.")).await };
+        let Ok(found) = lookup.await else { return Vec::new() };
+        let records = found.answers().iter().filter_map(|record| match &record.data {
+            RData::SRV(srv) => Some(srv.clone()),
+            _ => None,
+        });
+        in_order_of_preference(records)
+    }
+
+    fn resolver(&self) -> Result<&TokioResolver, NetError> {
+        if let Some(resolver) = self.resolver.get() {
+            return Ok(resolver);
+        }
+        let mut builder = if self.name_servers.is_empty() {
+            TokioResolver::builder_tokio()?
+        } else {
+            let servers = self.name_servers.iter().map(name_server).collect();
+            let config = ResolverConfig::from_name_servers(servers);
+            TokioResolver::builder_with_config(config, TokioRuntimeProvider::default())
+        };
+        builder.options_mut().timeout = QUERY_TIMEOUT;
+        builder.options_mut().ip_strategy = LookupIpStrategy::Ipv4AndIpv6;
+        let resolver = builder.build()?;
+        Ok(self.resolver.get_or_init(|| resolver))
+    }
+}
+
+fn name_server(address: &SocketAddr) -> NameServerConfig {
+    let mut server = NameServerConfig::udp_and_tcp(address.ip());
+    server.connections.iter_mut().for_each(|connection| connection.port = address.port());
+    server
+}
+
+/// RFC 2782: lowest priority first, and within a priority at random, in proportion to weight.
+fn in_order_of_preference(records: impl Iterator<Item = SRV>) -> Vec<SRV> {
+    // The least of several exponential draws belongs to each with a chance proportional to its rate.
+    let draw = |srv: &SRV| -rand::random::<f64>().ln() / (f64::from(srv.weight) + 0.01);
+    let mut drawn: Vec<_> = records.map(|srv| (draw(&srv), srv)).collect();
+    drawn.sort_by(|(x, a), (y, b)| a.priority.cmp(&b.priority).then(x.total_cmp(y)));
+    drawn.into_iter().map(|(_, srv)| srv).take(MAX_SRV_TARGETS).collect()
+}
+
+/// The address that `host` spells, in the brackets of a server name or URL if it is IPv6.
+pub(crate) fn ip_literal(host: &str) -> Option<IpAddr> {
+    host.trim_start_matches('[').trim_end_matches(']').parse().ok()
+}

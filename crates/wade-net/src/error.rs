@@ -1,0 +1,101 @@
+//! The ways in which a request fails, kept apart because each calls for a different response.
+
+use std::{fmt, io, path::PathBuf, time::Duration};
+
+use bytes::Bytes;
+use http::{HeaderMap, StatusCode, header::RETRY_AFTER};
+use serde::Deserialize;
+
+/// Why a request brought no usable answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// No connection could be made, or it broke.
+    #[error("unreachable: {0}")]
+    Unreachable(String),
+    /// The server may or may not have acted on the request.
+    #[error("timed out")]
+    TimedOut,
+    /// The server answered with a status other than success.
+    #[error("{0}")]
+    Refused(Refusal),
+    /// The server claimed success, but its answer is malformed or too large.
+    #[error("bad answer: {0}")]
+    BadAnswer(String),
+    /// The fault is ours: the request could not be encoded, or its answer not written down.
+    #[error("local failure: {0}")]
+    Local(#[source] io::Error),
+}
+
+impl Error {
+    /// The server's own word, if it gave one.
+    pub fn refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn unreachable(cause: impl fmt::Display) -> Self {
+        Self::Unreachable(cause.to_string())
+    }
+
+    pub(crate) fn bad_answer(cause: impl fmt::Display) -> Self {
+        Self::BadAnswer(cause.to_string())
+    }
+
+    pub(crate) fn local(cause: impl fmt::Display) -> Self {
+        Self::Local(io::Error::other(cause.to_string()))
+    }
+}
+
+/// An answer with a status other than success.
+#[derive(Clone, Debug)]
+pub struct Refusal {
+    pub status: StatusCode,
+    /// Absent when the body is not a Matrix error, as when a proxy answered.
+    pub errcode: Option<String>,
+    pub message: Option<String>,
+    pub retry_after: Option<Duration>,
+    pub body: Bytes,
+}
+
+impl Refusal {
+    pub(crate) fn new(status: StatusCode, headers: &HeaderMap, body: Bytes) -> Self {
+        #[derive(Default, Deserialize)]
+        struct Fields {
+            errcode: Option<String>,
+            error: Option<String>,
+            retry_after_ms: Option<u64>,
+        }
+
+        let fields: Fields = serde_json::from_slice(&body).unwrap_or_default();
+        let retry_after = headers
+            .get(RETRY_AFTER)
+            .and_then(|value| value.to_str().ok()?.parse().ok())
+            .map(Duration::from_secs)
+            .or(fields.retry_after_ms.map(Duration::from_millis))
+            // Callers add this to an instant, which a hostile value would overflow.
+            .map(|wait| wait.min(Duration::from_hours(24)));
+        Self { status, errcode: fields.errcode, message: fields.error, retry_after, body }
+    }
+
+    pub fn is(&self, errcode: &str) -> bool {
+        self.errcode.as_deref() == Some(errcode)
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "refused with status {}", self.status.as_u16())?;
+        [&self.errcode, &self.message].into_iter().flatten().try_for_each(|s| write!(f, ": {s}"))
+    }
+}
+
+/// Why the settings cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("cannot trust the certificate authority in {path}: {reason}")]
+    Authority { path: PathBuf, reason: String },
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}

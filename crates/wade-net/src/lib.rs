@@ -1,0 +1,48 @@
+//! Finds other homeservers and makes signed requests of them.
+//!
+//! This crate owns the way from a server name to an answer: discovery, the refusal of private
+//! addresses, TLS, the pool of connections, and the bounds on how long an answer may take and how
+//! large it may be. It never knows what a request means, and never decides when to try again.
+//!
+//! A [`Transport`] that has not been used costs nothing: the DNS resolver, the system's
+//! certificates and the task that closes idle connections all appear on first need.
+
+mod address;
+mod body;
+mod connect;
+mod discovery;
+mod dns;
+mod error;
+mod pool;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod transport;
+mod well_known;
+mod x_matrix;
+
+use std::{collections::HashMap, net::SocketAddr, path::PathBuf};
+
+pub use ipnet::IpNet;
+use ruma::OwnedServerName;
+
+pub use self::{
+    error::{Error, Refusal, SetupError},
+    transport::{FederationRequest, Limits, SpoolLimits, Transport},
+    x_matrix::XMatrix,
+};
+
+/// The operator's choices about outgoing federation traffic.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// PEM files of certificate authorities, trusted beside the system's.
+    pub extra_ca: Vec<PathBuf>,
+    /// Private and loopback ranges that may be contacted, which by default none may.
+    pub allow_ips: Vec<IpNet>,
+    /// Addresses to use in place of discovery. The certificate must still be the server name's.
+    pub hosts: HashMap<OwnedServerName, SocketAddr>,
+    /// DNS servers to ask in place of the system's.
+    pub name_servers: Vec<SocketAddr>,
+}

@@ -1,0 +1,145 @@
+use std::{
+    convert::Infallible,
+    future::pending,
+    io::{self, Write},
+    time::Duration,
+};
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes},
+    response::IntoResponse,
+    routing::{MethodRouter, any},
+};
+use flate2::{Compression, write::GzEncoder};
+use futures_util::{StreamExt, stream};
+use http::{StatusCode, header, request::Parts};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedServerName,
+    api::federation::{
+        authentication::XMatrix, discovery::get_server_version::v1::Request as Version,
+        transactions::send_transaction_message::v1::Request as Transaction,
+    },
+    serde::Base64,
+};
+use serde_json::json;
+
+use super::world::{World, host_header};
+use crate::{Error, Limits, SpoolLimits, Transport};
+
+const PATIENT: SpoolLimits = SpoolLimits {
+    first_byte: Duration::from_mins(1),
+    stall: Duration::from_mins(1),
+    max_bytes: 4 << 20,
+};
+
+async fn peer(answer: MethodRouter) -> (Transport, OwnedServerName) {
+    let world = World::new().await;
+    let site = world.authority.serve("127.0.0.1", Router::new().fallback_service(answer)).await;
+    (world.transport(), site.address.to_string().try_into().unwrap())
+}
+
+fn gzipped(body: &[u8]) -> impl IntoResponse + Clone + use<> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(body).unwrap();
+    ([(header::CONTENT_ENCODING, "gzip")], encoder.finish().unwrap())
+}
+
+#[tokio::test]
+async fn a_request_is_signed_over_its_target_and_body() {
+    let world = World::new().await;
+    let (seen, mut requests) = tokio::sync::mpsc::channel(1);
+    let record = move |head: Parts, body: Bytes| async move {
+        seen.send(http::Request::from_parts(head, body)).await.unwrap();
+        Json(json!({ "pdus": {} }))
+    };
+    let site = world.authority.serve("127.0.0.1", Router::new().fallback(record)).await;
+    let name: OwnedServerName = site.address.to_string().try_into().unwrap();
+
+    let us = &*world.identity.server_name;
+    let transaction = Transaction::new("a/b".into(), us.into(), MilliSecondsSinceUnixEpoch::now());
+    world.transport().send(&name, transaction).await.unwrap();
+
+    let request = requests.recv().await.unwrap();
+    let key = Base64::new(world.identity.key_pair.public_key().to_vec());
+    let keys = [(us.to_string(), [("ed25519:1".to_owned(), key)].into())].into();
+    let header = XMatrix::extract_from_http_headers(request.headers()).unwrap();
+    assert_eq!(header.destination.as_ref(), Some(&name));
+    header.verify_http_request(&request, &name, &keys).unwrap();
+}
+
+#[tokio::test]
+async fn requests_in_turn_share_one_connection() {
+    let world = World::new().await;
+    let (site, transport) = (world.homeserver("127.0.0.1").await, world.transport());
+    for _ in 0..5 {
+        host_header(&transport, &site.address.to_string()).await.unwrap();
+    }
+    assert_eq!(site.connections(), 1);
+}
+
+#[tokio::test]
+async fn a_server_that_closes_its_connections_loses_no_request() {
+    let (transport, name) = peer(any(([(header::CONNECTION, "close")], "{}"))).await;
+    for _ in 0..20 {
+        transport.send(&name, Version::new()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_keeps_its_status_code_and_wait() {
+    let body = json!({ "errcode": "M_LIMIT_EXCEEDED", "retry_after_ms": 1500 });
+    let (transport, name) = peer(any((StatusCode::TOO_MANY_REQUESTS, Json(body)))).await;
+
+    let error = transport.send(&name, Version::new()).await.unwrap_err();
+    let refusal = error.refusal().unwrap();
+    assert_eq!(refusal.status, 429);
+    assert!(refusal.is("M_LIMIT_EXCEEDED"));
+    assert_eq!(refusal.retry_after, Some(Duration::from_millis(1500)));
+}
+
+#[tokio::test]
+async fn malformed_json_is_a_bad_answer() {
+    let (transport, name) = peer(any("{")).await;
+    assert!(matches!(transport.send(&name, Version::new()).await, Err(Error::BadAnswer(_))));
+}
+
+#[tokio::test]
+async fn the_size_limit_counts_decompressed_bytes() {
+    let (transport, name) = peer(any(gzipped(&vec![b' '; 1 << 20]))).await;
+    let read = |max_bytes| {
+        transport.send_raw(&name, Version::new(), Limits { max_bytes, ..Limits::default() })
+    };
+    assert_eq!(read(1 << 20).await.unwrap().body().len(), 1 << 20);
+    assert!(matches!(read((1 << 20) - 1).await, Err(Error::BadAnswer(_))));
+}
+
+#[tokio::test]
+async fn a_silent_server_times_out() {
+    let (transport, name) = peer(any(pending::<()>)).await;
+    let limits = Limits { timeout: Duration::from_millis(50), ..Limits::default() };
+    let answer = transport.send_within(&name, Version::new(), limits).await;
+    assert!(matches!(answer, Err(Error::TimedOut)));
+}
+
+#[tokio::test]
+async fn a_large_answer_is_spooled_whole() {
+    let body: String = (0..400_000).map(|n| format!("{n},")).collect();
+    for answer in [any(body.clone()), any(gzipped(body.as_bytes()))] {
+        let (transport, name) = peer(answer).await;
+        let file = tempfile::tempfile().unwrap();
+        let file = transport.spool(&name, Version::new(), file, PATIENT).await.unwrap();
+        assert!(io::read_to_string(file).unwrap() == body);
+    }
+}
+
+#[tokio::test]
+async fn a_spooled_answer_that_stalls_times_out() {
+    let stalling = || async {
+        Body::from_stream(stream::iter([Ok::<_, Infallible>("{")]).chain(stream::pending()))
+    };
+    let (transport, name) = peer(any(stalling)).await;
+    let limits = SpoolLimits { stall: Duration::from_millis(50), ..PATIENT };
+    let answer = transport.spool(&name, Version::new(), tempfile::tempfile().unwrap(), limits);
+    assert!(matches!(answer.await, Err(Error::TimedOut)));
+}

@@ -1,0 +1,147 @@
+use std::net::Ipv4Addr;
+
+use axum::{Json, Router, response::Redirect, routing::get};
+use serde_json::json;
+
+use super::world::{World, host_header};
+use crate::{Error, testing::Site};
+
+const HOME: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const WELL_KNOWN: &str = "/.well-known/matrix/server";
+
+fn delegation(path: &str, delegate: &str) -> Router {
+    Router::new().route(path, get(Json(json!({ "m.server": delegate }))))
+}
+
+/// Makes `router` the website of `peer.example`.
+async fn website(world: &mut World, router: Router) -> Site {
+    world.address_record("peer.example", HOME);
+    let site = world.authority.serve("peer.example", router).await;
+    world.ports.https = site.port();
+    site
+}
+
+#[tokio::test]
+async fn an_ip_literal_is_dialled_as_it_is() {
+    let mut world = World::new().await;
+    let site = world.homeserver("127.0.0.1").await;
+    world.ports.federation = site.port();
+
+    for name in [&site.address.to_string(), "127.0.0.1"] {
+        assert_eq!(host_header(&world.transport(), name).await.unwrap(), name);
+    }
+}
+
+#[tokio::test]
+async fn an_explicit_port_leaves_no_room_for_delegation() {
+    let mut world = World::new().await;
+    let website = website(&mut world, delegation(WELL_KNOWN, "other.example:1")).await;
+    let name = format!("peer.example:{}", world.homeserver("peer.example").await.port());
+
+    assert_eq!(host_header(&world.transport(), &name).await.unwrap(), name);
+    assert_eq!(website.connections(), 0);
+}
+
+#[tokio::test]
+async fn a_delegate_is_found_through_redirects_and_remembered() {
+    let mut world = World::new().await;
+    world.address_record("matrix.example", HOME);
+    let delegate = format!("matrix.example:{}", world.homeserver("matrix.example").await.port());
+    let moved = delegation("/moved", &delegate).route(WELL_KNOWN, get(Redirect::to("/moved")));
+    let website = website(&mut world, moved).await;
+
+    let transport = world.transport();
+    let ask = || host_header(&transport, "peer.example");
+    let (first, second) = tokio::join!(ask(), ask());
+    assert_eq!([first.unwrap(), second.unwrap()], [delegate.as_str(); 2]);
+    assert_eq!(website.connections(), 2, "one for the redirect and one for its target");
+}
+
+#[tokio::test]
+async fn a_delegate_without_a_port_has_its_own_service_records() {
+    let mut world = World::new().await;
+    website(&mut world, delegation(WELL_KNOWN, "matrix.example")).await;
+    let site = world.homeserver("matrix.example").await;
+    world.service_record("_matrix._tcp.matrix.example", 0, site.port());
+
+    assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), "matrix.example");
+}
+
+#[tokio::test]
+async fn service_records_are_tried_by_priority_and_before_deprecated_ones() {
+    let world = World::new().await;
+    let (chosen, spare) =
+        (world.homeserver("peer.example").await, world.homeserver("peer.example").await);
+    world.service_record("_matrix._tcp.peer.example", 0, spare.port());
+    world.service_record("_matrix-fed._tcp.peer.example", 30, spare.port());
+    world.service_record("_matrix-fed._tcp.peer.example", 20, chosen.port());
+    world.service_record("_matrix-fed._tcp.peer.example", 10, 1);
+
+    assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), "peer.example");
+    assert_eq!(chosen.connections(), 1);
+}
+
+#[tokio::test]
+async fn a_useless_well_known_falls_back_to_the_default_port() {
+    let huge = json!({ "m.server": "other.example:1", "padding": "x".repeat(60_000) });
+    let useless = [
+        get(Redirect::to(WELL_KNOWN)),
+        get(Redirect::to("http://peer.example/")),
+        get("not json"),
+        get(Json(huge)),
+    ];
+    for answer in useless {
+        let mut world = World::new().await;
+        website(&mut world, Router::new().route(WELL_KNOWN, answer)).await;
+        world.ports.federation = world.homeserver("peer.example").await.port();
+
+        assert_eq!(host_header(&world.transport(), "peer.example").await.unwrap(), "peer.example");
+    }
+}
+
+#[tokio::test]
+async fn a_configured_address_must_still_hold_the_names_certificate() {
+    let mut world = World::new().await;
+    let site = world.homeserver("peer.example").await;
+    for name in ["peer.example", "impostor.example"] {
+        world.settings.hosts.insert(name.try_into().unwrap(), site.address);
+    }
+
+    let transport = world.transport();
+    assert_eq!(host_header(&transport, "peer.example").await.unwrap(), "peer.example");
+    let impostor = host_header(&transport, "impostor.example").await;
+    assert!(matches!(impostor, Err(Error::Unreachable(why)) if why.contains("not valid for")));
+}
+
+#[tokio::test]
+async fn a_certificate_from_an_unknown_authority_is_refused() {
+    let mut world = World::new().await;
+    let site = world.homeserver("127.0.0.1").await;
+    world.settings.extra_ca.clear();
+
+    let answer = host_header(&world.transport(), &site.address.to_string()).await;
+    assert!(matches!(answer, Err(Error::Unreachable(why)) if why.contains("UnknownIssuer")));
+}
+
+#[tokio::test]
+async fn a_name_that_resolves_to_a_private_address_is_never_dialled() {
+    let mut world = World::new().await;
+    let website = website(&mut world, Router::new()).await;
+    world.ports.federation = website.port();
+    world.settings.allow_ips.clear();
+
+    let answer = host_header(&world.transport(), "peer.example").await;
+    assert!(matches!(answer, Err(Error::Unreachable(why)) if why.contains("allow_ips")));
+    assert_eq!(website.connections(), 0);
+}
+
+#[tokio::test]
+async fn a_redirect_cannot_lead_to_a_private_address() {
+    let mut world = World::new().await;
+    let inside = tokio::net::TcpListener::bind("127.0.0.2:0").await.unwrap().into_std().unwrap();
+    let target = format!("https://{}/", inside.local_addr().unwrap());
+    website(&mut world, Router::new().route(WELL_KNOWN, get(Redirect::to(&target)))).await;
+
+    assert!(host_header(&world.transport(), "peer.example").await.is_err());
+    assert!(inside.accept().is_err(), "nobody connected");
+}

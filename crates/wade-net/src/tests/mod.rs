@@ -1,0 +1,5 @@
+//! The transport against real TLS listeners and a real DNS server, all on loopback.
+
+mod answers;
+mod discovery;
+mod world;

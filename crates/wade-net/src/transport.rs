@@ -1,0 +1,227 @@
+//! Sending one of ruma's federation requests to a server.
+
+use std::{fs::File, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{Request, Response, header::CONTENT_TYPE};
+use hyper::body::Incoming;
+use ruma::{
+    ServerName,
+    api::{
+        IncomingResponseExt, OutgoingBody, OutgoingRequest, auth_scheme::NoAuthentication,
+        federation::authentication::ServerSignatures, path_builder::SinglePath,
+    },
+};
+use tokio::time;
+use wade_graph::Identity;
+
+use crate::{
+    Error, Refusal, Settings, SetupError, body,
+    connect::{Connection, Connector},
+    discovery::{DefaultPorts, Discovery},
+    pool::{Pool, Turn},
+    x_matrix,
+};
+
+const MAX_REFUSAL_BYTES: u64 = 64 * 1024;
+
+/// Parsing more than this would hold up the other tasks on an async thread.
+const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
+
+/// What an answer that is read into memory may cost.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// From the call to the answer's last byte, discovery and connecting included.
+    pub timeout: Duration,
+    /// After decompression.
+    pub max_bytes: u64,
+}
+
+impl Default for Limits {
+    /// Room for a hundred events of the largest size.
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(30), max_bytes: 8 << 20 }
+    }
+}
+
+/// What an answer that is written to a file may cost. It may take any time while it keeps coming.
+#[derive(Clone, Copy, Debug)]
+pub struct SpoolLimits {
+    /// From the call to the answer's headers.
+    pub first_byte: Duration,
+    /// For each further 256 KiB.
+    pub stall: Duration,
+    /// After decompression.
+    pub max_bytes: u64,
+}
+
+/// Any request of the server-server API.
+pub trait FederationRequest:
+    OutgoingRequest<PathBuilder = SinglePath, Authentication: Scheme, IncomingResponse: Send>
+    + Send
+    + 'static
+{
+}
+
+impl<R> FederationRequest for R where
+    R: OutgoingRequest<PathBuilder = SinglePath, Authentication: Scheme, IncomingResponse: Send>
+        + Send
+        + 'static
+{
+}
+
+/// One of the API's two authentication schemes.
+pub trait Scheme {
+    const SIGNED: bool;
+}
+
+impl Scheme for NoAuthentication {
+    const SIGNED: bool = false;
+}
+
+impl Scheme for ServerSignatures {
+    const SIGNED: bool = true;
+}
+
+/// The way to every other server. Clones share their connections and caches.
+#[derive(Clone)]
+pub struct Transport(Arc<Shared>);
+
+struct Shared {
+    identity: Arc<Identity>,
+    connector: Arc<Connector>,
+    discovery: Discovery,
+    pool: Pool,
+}
+
+/// A successful answer whose body is still to be read, and what it occupies until then.
+struct Exchange {
+    response: Response<Incoming>,
+    connection: Connection,
+    turn: Turn,
+}
+
+impl Transport {
+    pub fn new(identity: Arc<Identity>, settings: Settings) -> Result<Self, SetupError> {
+        Self::with_ports(identity, settings, DefaultPorts::STANDARD)
+    }
+
+    pub(crate) fn with_ports(
+        identity: Arc<Identity>,
+        settings: Settings,
+        ports: DefaultPorts,
+    ) -> Result<Self, SetupError> {
+        let connector = Arc::new(Connector::new(&settings)?);
+        let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
+        Ok(Self(Arc::new(Shared { identity, connector, discovery, pool: Pool::new() })))
+    }
+
+    /// Sends `request` under the default [`Limits`].
+    pub async fn send<R: FederationRequest>(
+        &self,
+        server: &ServerName,
+        request: R,
+    ) -> Result<R::IncomingResponse, Error> {
+        self.send_within(server, request, Limits::default()).await
+    }
+
+    pub async fn send_within<R: FederationRequest>(
+        &self,
+        server: &ServerName,
+        request: R,
+        limits: Limits,
+    ) -> Result<R::IncomingResponse, Error> {
+        let (head, body) = self.send_raw(server, request, limits).await?.into_parts();
+        let size = body.len();
+        let parse = move || {
+            R::IncomingResponse::try_from_http_response(Response::from_parts(head, &body[..]))
+                .map_err(Error::bad_answer)
+        };
+        if size <= MAX_INLINE_PARSE_BYTES { parse() } else { body::blocking(parse).await }
+    }
+
+    /// Sends `request` and leaves a successful answer unparsed.
+    pub async fn send_raw(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        limits: Limits,
+    ) -> Result<Response<Bytes>, Error> {
+        let request = self.encode(server, request)?;
+        let answer = async {
+            let Exchange { response, connection, turn } = self.exchange(server, request).await?;
+            let response = body::read(response, limits.max_bytes).await?;
+            self.0.pool.keep(turn, connection);
+            Ok(response)
+        };
+        time::timeout(limits.timeout, answer).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Sends `request`, writes a successful answer's body into the empty `file`, and returns that
+    /// rewound.
+    pub async fn spool(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        file: File,
+        limits: SpoolLimits,
+    ) -> Result<File, Error> {
+        let exchange = self.exchange(server, self.encode(server, request)?);
+        let Exchange { response, connection, turn } =
+            time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
+        let file = body::spool(response, file, limits.max_bytes, limits.stall).await?;
+        self.0.pool.keep(turn, connection);
+        Ok(file)
+    }
+
+    fn encode<R: FederationRequest>(
+        &self,
+        server: &ServerName,
+        request: R,
+    ) -> Result<Request<Bytes>, Error> {
+        let request = request.try_into_http_request_inner("", ()).map_err(Error::local)?;
+        let (mut head, body) = request.into_parts();
+        head.headers.extend(body.content_type().map(|value| (CONTENT_TYPE, value)));
+        let body: Vec<u8> = body.try_into_buf().map_err(|error| Error::local(error.into()))?;
+        let mut request = Request::from_parts(head, body.into());
+        if R::Authentication::SIGNED {
+            x_matrix::sign(&mut request, &self.0.identity, server)?;
+        }
+        Ok(request)
+    }
+
+    async fn exchange(
+        &self,
+        server: &ServerName,
+        request: Request<Bytes>,
+    ) -> Result<Exchange, Error> {
+        let turn = self.0.pool.turn(server).await;
+        // A server may close an idle connection just as we use it. Every request of this API can
+        // be repeated safely, so that deserves a new connection rather than an error.
+        let (response, connection) = if let Some(mut connection) = turn.idle_connection()
+            && let Ok(response) = connection.send(request.clone()).await
+        {
+            (response, connection)
+        } else {
+            // Boxed so that the common request, on a kept connection, stays small.
+            let mut connection = Box::pin(self.connect(server)).await?;
+            (connection.send(request).await?, connection)
+        };
+
+        let status = response.status();
+        if status.is_success() {
+            return Ok(Exchange { response, connection, turn });
+        }
+        // The status is worth having even if the body cannot be read.
+        let answer = body::read(response, MAX_REFUSAL_BYTES).await;
+        if answer.is_ok() {
+            self.0.pool.keep(turn, connection);
+        }
+        let (head, body) = answer.unwrap_or_default().into_parts();
+        Err(Error::Refused(Refusal::new(status, &head.headers, body)))
+    }
+
+    async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {
+        self.0.connector.connect(self.0.discovery.route(server).await?).await
+    }
+}
