@@ -102,6 +102,17 @@ impl fmt::Display for MatrixError {
 
 impl std::error::Error for MatrixError {}
 
+impl From<wade_store::Error> for MatrixError {
+    fn from(error: wade_store::Error) -> Self {
+        let mut answer = Self::internal(&error);
+        if let wade_store::Error::Full = error {
+            answer.status = StatusCode::INSUFFICIENT_STORAGE;
+            answer.message = "The server's disk is full".to_owned();
+        }
+        answer
+    }
+}
+
 impl IntoResponse for MatrixError {
     fn into_response(self) -> Response {
         let mut body = self.fields;

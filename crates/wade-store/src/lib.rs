@@ -6,6 +6,7 @@
 //!
 //! This crate knows what the records are, and never what they mean for a room or a user.
 
+pub mod accounts;
 mod batch;
 mod commit;
 mod database;

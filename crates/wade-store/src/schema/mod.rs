@@ -9,6 +9,7 @@ use crate::{
 const SCRIPTS: &[&str] = &[
     // One script a line, in the order in which they run.
     include_str!("stream.sql"),
+    include_str!("accounts.sql"),
     include_str!("rooms.sql"),
 ];
 

@@ -1,0 +1,111 @@
+//! Starting and ending sessions.
+
+use std::sync::Arc;
+
+use http::Method;
+use ruma::{
+    OwnedDeviceId,
+    api::{
+        client::{
+            account::whoami::v3 as whoami,
+            session::{
+                get_login_types::v3::{self as get_login_types, LoginType, PasswordLoginType},
+                login::v3 as login,
+                logout::v3 as logout,
+                logout_all::v3 as logout_all,
+            },
+            uiaa::UserIdentifier,
+        },
+        error::ErrorCode,
+    },
+};
+use serde::Deserialize;
+use wade_http::{Anyone, Incoming, MatrixError, Result, Routes};
+
+use super::Accounts;
+use crate::{
+    rate_limit::{Address, Limiters},
+    services::Services,
+    session::{Session, Sessions},
+};
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes
+        .serve(login_types)
+        .serve_raw(Method::POST, "/_matrix/client/r0/login", login)
+        .serve_raw(Method::POST, "/_matrix/client/v3/login", login)
+        .serve(logout)
+        .serve(logout_all)
+        .serve(whoami)
+}
+
+async fn login_types(
+    (): (),
+    _: Anyone,
+    _: get_login_types::Request,
+) -> Result<get_login_types::Response> {
+    Ok(get_login_types::Response::new(vec![LoginType::Password(PasswordLoginType::new())]))
+}
+
+/// Ours rather than ruma's, whose parser panics on a body without a `type`.
+#[derive(Deserialize)]
+struct Login {
+    r#type: String,
+    identifier: Option<UserIdentifier>,
+    /// What `identifier` replaced, and clients still send.
+    user: Option<String>,
+    password: Option<String>,
+    device_id: Option<OwnedDeviceId>,
+    initial_device_display_name: Option<String>,
+}
+
+async fn login(
+    (accounts, sessions, limiters): (Arc<Accounts>, Sessions, Arc<Limiters>),
+    address: Address,
+    request: Incoming,
+) -> Result<login::Response> {
+    let login: Login = request.json()?;
+    if login.r#type != "m.login.password" {
+        return Err(MatrixError::bad_request(ErrorCode::Unknown, "Unknown login type"));
+    }
+    let name = match (login.identifier, login.user) {
+        (Some(UserIdentifier::Matrix(identifier)), _) => identifier.user,
+        (None, Some(user)) => user,
+        (Some(_), _) => return Err(MatrixError::forbidden("Log in with a username")),
+        (None, None) => return Err(MatrixError::missing_param("`identifier` is missing")),
+    };
+    let password =
+        login.password.ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
+
+    limiters.logins.admit(&address)?;
+    let user_id = accounts.identify(&name)?;
+    limiters.logins_to_account.admit(&user_id)?;
+    accounts.check_password(&user_id, password).await?;
+    let started =
+        sessions.start(&user_id, login.device_id, login.initial_device_display_name).await?;
+    Ok(login::Response::new(user_id, started.access_token, started.device_id))
+}
+
+async fn logout(
+    sessions: Sessions,
+    session: Session,
+    _: logout::Request,
+) -> Result<logout::Response> {
+    sessions.end(&session).await?;
+    Ok(logout::Response::new())
+}
+
+async fn logout_all(
+    sessions: Sessions,
+    session: Session,
+    _: logout_all::Request,
+) -> Result<logout_all::Response> {
+    sessions.end_all(&session.user_id).await?;
+    Ok(logout_all::Response::new())
+}
+
+async fn whoami((): (), session: Session, _: whoami::Request) -> Result<whoami::Response> {
+    let mut response = whoami::Response::new(session.user_id, false);
+    response.device_id = Some(session.device_id);
+    Ok(response)
+}

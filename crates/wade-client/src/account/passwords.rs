@@ -1,0 +1,50 @@
+//! Hashing passwords, without letting a crowd of logins take the machine.
+
+use std::{sync::Arc, time::Duration};
+
+use argon2::{Argon2, PasswordHasher, PasswordVerifier, password_hash::phc::PasswordHash};
+use tokio::sync::Semaphore;
+use wade_http::{MatrixError, Result};
+
+/// Each hash takes a core and 19 MiB.
+const AT_ONCE: usize = 2;
+const MAX_WAITING: usize = 1024;
+const RETRY_WHEN_FULL: Duration = Duration::from_secs(5);
+
+pub(super) struct Passwords {
+    running: Arc<Semaphore>,
+    waiting: Semaphore,
+}
+
+impl Passwords {
+    pub(super) fn new() -> Self {
+        Self { running: Arc::new(Semaphore::new(AT_ONCE)), waiting: Semaphore::new(MAX_WAITING) }
+    }
+
+    pub(super) async fn hash(&self, password: String) -> Result<String> {
+        let hash = self.run(move || Argon2::default().hash_password(password.as_bytes())).await?;
+        Ok(hash.map_err(MatrixError::internal)?.to_string())
+    }
+
+    /// Takes as long without a hash as with one, so timing does not reveal who has a password.
+    pub(super) async fn matches(&self, password: String, hash: Option<String>) -> Result<bool> {
+        let Some(hash) = hash else {
+            return self.hash(password).await.map(|_| false);
+        };
+        let hash = PasswordHash::new(&hash).map_err(MatrixError::internal)?;
+        self.run(move || Argon2::default().verify_password(password.as_bytes(), &hash).is_ok())
+            .await
+    }
+
+    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        let _place =
+            self.waiting.try_acquire().map_err(|_| MatrixError::limit_exceeded(RETRY_WHEN_FULL))?;
+        let turn =
+            Arc::clone(&self.running).acquire_owned().await.map_err(MatrixError::internal)?;
+        let work = move || {
+            let _turn = turn;
+            work()
+        };
+        tokio::task::spawn_blocking(work).await.map_err(MatrixError::internal)
+    }
+}

@@ -1,0 +1,147 @@
+//! Registration by the users themselves.
+
+use std::sync::Arc;
+
+use rand::distr::{Alphanumeric, SampleString};
+use ruma::api::{
+    client::{
+        account::{
+            check_registration_token_validity::v1 as check_token,
+            get_username_availability::v3 as availability,
+            register::{RegistrationKind, v3 as register},
+        },
+        uiaa::{AuthData, AuthFlow, AuthType, UiaaInfo, UiaaResponse},
+    },
+    error::{ErrorKind, StandardErrorBody},
+};
+use subtle::ConstantTimeEq;
+use wade_http::{Anyone, MatrixError, Reply, Result, Routes};
+
+use super::Accounts;
+use crate::{
+    Settings,
+    rate_limit::{Address, Limiters},
+    services::Services,
+    session::Sessions,
+};
+
+/// Who may create an account.
+#[derive(Clone, Debug)]
+pub enum Registration {
+    Closed,
+    /// Whoever knows this token.
+    Token(String),
+    Open,
+}
+
+impl Registration {
+    /// The one stage of user-interactive authentication that leads to an account.
+    fn stage(&self) -> Result<AuthType> {
+        match self {
+            Self::Closed => Err(MatrixError::forbidden("Registration is closed")),
+            Self::Token(_) => Ok(AuthType::RegistrationToken),
+            Self::Open => Ok(AuthType::Dummy),
+        }
+    }
+
+    fn is_passed_by(&self, auth: &AuthData) -> bool {
+        match auth {
+            AuthData::RegistrationToken(auth) => self.has_token(&auth.token),
+            AuthData::Dummy(_) => matches!(self, Self::Open),
+            _ => false,
+        }
+    }
+
+    fn has_token(&self, guess: &str) -> bool {
+        matches!(self, Self::Token(token) if token.as_bytes().ct_eq(guess.as_bytes()).into())
+    }
+}
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(register).serve(availability).serve(check_token)
+}
+
+enum Outcome {
+    Registered(register::Response),
+    Challenged(UiaaInfo),
+}
+
+impl Reply for Outcome {
+    fn render(self) -> Result<axum::response::Response> {
+        match self {
+            Self::Registered(response) => response.render(),
+            Self::Challenged(challenge) => UiaaResponse::AuthResponse(challenge).render(),
+        }
+    }
+}
+
+async fn register(
+    (settings, accounts, sessions, limiters): (
+        Arc<Settings>,
+        Arc<Accounts>,
+        Sessions,
+        Arc<Limiters>,
+    ),
+    address: Address,
+    request: register::Request,
+) -> Result<Outcome> {
+    let stage = settings.registration.stage()?;
+    if request.kind != RegistrationKind::User {
+        return Err(MatrixError::forbidden("There are no guest accounts"));
+    }
+    limiters.registrations.admit(&address)?;
+    // Before the challenge, so that nobody passes it only to learn that the name is taken.
+    let user_id = accounts.available(&request.username.unwrap_or_else(random_word)).await?;
+    if !request.auth.as_ref().is_some_and(|auth| settings.registration.is_passed_by(auth)) {
+        return Ok(Outcome::Challenged(challenge(stage, request.auth.as_ref())));
+    }
+
+    accounts.create(&user_id, request.password).await?;
+    let mut response = register::Response::new(user_id);
+    if !request.inhibit_login {
+        let name = request.initial_device_display_name;
+        let started = sessions.start(&response.user_id, request.device_id, name).await?;
+        response.access_token = Some(started.access_token);
+        response.device_id = Some(started.device_id);
+    }
+    Ok(Outcome::Registered(response))
+}
+
+/// A flow of one stage has no progress to remember, so its session is a name and nothing more.
+fn challenge(stage: AuthType, attempt: Option<&AuthData>) -> UiaaInfo {
+    let mut challenge = UiaaInfo::new(vec![AuthFlow::new(vec![stage])]);
+    challenge.params = Some(
+        serde_json::value::to_raw_value(&serde_json::Map::new()).expect("an empty map is JSON"),
+    );
+    challenge.session =
+        Some(attempt.and_then(AuthData::session).map_or_else(random_word, Into::into));
+    if attempt.and_then(AuthData::auth_type).is_some() {
+        let error = StandardErrorBody::new(ErrorKind::Forbidden, "Authentication failed".into());
+        challenge.auth_error = Some(Box::new(error));
+    }
+    challenge
+}
+
+fn random_word() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 16)
+}
+
+async fn availability(
+    (settings, accounts): (Arc<Settings>, Arc<Accounts>),
+    _: Anyone,
+    request: availability::Request,
+) -> Result<availability::Response> {
+    settings.registration.stage()?;
+    accounts.available(&request.username).await?;
+    Ok(availability::Response::new(true))
+}
+
+async fn check_token(
+    (settings, limiters): (Arc<Settings>, Arc<Limiters>),
+    address: Address,
+    request: check_token::Request,
+) -> Result<check_token::Response> {
+    settings.registration.stage()?;
+    limiters.registrations.admit(&address)?;
+    Ok(check_token::Response::new(settings.registration.has_token(&request.token)))
+}

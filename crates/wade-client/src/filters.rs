@@ -1,0 +1,61 @@
+//! Filters that a user uploads once and then names in each sync.
+
+use ruma::{
+    UserId,
+    api::client::filter::{FilterDefinition, create_filter::v3 as create, get_filter::v3 as get},
+};
+use sha2::{Digest, Sha256};
+use wade_http::{MatrixError, Result, Routes};
+use wade_store::{Batch, Store};
+
+use crate::{services::Services, session::Session};
+
+pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(create).serve(get)
+}
+
+#[derive(Clone)]
+pub(crate) struct Filters {
+    store: Store,
+}
+
+impl Filters {
+    pub(crate) fn new(store: Store) -> Self {
+        Self { store }
+    }
+
+    /// Clients upload the same filter at every start. Naming it by its content keeps one copy.
+    async fn save(&self, user_id: &UserId, filter: &FilterDefinition) -> Result<String> {
+        let json = serde_json::to_string(filter).map_err(MatrixError::internal)?;
+        let filter_id = hex::encode(&Sha256::digest(&json)[..12]);
+        let mut batch = Batch::default();
+        batch.add_filter(user_id, &filter_id, json);
+        self.store.commit(batch).await?;
+        Ok(filter_id)
+    }
+
+    pub(crate) async fn load(
+        &self,
+        user_id: &UserId,
+        filter_id: String,
+    ) -> Result<FilterDefinition> {
+        let user_id = user_id.to_owned();
+        let json = self.store.read(move |store| store.filter(&user_id, &filter_id)).await?;
+        let json = json.ok_or_else(|| MatrixError::not_found("No such filter"))?;
+        serde_json::from_str(&json).map_err(MatrixError::internal)
+    }
+}
+
+async fn create(
+    filters: Filters,
+    session: Session,
+    request: create::Request,
+) -> Result<create::Response> {
+    session.require_own(&request.user_id)?;
+    Ok(create::Response::new(filters.save(&session.user_id, &request.filter).await?))
+}
+
+async fn get(filters: Filters, session: Session, request: get::Request) -> Result<get::Response> {
+    session.require_own(&request.user_id)?;
+    Ok(get::Response::new(filters.load(&session.user_id, request.filter_id).await?))
+}

@@ -1,0 +1,46 @@
+//! The client-server API.
+//!
+//! This crate owns accounts, sessions and the shape of everything a client sees. It never knows
+//! how an event is authorized, stored or sent to another server.
+
+mod account;
+mod discovery;
+mod filters;
+mod profile;
+mod push_rules;
+mod rate_limit;
+mod services;
+mod session;
+
+use axum::Router;
+use ruma::OwnedServerName;
+use wade_graph::RoomVersion;
+use wade_http::Routes;
+use wade_store::Store;
+
+use self::services::Services;
+pub use self::{account::Registration, rate_limit::RateLimits};
+
+/// Room for an event of 64 KiB written with every character escaped, and for a new room's state.
+const BODY_LIMIT: usize = 1024 * 1024;
+
+/// The operator's choices about clients.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub server_name: OwnedServerName,
+    pub registration: Registration,
+    /// Whoever knows this may create accounts, whatever `registration` says.
+    pub shared_secret: Option<String>,
+    pub default_room_version: RoomVersion,
+    pub rate_limits: RateLimits,
+}
+
+pub fn router(settings: Settings, store: Store) -> Router {
+    wade_http::allow_browsers(routes(Services::new(settings, store)).into_router())
+}
+
+fn routes(services: Services) -> Routes<Services> {
+    let areas =
+        [account::routes, discovery::routes, filters::routes, profile::routes, push_rules::routes];
+    areas.into_iter().fold(Routes::new(services, BODY_LIMIT), |routes, area| area(routes))
+}

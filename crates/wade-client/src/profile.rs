@@ -1,0 +1,110 @@
+//! Display names and avatars.
+
+use ruma::{
+    UserId,
+    api::client::profile::{
+        get_avatar_url::v3 as get_avatar_url, get_display_name::v3 as get_displayname,
+        get_profile::v3 as get_profile, set_avatar_url::v3 as set_avatar_url,
+        set_display_name::v3 as set_displayname,
+    },
+};
+use wade_http::{Anyone, Json, MatrixError, Result, Routes};
+use wade_store::{
+    Batch, Store,
+    accounts::{Profile, ProfileChange},
+};
+
+use crate::{services::Services, session::Session};
+
+/// Both go into every member event, which must stay far below the size limit.
+const MAX_DISPLAYNAME_CHARS: usize = 256;
+const MAX_AVATAR_URL_BYTES: usize = 1000;
+
+pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes
+        .serve(get_profile)
+        .serve(get_displayname)
+        .serve(get_avatar_url)
+        .serve(set_displayname)
+        .serve(set_avatar_url)
+}
+
+#[derive(Clone)]
+pub(crate) struct Profiles {
+    store: Store,
+}
+
+impl Profiles {
+    pub(crate) fn new(store: Store) -> Self {
+        Self { store }
+    }
+
+    pub(crate) async fn get(&self, user_id: &UserId) -> Result<Profile> {
+        let user_id = user_id.to_owned();
+        let profile = self.store.read(move |store| store.profile(&user_id)).await?;
+        profile.ok_or_else(|| MatrixError::not_found("No such user"))
+    }
+
+    pub(crate) async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
+        let too_long = match &change {
+            ProfileChange::Displayname(name) => {
+                name.as_ref().is_some_and(|name| name.chars().count() > MAX_DISPLAYNAME_CHARS)
+            }
+            ProfileChange::AvatarUrl(url) => {
+                url.as_ref().is_some_and(|url| url.as_str().len() > MAX_AVATAR_URL_BYTES)
+            }
+        };
+        if too_long {
+            return Err(MatrixError::invalid_param("That is too long for a profile"));
+        }
+        let mut batch = Batch::default();
+        batch.change_profile(user_id, change);
+        self.store.commit(batch).await?;
+        Ok(())
+    }
+}
+
+async fn get_profile(
+    profiles: Profiles,
+    _: Anyone,
+    request: get_profile::Request,
+) -> Result<Json<Profile>> {
+    Ok(Json(profiles.get(&request.user_id).await?))
+}
+
+async fn get_displayname(
+    profiles: Profiles,
+    _: Anyone,
+    request: get_displayname::Request,
+) -> Result<get_displayname::Response> {
+    Ok(get_displayname::Response::new(profiles.get(&request.user_id).await?.displayname))
+}
+
+async fn get_avatar_url(
+    profiles: Profiles,
+    _: Anyone,
+    request: get_avatar_url::Request,
+) -> Result<get_avatar_url::Response> {
+    Ok(get_avatar_url::Response::new(profiles.get(&request.user_id).await?.avatar_url))
+}
+
+async fn set_displayname(
+    profiles: Profiles,
+    session: Session,
+    request: set_displayname::Request,
+) -> Result<set_displayname::Response> {
+    session.require_own(&request.user_id)?;
+    let name = request.displayname.filter(|name| !name.is_empty());
+    profiles.change(&session.user_id, ProfileChange::Displayname(name)).await?;
+    Ok(set_displayname::Response::new())
+}
+
+async fn set_avatar_url(
+    profiles: Profiles,
+    session: Session,
+    request: set_avatar_url::Request,
+) -> Result<set_avatar_url::Response> {
+    session.require_own(&request.user_id)?;
+    profiles.change(&session.user_id, ProfileChange::AvatarUrl(request.avatar_url)).await?;
+    Ok(set_avatar_url::Response::new())
+}

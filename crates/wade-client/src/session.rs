@@ -1,0 +1,117 @@
+//! Access tokens, and the devices that they stand for.
+
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use http::StatusCode;
+use rand::distr::{Alphanumeric, SampleString};
+use ruma::{
+    DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId,
+    api::{
+        auth_scheme::{AccessToken, AuthScheme},
+        error::ErrorCode,
+    },
+};
+use sha2::{Digest, Sha256};
+use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_store::{Batch, Store, accounts::TokenHash};
+
+use crate::{rate_limit::Limiters, services::Services};
+
+/// A caller with a valid access token.
+#[derive(Clone, Debug)]
+pub(crate) struct Session {
+    pub user_id: OwnedUserId,
+    pub device_id: OwnedDeviceId,
+}
+
+impl Session {
+    /// For paths that name a user, who must be the caller.
+    pub(crate) fn require_own(&self, user_id: &UserId) -> Result<()> {
+        let own = self.user_id == user_id;
+        own.then_some(()).ok_or_else(|| MatrixError::forbidden("That belongs to another user"))
+    }
+}
+
+impl Satisfies<AccessToken> for Session {}
+
+impl Caller<Services> for Session {
+    async fn authenticate(request: &Incoming, services: &Services) -> Result<Self> {
+        let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
+            MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
+        })?;
+        let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
+        let session = sessions.find(&token).await?;
+        if !request.http().method().is_safe() {
+            limiters.changes.admit(&session.user_id)?;
+        }
+        Ok(session)
+    }
+}
+
+pub(crate) struct Started {
+    pub device_id: OwnedDeviceId,
+    pub access_token: String,
+}
+
+#[derive(Clone)]
+pub(crate) struct Sessions {
+    store: Store,
+}
+
+impl Sessions {
+    pub(crate) fn new(store: Store) -> Self {
+        Self { store }
+    }
+
+    /// Naming a device that the user already has ends its earlier session.
+    pub(crate) async fn start(
+        &self,
+        user_id: &UserId,
+        device_id: Option<OwnedDeviceId>,
+        display_name: Option<String>,
+    ) -> Result<Started> {
+        let started = Started {
+            device_id: device_id.unwrap_or_else(DeviceId::new),
+            access_token: format!("wade_{}", Alphanumeric.sample_string(&mut rand::rng(), 40)),
+        };
+        let name = display_name.map(|name| name.chars().take(ID_MAX_BYTES).collect());
+        let mut batch = Batch::default();
+        batch.log_in(user_id, &started.device_id, name, hash(&started.access_token));
+        self.store.commit(batch).await?;
+        Ok(started)
+    }
+
+    async fn find(&self, token: &str) -> Result<Session> {
+        let hash = hash(token);
+        let device = self.store.read(move |store| store.device_with_token(hash)).await?;
+        let (user_id, device_id) = device.ok_or_else(|| {
+            MatrixError::new(
+                StatusCode::UNAUTHORIZED,
+                ErrorCode::UnknownToken,
+                "Unknown access token",
+            )
+            .with_field("soft_logout", false)
+        })?;
+        Ok(Session { user_id, device_id })
+    }
+
+    pub(crate) async fn end(&self, session: &Session) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.remove_device(&session.user_id, &session.device_id);
+        self.store.commit(batch).await?;
+        Ok(())
+    }
+
+    pub(crate) async fn end_all(&self, user_id: &UserId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.remove_all_devices(user_id);
+        self.store.commit(batch).await?;
+        Ok(())
+    }
+}
+
+/// A copy of the database lets nobody in. Tokens are random, so a fast hash is enough.
+fn hash(token: &str) -> TokenHash {
+    TokenHash(Sha256::digest(token).into())
+}
