@@ -1,0 +1,63 @@
+//! A server's own things, opened from its data folder: who it is, and what it keeps.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rand::distr::{Alphanumeric, SampleString};
+use ruma::{
+    ServerName,
+    serde::{Base64, base64::Standard},
+};
+use wade_graph::Identity;
+use wade_store::{Batch, Store};
+
+use crate::data_dir::DataDir;
+
+const SIGNING_KEY_FILE: &str = "signing.key";
+
+pub(crate) struct Home {
+    pub identity: Arc<Identity>,
+    pub store: Store,
+    pub folder: DataDir,
+}
+
+impl Home {
+    pub(crate) async fn open(folder: DataDir, server_name: &ServerName) -> Result<Self> {
+        let path = folder.path().display().to_string();
+        let key = folder.secret(SIGNING_KEY_FILE, new_signing_key)?;
+        let identity = parse_signing_key(server_name, &key).with_context(|| {
+            format!("{path}/{SIGNING_KEY_FILE} is not `ed25519 VERSION SEED`, with a base64 seed")
+        })?;
+        let store = Store::open_in(folder.path())
+            .with_context(|| format!("cannot open the database in {path}"))?;
+
+        // Every user ID and signature in the database carries the name.
+        match store.owner()? {
+            Some(owner) => ensure!(
+                owner == server_name,
+                "the data folder {path} belongs to {owner}, and `server_name` cannot be changed"
+            ),
+            None => {
+                let mut batch = Batch::default();
+                batch.set_owner(server_name);
+                store.commit(batch).await?;
+            }
+        }
+        Ok(Self { identity: Arc::new(identity), store, folder })
+    }
+}
+
+/// In Synapse's format, so that a server can move to Wade and keep its key. The version is random
+/// because peers remember keys by it, even those of an earlier server with the same name.
+fn new_signing_key() -> String {
+    let version = Alphanumeric.sample_string(&mut rand::rng(), 8);
+    let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
+    format!("ed25519 {version} {seed}")
+}
+
+fn parse_signing_key(server_name: &ServerName, file: &str) -> Option<Identity> {
+    let words: Vec<_> = file.lines().next()?.split_whitespace().collect();
+    let ["ed25519", version, seed] = words[..] else { return None };
+    let seed = Base64::<Standard>::parse(seed).ok()?.into_inner().try_into().ok()?;
+    Some(Identity::from_seed(server_name.to_owned(), version.to_owned(), &seed))
+}

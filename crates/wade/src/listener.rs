@@ -1,0 +1,152 @@
+//! Accepts connections and serves HTTP on them until the server stops.
+
+use std::{convert::Infallible, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::{Router, response::IntoResponse};
+use http::StatusCode;
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use ruma::api::error::ErrorCode;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tower::ServiceExt;
+use wade_http::{MatrixError, RemoteAddress};
+
+use crate::settings::TlsFiles;
+
+/// Enough for every server of a large room to reconnect at once.
+const BACKLOG: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// This also ends idle connections. It is longer than peers keep theirs, so that they hang up
+/// first and never write a request into a connection that we are closing.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(330);
+/// Bounds a request's head, and what a connection buffers in each direction.
+const BUFFER_BYTES: usize = 128 * 1024;
+const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
+/// How long requests that change something may run on once the server is stopping.
+const GRACE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Listener {
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Listener {
+    pub(crate) fn bind(address: SocketAddr, tls: Option<TlsAcceptor>) -> Result<Self> {
+        let listen = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        };
+        Ok(Self { socket: listen().with_context(|| format!("cannot listen on {address}"))?, tls })
+    }
+
+    pub(crate) fn url(&self) -> Result<String> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        Ok(format!("{scheme}://{}", self.socket.local_addr()?))
+    }
+
+    /// Returns once `stop` has fired and the connections have ended or had their grace.
+    pub(crate) async fn serve(self, router: Router, stop: CancellationToken) {
+        let connections = TaskTracker::new();
+        while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
+            match accepted {
+                Ok((stream, remote)) => {
+                    let (router, stop) = (router.clone(), stop.child_token());
+                    let connection = Connection { remote, router, stop };
+                    connections.spawn(connection.open(stream, self.tls.clone()));
+                }
+                // Most likely out of files, which passes as connections end.
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
+                }
+            }
+        }
+        drop(self.socket);
+        connections.close();
+        if timeout(GRACE, connections.wait()).await.is_err() {
+            tracing::info!("cutting {} connections that are still busy", connections.len());
+        }
+    }
+}
+
+struct Connection {
+    remote: SocketAddr,
+    router: Router,
+    stop: CancellationToken,
+}
+
+impl Connection {
+    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+        let serve = async {
+            stream.set_nodelay(true)?;
+            match tls {
+                Some(tls) => {
+                    self.serve(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??).await
+                }
+                None => self.serve(stream).await,
+            }
+        };
+        if let Err(error) = serve.await {
+            tracing::debug!(remote = %self.remote, "a connection ended: {error}");
+        }
+    }
+
+    async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service_fn(|request| self.answer(request)));
+        let mut connection = pin!(connection);
+        if let Some(ended) = self.stop.run_until_cancelled(&mut connection).await {
+            return Ok(ended?);
+        }
+        connection.as_mut().graceful_shutdown();
+        Ok(connection.await?)
+    }
+
+    async fn answer(
+        &self,
+        mut request: http::Request<Incoming>,
+    ) -> Result<axum::response::Response, Infallible> {
+        request.extensions_mut().insert(RemoteAddress(self.remote));
+        // A long poll changes nothing, so there is no need to let it finish.
+        let interruptible = request.method().is_safe();
+        tokio::select! {
+            biased;
+            response = self.router.clone().oneshot(request) => response,
+            () = self.stop.cancelled(), if interruptible => {
+                let status = StatusCode::SERVICE_UNAVAILABLE;
+                Ok(MatrixError::new(status, ErrorCode::Unknown, "The server is stopping").into_response())
+            }
+        }
+    }
+}
+
+pub(crate) fn tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor> {
+    let certificates = CertificateDer::pem_file_iter(&files.certificates)
+        .and_then(Iterator::collect)
+        .with_context(|| {
+            format!("cannot read certificates from {}", files.certificates.display())
+        })?;
+    let key = PrivateKeyDer::from_pem_file(&files.key)
+        .with_context(|| format!("cannot read a private key from {}", files.key.display()))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(certificates, key)
+        .context("cannot use `federation.tls_cert` with `federation.tls_key`")?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,57 @@
+//! The `wade` command.
+//!
+//! It owns the settings, the data folder, the listeners and the wiring of the other crates. It
+//! never knows a rule of Matrix.
+
+mod data_dir;
+mod home;
+mod listener;
+mod process;
+mod serve;
+mod settings;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::settings::Settings;
+
+/// A Matrix homeserver that joins huge rooms in seconds.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// The settings file. Variables such as WADE_CLIENT__LISTEN override it, or stand in for it.
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run the server in the foreground, until SIGTERM.
+    Serve,
+}
+
+fn main() -> ExitCode {
+    match run(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(arguments: Arguments) -> Result<()> {
+    let settings = Settings::load(arguments.config.as_deref())?;
+    process::start_log(settings.log.clone());
+    let runtime = process::runtime()?;
+    let outcome = match arguments.command {
+        Command::Serve => runtime.block_on(serve::serve(settings)),
+    };
+    // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}

@@ -1,0 +1,54 @@
+//! What the server asks of the operating system: threads, open files, signals and a log.
+
+use std::{
+    io::{self, IsTerminal},
+    num::NonZero,
+    thread,
+    time::Duration,
+};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    runtime::{self, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+/// These threads only move bytes: signatures, rooms and the database run elsewhere. More would
+/// cost memory on a large machine and find nothing to do.
+const MAX_ASYNC_THREADS: usize = 4;
+
+pub(crate) fn runtime() -> io::Result<Runtime> {
+    // This honours CPU affinity and a container's quota.
+    let cpus = thread::available_parallelism().map_or(1, NonZero::get);
+    runtime::Builder::new_multi_thread()
+        .worker_threads(cpus.min(MAX_ASYNC_THREADS))
+        .thread_keep_alive(Duration::from_secs(5))
+        .enable_all()
+        .build()
+}
+
+pub(crate) fn start_log(levels: Targets) {
+    let lines = fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    tracing_subscriber::registry().with(lines).with(levels).init();
+}
+
+/// The usual soft limit of 1,024 is less than one connection to each server of a large room.
+pub(crate) fn raise_open_files_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(limit = limit.current, "cannot raise the limit on open files: {error}");
+    }
+}
+
+/// Starts listening for SIGTERM and SIGINT at once, and resolves on the first.
+pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

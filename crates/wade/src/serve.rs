@@ -1,0 +1,77 @@
+//! `wade serve`: puts the parts together and runs them until told to stop.
+
+use anyhow::Result;
+use axum::Router;
+use rand::distr::{Alphanumeric, SampleString};
+use tokio_util::sync::CancellationToken;
+use wade_client::Registration;
+
+use crate::{
+    data_dir::DataDir,
+    home::Home,
+    listener::{Listener, tls_acceptor},
+    process,
+    settings::{self, RegistrationMode, Settings},
+};
+
+const REGISTRATION_TOKEN_FILE: &str = "registration.token";
+
+pub(crate) async fn serve(settings: Settings) -> Result<()> {
+    let stop_signal = process::stop_signal()?;
+    process::raise_open_files_limit();
+
+    // A folder in use is the likeliest reason for a port in use, so it is reported first. A new
+    // folder is made last, so that a start that fails leaves nothing behind.
+    let open_folder = || DataDir::open(&settings.data_dir);
+    let existing = settings.data_dir.exists().then(open_folder).transpose()?;
+    let tls = settings.federation.tls.as_ref().map(tls_acceptor).transpose()?;
+    let clients = Listener::bind(settings.client_listen, None)?;
+    let peers = Listener::bind(settings.federation.listen, tls)?;
+    let home = Home::open(existing.map_or_else(open_folder, Ok)?, &settings.server_name).await?;
+
+    let (client_api, federation_api) = assemble(settings, &home).await?;
+    let name = &home.identity.server_name;
+    tracing::info!(clients = %clients.url()?, peers = %peers.url()?, "{name} is ready");
+
+    let stop = CancellationToken::new();
+    tokio::join!(
+        clients.serve(client_api, stop.clone()),
+        peers.serve(federation_api, stop.clone()),
+        async {
+            stop_signal.await;
+            tracing::info!("stopping");
+            stop.cancel();
+        },
+    );
+    Ok(())
+}
+
+/// Builds the client API and the federation API, and starts the work behind them.
+async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
+    let client_settings = wade_client::Settings {
+        server_name: settings.server_name,
+        registration: registration(&settings.registration, &home.folder)?,
+        shared_secret: settings.registration.shared_secret,
+        default_room_version: settings.default_room_version,
+        rate_limits: settings.rate_limits,
+    };
+    let client_api = wade_client::router(client_settings, home.store.clone());
+    let _ = (settings.federation.outgoing, settings.federation.notaries);
+    let federation_api = wade_http::Routes::new((), 0).into_router();
+    Ok((client_api, federation_api))
+}
+
+fn registration(settings: &settings::Registration, folder: &DataDir) -> Result<Registration> {
+    Ok(match (settings.mode, &settings.token) {
+        (RegistrationMode::Closed, _) => Registration::Closed,
+        (RegistrationMode::Open, _) => Registration::Open,
+        (RegistrationMode::Token, Some(token)) => Registration::Token(token.clone()),
+        (RegistrationMode::Token, None) => {
+            let generate = || Alphanumeric.sample_string(&mut rand::rng(), 24);
+            let token = folder.secret(REGISTRATION_TOKEN_FILE, generate)?;
+            let path = folder.path().join(REGISTRATION_TOKEN_FILE);
+            tracing::info!("to register, use the token in {}", path.display());
+            Registration::Token(token)
+        }
+    })
+}

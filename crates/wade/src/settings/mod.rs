@@ -1,0 +1,160 @@
+//! Every setting, its default, and what makes it wrong. `wade.example.toml` explains them.
+
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    env,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use ruma::OwnedServerName;
+use serde::Deserialize;
+use tracing_subscriber::filter::Targets;
+use wade_client::RateLimits;
+use wade_graph::RoomVersion;
+
+use self::source::Source;
+
+#[derive(Debug)]
+pub(crate) struct Settings {
+    pub server_name: OwnedServerName,
+    pub data_dir: PathBuf,
+    pub log: Targets,
+    pub client_listen: SocketAddr,
+    pub federation: Federation,
+    pub registration: Registration,
+    pub default_room_version: RoomVersion,
+    pub rate_limits: RateLimits,
+}
+
+#[derive(Debug)]
+pub(crate) struct Federation {
+    pub listen: SocketAddr,
+    pub tls: Option<TlsFiles>,
+    pub outgoing: wade_net::Settings,
+    pub notaries: Vec<OwnedServerName>,
+}
+
+#[derive(Debug)]
+pub(crate) struct TlsFiles {
+    pub certificates: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Debug)]
+pub(crate) struct Registration {
+    pub mode: RegistrationMode,
+    pub token: Option<String>,
+    pub shared_secret: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum RegistrationMode {
+    Closed,
+    #[default]
+    Token,
+    Open,
+}
+
+impl Settings {
+    pub(crate) fn load(file: Option<&Path>) -> Result<Self> {
+        let environment = env::vars_os().filter_map(|(name, value)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
+        });
+        Self::read(Source::new(file, environment)?)
+    }
+
+    fn read(mut source: Source) -> Result<Self> {
+        let server_name = source.take("server_name")?;
+        let data_dir = source.take("data_dir")?.unwrap_or_else(|| "data".into());
+        let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
+        let client_listen = source.take("client.listen")?;
+        let federation = Federation::read(&mut source)?;
+        let registration = Registration::read(&mut source)?;
+        let room_version: String =
+            source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
+        let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
+        let storage_url: Option<String> = source.take("storage.url")?;
+        // Before asking what is missing, since it may only be misspelt.
+        source.finish()?;
+
+        ensure!(
+            storage_url.is_none(),
+            "`storage.url` is not supported yet; leave it out to use SQLite in `data_dir`"
+        );
+        Ok(Self {
+            server_name: server_name.context("the setting `server_name` is required")?,
+            data_dir: source.resolve(data_dir),
+            log: log.parse().context("wrong value for `log`")?,
+            client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
+            federation: federation
+                .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?,
+            registration,
+            default_room_version: room_version
+                .parse()
+                .context("wrong value for `rooms.default_version`")?,
+            rate_limits: if rate_limits { RateLimits::Enforced } else { RateLimits::Off },
+        })
+    }
+}
+
+impl Federation {
+    /// `None` if only half of the TLS pair is there.
+    fn read(source: &mut Source) -> Result<Option<Self>> {
+        let listen = source.take("federation.listen")?;
+        let certificates = source.take("federation.tls_cert")?.map(|path| source.resolve(path));
+        let key = source.take("federation.tls_key")?.map(|path| source.resolve(path));
+        let extra_ca: Vec<PathBuf> = source.take("federation.extra_ca")?.unwrap_or_default();
+        let allow_ips: Vec<IpRange> = source.take("federation.allow_ips")?.unwrap_or_default();
+        let outgoing = wade_net::Settings {
+            extra_ca: extra_ca.into_iter().map(|path| source.resolve(path)).collect(),
+            allow_ips: allow_ips.into_iter().map(|range| range.0).collect(),
+            hosts: source.take("federation.hosts")?.unwrap_or_default(),
+            name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
+        };
+        let notaries = source.take("federation.notaries")?.unwrap_or_default();
+        // This version speaks plain Matrix only, which is right under either value.
+        source.take::<bool>("federation.extensions")?;
+
+        let tls = match (certificates, key) {
+            (Some(certificates), Some(key)) => Some(TlsFiles { certificates, key }),
+            (None, None) => None,
+            _ => return Ok(None),
+        };
+        let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, 8448).into());
+        Ok(Some(Self { listen, tls, outgoing, notaries }))
+    }
+}
+
+impl Registration {
+    fn read(source: &mut Source) -> Result<Self> {
+        let mut secret = |name| match source.take::<String>(name)? {
+            Some(secret) if secret.is_empty() => bail!("wrong value for `{name}`: it is empty"),
+            secret => Ok(secret),
+        };
+        Ok(Self {
+            token: secret("registration.token")?,
+            shared_secret: secret("registration.shared_secret")?,
+            mode: source.take("registration.mode")?.unwrap_or_default(),
+        })
+    }
+}
+
+/// A range such as `10.0.0.0/8`, or a single address.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct IpRange(wade_net::IpNet);
+
+impl TryFrom<String> for IpRange {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let range = text.parse().or_else(|_| text.parse::<IpAddr>().map(Into::into));
+        range.map(Self).map_err(|_| format!("`{text}` is neither an address nor a range"))
+    }
+}

@@ -1,0 +1,81 @@
+use std::fs;
+
+use super::*;
+
+fn read(file: &str, environment: &[(&str, &str)]) -> Result<Settings> {
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().join("wade.toml");
+    fs::write(&path, file)?;
+    let environment = environment.iter().map(|&(name, value)| (name.into(), value.into()));
+    Settings::read(Source::new(Some(&path), environment)?)
+}
+
+fn complaint(file: &str, environment: &[(&str, &str)]) -> String {
+    format!("{:#}", read(file, environment).unwrap_err())
+}
+
+#[test]
+fn the_example_file_is_valid_with_every_line_switched_on() {
+    let example = include_str!("../../../../wade.example.toml");
+    assert!(read(example, &[]).unwrap().federation.tls.is_none());
+    let all_on: Vec<_> = example
+        .lines()
+        .map(|line| line.strip_prefix('#').filter(|rest| !rest.starts_with(' ')).unwrap_or(line))
+        .collect();
+    assert!(read(&all_on.join("\n"), &[]).unwrap().federation.tls.is_some());
+}
+
+#[test]
+fn the_environment_overrides_the_file_with_values_of_any_type() {
+    let environment = [
+        ("WADE_CLIENT__LISTEN", "[::1]:9"),
+        ("WADE_ROOMS__DEFAULT_VERSION", "10"),
+        ("WADE_LIMITS__RATE_LIMITS", "false"),
+        ("WADE_FEDERATION__ALLOW_IPS", r#"["10.0.0.0/8", "::1"]"#),
+        ("WADE_FEDERATION__HOSTS", r#"{ "b.test" = "10.0.0.2:8448" }"#),
+        ("WADE_PORT", "tcp://10.0.0.1:80"),
+    ];
+    let settings = read("server_name = 'a'\nclient.listen = '0.0.0.0:1'", &environment).unwrap();
+    assert_eq!(settings.client_listen.port(), 9);
+    assert_eq!(settings.default_room_version, RoomVersion::V10);
+    assert_eq!(settings.rate_limits, RateLimits::Off);
+    assert_eq!(settings.federation.outgoing.allow_ips.len(), 2);
+    assert_eq!(settings.federation.outgoing.hosts.len(), 1);
+}
+
+#[test]
+fn an_unknown_setting_names_the_nearest_known_one() {
+    let cases = [
+        ("servername = 'a'", "`server_name`"),
+        ("[federation]\ntls_crt = 'c'\ntls_key = 'k'", "`federation.tls_cert`"),
+        ("[client]\nrate_limits = false", "`limits.rate_limits`"),
+        ("[registation]\nmode = 'open'", "`registration.mode`"),
+    ];
+    for (file, nearest) in cases {
+        let complaint = complaint(file, &[]);
+        assert!(complaint.ends_with(&format!("did you mean {nearest}?")), "{complaint}");
+    }
+    assert_eq!(
+        complaint("server_name = 'a'", &[("WADE_CLIENT_LISTEN", "0.0.0.0:1")]),
+        "unknown setting `WADE_CLIENT_LISTEN`; did you mean `WADE_CLIENT__LISTEN`?"
+    );
+}
+
+#[test]
+fn a_wrong_value_is_named_in_one_line() {
+    let cases = [
+        ("", "`server_name`"),
+        ("server_name = 'not a name'", "`server_name`"),
+        ("server_name = 'a'\nclient.listen = 8008", "`client.listen`"),
+        ("server_name = 'a'\nregistration.mode = 'ajar'", "`closed`, `token`, `open`"),
+        ("server_name = 'a'\nregistration.token = ''", "`registration.token`"),
+        ("server_name = 'a'\nrooms.default_version = '9'", "`rooms.default_version`"),
+        ("server_name = 'a'\nfederation.tls_key = 'k'", "`federation.tls_cert`"),
+        ("server_name = 'a'\nfederation.allow_ips = ['lan']", "`lan`"),
+        ("server_name = 'a'\n[client", "line 2"),
+    ];
+    for (file, named) in cases {
+        let complaint = complaint(file, &[]);
+        assert!(complaint.contains(named) && !complaint.contains('\n'), "{complaint}");
+    }
+}
