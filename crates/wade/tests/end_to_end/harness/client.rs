@@ -1,0 +1,120 @@
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use http::{HeaderMap, Method, header};
+use http_body_util::{BodyExt, Full};
+use hyper_util::{client::legacy, rt::TokioExecutor};
+use serde_json::Value;
+
+use super::patiently;
+
+/// Makes requests of one server's client API.
+///
+/// Paths are under `/_matrix/client/v3`, unless they start with `/_`.
+#[derive(Clone, Debug)]
+pub(crate) struct Client {
+    address: SocketAddr,
+    token: Option<String>,
+}
+
+#[derive(Debug)]
+#[must_use = "say what the answer should be, with `ok` or `refused`"]
+pub(crate) struct Answer {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub body: Value,
+}
+
+impl Answer {
+    #[track_caller]
+    pub(crate) fn ok(self) -> Value {
+        assert_eq!(self.status, 200, "{}", self.body);
+        self.body
+    }
+
+    /// The string called `field` in a successful answer.
+    #[track_caller]
+    pub(crate) fn text(self, field: &str) -> String {
+        let body = self.ok();
+        body[field].as_str().unwrap_or_else(|| panic!("no `{field}` in {body}")).to_owned()
+    }
+
+    #[track_caller]
+    pub(crate) fn refused(self, status: u16, errcode: &str) -> Value {
+        let got = (self.status, self.body["errcode"].as_str());
+        assert_eq!(got, (status, Some(errcode)), "{}", self.body);
+        self.body
+    }
+}
+
+impl Client {
+    pub(crate) fn new(address: SocketAddr) -> Self {
+        Self { address, token: None }
+    }
+
+    pub(crate) fn with_token(&self, token: &str) -> Self {
+        Self { address: self.address, token: Some(token.to_owned()) }
+    }
+
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub(crate) async fn get(&self, path: &str) -> Answer {
+        self.request(Method::GET, path, String::new()).await
+    }
+
+    pub(crate) async fn post(&self, path: &str, body: Value) -> Answer {
+        self.request(Method::POST, path, body.to_string()).await
+    }
+
+    pub(crate) async fn put(&self, path: &str, body: Value) -> Answer {
+        self.request(Method::PUT, path, body.to_string()).await
+    }
+
+    pub(crate) async fn delete(&self, path: &str) -> Answer {
+        self.request(Method::DELETE, path, String::new()).await
+    }
+
+    /// Sends any body, JSON or not.
+    pub(crate) async fn request(&self, method: Method, path: &str, body: String) -> Answer {
+        let what = format!("{method} {path} is answered");
+        let answer = patiently(&what, self.try_request(method, path, body)).await;
+        answer.unwrap_or_else(|error| panic!("failed before {what}: {error:#}"))
+    }
+
+    pub(crate) async fn is_ready(&self) -> bool {
+        let answer = self.try_request(Method::GET, "/_matrix/client/versions", String::new()).await;
+        answer.is_ok_and(|answer| answer.status == 200)
+    }
+
+    /// Each request has a connection of its own, so that none is left over from before a restart.
+    async fn try_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: String,
+    ) -> anyhow::Result<Answer> {
+        let prefix = if path.starts_with("/_") { "" } else { "/_matrix/client/v3" };
+        let mut request = http::Request::builder()
+            .method(method)
+            .uri(format!("http://{}{prefix}{path}", self.address));
+        if let Some(token) = &self.token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let client = legacy::Client::builder(TokioExecutor::new()).build_http();
+        let response = client.request(request.body(Full::new(Bytes::from(body)))?).await?;
+        let (parts, body) = response.into_parts();
+        let body = serde_json::from_slice(&body.collect().await?.to_bytes())?;
+        Ok(Answer { status: parts.status.as_u16(), headers: parts.headers, body })
+    }
+}
+
+/// Makes an alias, a filter or anything else safe in a path or a query.
+pub(crate) fn escape(text: &str) -> String {
+    let escaped = text.bytes().map(|byte| match byte {
+        byte if byte.is_ascii_alphanumeric() => char::from(byte).to_string(),
+        byte => format!("%{byte:02X}"),
+    });
+    escaped.collect()
+}

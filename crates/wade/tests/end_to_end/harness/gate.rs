@@ -1,0 +1,131 @@
+use std::{net::SocketAddr, sync::Arc};
+
+use anyhow::Result;
+use http::{Request, Response};
+use hyper::{body::Incoming, client, server, service::service_fn};
+use hyper_util::rt::TokioIo;
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinSet,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{World, patiently};
+
+/// A proxy before a server's federation port, with TLS on both sides. It records what peers ask,
+/// and keeps chosen requests waiting: holding `/state_ids` keeps a joiner in partial state.
+pub(crate) struct Gate {
+    address: SocketAddr,
+    proxy: Arc<Proxy>,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+struct Proxy {
+    server: SocketAddr,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+    held: watch::Sender<Vec<String>>,
+    seen: watch::Sender<Vec<String>>,
+}
+
+impl Gate {
+    pub(crate) fn open(world: &World, server: SocketAddr) -> Self {
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let socket = TcpListener::from_std(socket).unwrap();
+        let proxy = Arc::new(Proxy::new(world, server));
+        Self {
+            address: socket.local_addr().unwrap(),
+            _accepting: AbortOnDropHandle::new(tokio::spawn(Arc::clone(&proxy).accept(socket))),
+            proxy,
+        }
+    }
+
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// From now on, requests whose method, path and query contain `pattern` wait.
+    pub(crate) fn hold(&self, pattern: &str) {
+        self.proxy.held.send_modify(|held| held.push(pattern.to_owned()));
+    }
+
+    /// Lets everything through, including what is waiting.
+    pub(crate) fn release(&self) {
+        self.proxy.held.send_modify(Vec::clear);
+    }
+
+    /// Every request so far, held or not, as in `GET /_matrix/key/v2/server`.
+    pub(crate) fn requests(&self) -> Vec<String> {
+        self.proxy.seen.borrow().clone()
+    }
+
+    /// Waits for a request that contains `pattern`, unless there has been one, and returns it.
+    pub(crate) async fn is_asked(&self, pattern: &str) -> String {
+        let find = |seen: &Vec<String>| seen.iter().find(|line| line.contains(pattern)).cloned();
+        let mut seen = self.proxy.seen.subscribe();
+        let what = format!("a peer asks for {pattern}");
+        find(&patiently(&what, seen.wait_for(|seen| find(seen).is_some())).await.unwrap()).unwrap()
+    }
+}
+
+impl Proxy {
+    fn new(world: &World, server: SocketAddr) -> Self {
+        let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
+        let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let front = ServerConfig::builder_with_provider(Arc::clone(&provider))
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth();
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(world.authority()).unwrap()).unwrap();
+        let back = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Self {
+            server,
+            acceptor: Arc::new(front.with_single_cert(vec![certificate], key).unwrap()).into(),
+            connector: Arc::new(back).into(),
+            held: watch::Sender::default(),
+            seen: watch::Sender::default(),
+        }
+    }
+
+    async fn accept(self: Arc<Self>, socket: TcpListener) {
+        let mut connections = JoinSet::new();
+        while let Ok((stream, _)) = socket.accept().await {
+            connections.spawn(Arc::clone(&self).serve(stream));
+        }
+    }
+
+    /// A failure on the server's side closes the peer's connection, as if there were no gate.
+    async fn serve(self: Arc<Self>, stream: TcpStream) -> Result<()> {
+        stream.set_nodelay(true)?;
+        let stream = TokioIo::new(self.acceptor.accept(stream).await?);
+        let service = service_fn(|request| self.forward(request));
+        Ok(server::conn::http1::Builder::new().serve_connection(stream, service).await?)
+    }
+
+    async fn forward(&self, request: Request<Incoming>) -> Result<Response<Incoming>> {
+        let line = format!("{} {}", request.method(), request.uri());
+        self.seen.send_modify(|seen| seen.push(line.clone()));
+        let mut held = self.held.subscribe();
+        held.wait_for(|held| !held.iter().any(|pattern| line.contains(pattern))).await?;
+
+        let stream = TcpStream::connect(self.server).await?;
+        stream.set_nodelay(true)?;
+        let stream = self.connector.connect(self.server.ip().into(), stream).await?;
+        let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(sender.send_request(request).await?)
+    }
+}

@@ -1,0 +1,52 @@
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Client, eventually};
+
+const LOG_LINES_ON_FAILURE: usize = 80;
+
+/// A server's process, killed on drop.
+pub(crate) struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Process {
+    /// Runs `command` with its output appended to `log`, and waits until `client` is answered.
+    pub(crate) async fn serve(mut command: Command, log: &Path, client: &Client) -> Self {
+        let output = File::options().create(true).append(true).open(log).unwrap();
+        command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output);
+        let mut process = Self { child: command.spawn().unwrap(), log: log.to_owned() };
+        eventually("the server is ready", async || {
+            assert_eq!(process.child.try_wait().unwrap(), None, "the server did not start");
+            client.is_ready().await.then_some(())
+        })
+        .await;
+        process
+    }
+
+    pub(crate) async fn terminate(mut self) -> ExitStatus {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        eventually("the server has stopped", async || self.child.try_wait().unwrap()).await
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if the process is already gone.
+        _ = self.child.kill();
+        _ = self.child.wait();
+        if thread::panicking() {
+            let log = fs::read_to_string(&self.log).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let end = &lines[lines.len().saturating_sub(LOG_LINES_ON_FAILURE)..];
+            eprintln!("---- {}\n{}", self.log.display(), end.join("\n"));
+        }
+    }
+}

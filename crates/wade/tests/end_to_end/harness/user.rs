@@ -1,0 +1,116 @@
+use std::{collections::BTreeMap, ops::Deref};
+
+use ruma::TransactionId;
+use serde_json::{Value, json};
+
+use super::{Answer, Client, escape, patiently};
+
+pub(crate) const PASSWORD: &str = "correct horse";
+
+/// A logged-in user. What has no method here is a plain request: `ada.get("/joined_rooms")`.
+#[derive(Clone, Debug)]
+pub(crate) struct User {
+    pub id: String,
+    pub device_id: String,
+    pub token: String,
+    client: Client,
+}
+
+impl Deref for User {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl User {
+    pub(crate) async fn register(client: Client, localpart: &str) -> Self {
+        let auth = json!({ "type": "m.login.dummy" });
+        let body = json!({ "username": localpart, "password": PASSWORD, "auth": auth });
+        Self::from_login(&client, client.post("/register", body).await)
+    }
+
+    /// The session that a successful registration or login started.
+    #[track_caller]
+    pub(crate) fn from_login(client: &Client, answer: Answer) -> Self {
+        let body = answer.ok();
+        let [id, device_id, token] = ["user_id", "device_id", "access_token"]
+            .map(|field| body[field].as_str().unwrap().to_owned());
+        Self { client: client.with_token(&token), id, device_id, token }
+    }
+
+    /// Returns the room's ID.
+    pub(crate) async fn create_room(&self, options: Value) -> String {
+        self.post("/createRoom", options).await.text("room_id")
+    }
+
+    /// Joins a room by its ID or alias, through the server called `via`.
+    pub(crate) async fn join(&self, room: &str, via: &str) -> String {
+        self.try_join(room, via).await.text("room_id")
+    }
+
+    pub(crate) async fn try_join(&self, room: &str, via: &str) -> Answer {
+        self.post(&format!("/join/{}?via={via}", escape(room)), json!({})).await
+    }
+
+    /// Sends a text message, and returns its event ID.
+    pub(crate) async fn say(&self, room: &str, text: &str) -> String {
+        self.try_say(room, text).await.text("event_id")
+    }
+
+    pub(crate) async fn try_say(&self, room: &str, text: &str) -> Answer {
+        let path = format!("/rooms/{room}/send/m.room.message/{}", TransactionId::new());
+        self.put(&path, json!({ "msgtype": "m.text", "body": text })).await
+    }
+
+    /// Sets the state of `event_type` under the empty key, and returns the event's ID.
+    pub(crate) async fn set_state(&self, room: &str, event_type: &str, content: Value) -> String {
+        self.put(&format!("/rooms/{room}/state/{event_type}"), content).await.text("event_id")
+    }
+
+    /// The room's whole state, as event IDs by type and state key.
+    pub(crate) async fn state(&self, room: &str) -> BTreeMap<(String, String), String> {
+        let events = self.get(&format!("/rooms/{room}/state")).await.ok();
+        let entries = events.as_array().unwrap().iter().map(|event| {
+            let text = |field| event[field].as_str().unwrap().to_owned();
+            ((text("type"), text("state_key")), text("event_id"))
+        });
+        entries.collect()
+    }
+
+    /// One sync with lazy loading, which shows rooms in partial state. With `since`, it waits.
+    pub(crate) async fn sync(&self, since: Option<&str>) -> Value {
+        let room = json!({ "state": { "lazy_load_members": true }, "timeline": { "limit": 100 } });
+        let filter = escape(&json!({ "room": room }).to_string());
+        let since = since.map(|since| format!("&since={}&timeout=10000", escape(since)));
+        self.get(&format!("/sync?filter={filter}{}", since.unwrap_or_default())).await.ok()
+    }
+
+    /// Starts with an initial sync, and goes on until `find` finds something in one.
+    pub(crate) async fn sync_until<T>(
+        &self,
+        what: &str,
+        mut find: impl FnMut(&Value) -> Option<T>,
+    ) -> T {
+        let syncing = async {
+            let mut sync = self.sync(None).await;
+            loop {
+                if let Some(found) = find(&sync) {
+                    return found;
+                }
+                sync = self.sync(sync["next_batch"].as_str()).await;
+            }
+        };
+        patiently(what, syncing).await
+    }
+
+    /// Waits for an event to show in a joined room's timeline, and returns it.
+    pub(crate) async fn sees(&self, room: &str, event_id: &str) -> Value {
+        self.sync_until(&format!("{} sees {event_id}", self.id), |sync| {
+            let timeline = sync["rooms"]["join"][room]["timeline"]["events"].as_array()?;
+            timeline.iter().find(|event| event["event_id"] == event_id).cloned()
+        })
+        .await
+    }
+}

@@ -1,0 +1,137 @@
+//! A user of a real client library, which runs in a process of its own.
+
+use std::{fs::File, path::Path, process::Stdio};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    process::{Child, ChildStdin, ChildStdout, Command},
+};
+
+use super::installed;
+use crate::harness::{Client, PASSWORD, User, World, eventually, patiently};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Library {
+    JsSdk,
+    Nio,
+}
+
+impl Library {
+    fn command(self) -> Command {
+        let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/interop");
+        let (program, script) = match self {
+            Self::JsSdk => ("node".into(), "js_sdk_user.cjs"),
+            Self::Nio => (installed("python/bin/python"), "nio_user.py"),
+        };
+        let mut command = Command::new(program);
+        command.arg(scripts.join(script)).env("NODE_PATH", installed("node/node_modules"));
+        command
+    }
+}
+
+/// A room as the library has pieced it together from its syncs.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+pub(super) struct View {
+    pub membership: Option<String>,
+    pub name: Option<String>,
+    pub topic: Option<String>,
+    /// In the order shown, with `None` for a redacted one.
+    pub messages: Vec<Option<String>>,
+}
+
+pub(super) struct Person {
+    /// The same account on another device, for questions that are put to the server itself.
+    pub account: User,
+    commands: ChildStdin,
+    answers: Lines<BufReader<ChildStdout>>,
+    _process: Child,
+}
+
+impl Person {
+    pub(super) async fn new(world: &World, server: Client, name: &str, library: Library) -> Self {
+        let url = format!("http://{}", server.address());
+        let account = User::register(server, name).await;
+        let log = File::create(world.folder(name).join("client.log")).unwrap();
+        let mut command = library.command();
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).kill_on_drop(true);
+        let mut process = command.spawn().unwrap();
+        let mut person = Self {
+            account,
+            commands: process.stdin.take().unwrap(),
+            answers: BufReader::new(process.stdout.take().unwrap()).lines(),
+            _process: process,
+        };
+        person.does("log_in", json!({ "url": url, "user": name, "password": PASSWORD })).await;
+        person
+    }
+
+    pub(super) fn id(&self) -> &str {
+        &self.account.id
+    }
+
+    /// Runs one of the commands in `tests/interop`. A refusal starts with its `errcode`.
+    pub(super) async fn tries(&mut self, command: &str, arguments: Value) -> Result<Value, String> {
+        let line = format!("{}\n", json!([command, arguments]));
+        self.commands.write_all(line.as_bytes()).await.unwrap();
+        let what = format!("{} has done {line}", self.id());
+        let answer = patiently(&what, self.answers.next_line()).await.unwrap();
+        serde_json::from_str(&answer.unwrap_or_else(|| panic!("the client crashed before {what}")))
+            .unwrap()
+    }
+
+    pub(super) async fn does(&mut self, command: &str, arguments: Value) -> Value {
+        let answer = self.tries(command, arguments).await;
+        answer.unwrap_or_else(|refusal| panic!("{} could not {command}: {refusal}", self.id()))
+    }
+
+    /// Returns the room's ID. Its alias is its name.
+    pub(super) async fn creates(&mut self, name: &str, version: &str, join_rules: Value) -> String {
+        let state =
+            json!([{ "type": "m.room.join_rules", "state_key": "", "content": join_rules }]);
+        let options =
+            json!({ "name": name, "alias": name, "version": version, "initial_state": state });
+        let room = self.does("create_room", options).await.as_str().unwrap().to_owned();
+        self.becomes(&room, "join").await;
+        room
+    }
+
+    pub(super) async fn joins(&mut self, id_or_alias: &str) {
+        let room = self.does("join", json!({ "room": id_or_alias })).await;
+        self.becomes(room.as_str().unwrap(), "join").await;
+    }
+
+    /// Returns the message's event ID.
+    pub(super) async fn says(&mut self, room: &str, text: &str) -> Value {
+        self.does("say", json!({ "room": room, "text": text })).await
+    }
+
+    /// Invites, kicks, bans or unbans.
+    pub(super) async fn does_to(&mut self, action: &str, target: &Self, room: &str) {
+        self.does(action, json!({ "room": room, "user": target.id() })).await;
+    }
+
+    pub(super) async fn view(&mut self, room: &str) -> View {
+        serde_json::from_value(self.does("view", json!({ "room": room })).await).unwrap()
+    }
+
+    pub(super) async fn sees(
+        &mut self,
+        room: &str,
+        what: &str,
+        is_it: impl Fn(&View) -> bool,
+    ) -> View {
+        let what = format!("{} sees {what}", self.id());
+        eventually(&what, async || Some(self.view(room).await).filter(&is_it)).await
+    }
+
+    pub(super) async fn reads(&mut self, room: &str, text: &str) {
+        self.sees(room, text, |view| view.messages.iter().flatten().any(|read| read == text)).await;
+    }
+
+    pub(super) async fn becomes(&mut self, room: &str, membership: &str) -> View {
+        self.sees(room, membership, |view| view.membership.as_deref() == Some(membership)).await
+    }
+}

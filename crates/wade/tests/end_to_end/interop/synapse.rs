@@ -1,0 +1,71 @@
+//! Synapse as a peer: a real one, on loopback only, behind a gate.
+
+use std::{fs, process::Command};
+
+use serde_json::json;
+
+use super::installed;
+use crate::harness::{Client, Gate, Port, Process, World};
+
+pub(super) struct Synapse {
+    _process: Process,
+    ports: [Port; 2],
+    _world: World,
+}
+
+impl Synapse {
+    pub(super) async fn start(world: &World) -> (Self, Gate) {
+        let ports = [Port::reserve(), Port::reserve()];
+        let [client, federation] = ports.each_ref().map(Port::address);
+        let gate = Gate::open(world, federation);
+        let folder = world.folder(&format!("synapse-{}", federation.port()));
+
+        let listener = |port, tls, resource| {
+            json!({
+                "type": "http", "bind_addresses": ["127.0.0.1"], "port": port, "tls": tls,
+                "resources": [{ "names": [resource] }],
+            })
+        };
+        let unlimited = json!({ "per_second": 1000, "burst_count": 1000 });
+        let settings = json!({
+            "server_name": gate.address(),
+            "listeners": [
+                listener(client.port(), false, "client"),
+                listener(federation.port(), true, "federation"),
+            ],
+            "tls_certificate_path": world.certificate(),
+            "tls_private_key_path": world.private_key(),
+            "federation_custom_ca_list": [world.authority()],
+            "ip_range_blacklist": ["0.0.0.0/0", "::/0"],
+            "ip_range_whitelist": ["127.0.0.1"],
+            "trusted_key_servers": [],
+            "report_stats": false,
+            "database": { "name": "sqlite3", "args": { "database": ":memory:" } },
+            "enable_media_repo": false,
+            "macaroon_secret_key": "only for tests",
+            "enable_registration": true,
+            "enable_registration_without_verification": true,
+            "bcrypt_rounds": 4,
+            "rc_message": unlimited,
+            "rc_registration": unlimited,
+            "rc_room_creation": unlimited,
+            "rc_joins_per_room": unlimited,
+            "rc_joins": { "local": unlimited, "remote": unlimited },
+            "rc_login": { "address": unlimited, "account": unlimited },
+            "rc_invites": { "per_room": unlimited, "per_user": unlimited, "per_issuer": unlimited },
+        });
+        fs::write(folder.join("synapse.yaml"), settings.to_string()).unwrap();
+
+        let mut command = Command::new(installed("python/bin/python"));
+        command.env_clear().current_dir(&folder);
+        command.args(["-m", "synapse.app.homeserver", "--generate-missing-and-run"]);
+        command.args(["--config-path", "synapse.yaml"]);
+        let process =
+            Process::serve(command, &folder.join("synapse.log"), &Client::new(client)).await;
+        (Self { _process: process, ports, _world: world.clone() }, gate)
+    }
+
+    pub(super) fn client(&self) -> Client {
+        Client::new(self.ports[0].address())
+    }
+}

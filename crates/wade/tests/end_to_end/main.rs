@@ -1,0 +1,10 @@
+//! Tests that start real `wade` processes and use them as clients and peers would.
+//!
+//! They share one binary, since linking costs more than running them.
+
+#![allow(clippy::unwrap_used, reason = "a failed step should fail its test, in helpers too")]
+
+mod accounts;
+mod harness;
+mod interop;
+mod operating;

@@ -1,0 +1,78 @@
+//! What an operator sees when starting and stopping a server.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use crate::harness::{Port, Server, World};
+
+/// Starts a server that should refuse to, and returns its one line of complaint.
+fn complaint(server: &Server) -> String {
+    let output = server.command("serve").output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert_eq!((output.status.code(), complaint.lines().count()), (Some(1), 1), "{complaint}");
+    complaint
+}
+
+#[tokio::test]
+async fn a_wrong_setting_gets_one_line_and_changes_nothing() {
+    let world = World::new();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = taken.local_addr().unwrap().to_string();
+    let cases = [
+        ("client.lisen", "127.0.0.1:1", "did you mean `client.listen`?"),
+        ("client.listen", "everywhere", "`client.listen`"),
+        ("client.listen", &taken, "cannot listen on"),
+        ("federation.tls_key", "missing.pem", "missing.pem"),
+        ("rooms.default_version", "99", "room version 99"),
+    ];
+    for (setting, value, expected) in cases {
+        let mut server = Server::new(&world);
+        let complaint = complaint(server.set(setting, value));
+        assert!(complaint.contains(expected), "{complaint}");
+        assert!(!server.data_dir().exists());
+    }
+}
+
+#[tokio::test]
+async fn a_data_folder_serves_one_process_at_a_time() {
+    let mut server = World::new().wade().await;
+    let ada = server.user("ada").await;
+
+    assert!(complaint(&server).contains("data folder"));
+    let ports = [Port::reserve(), Port::reserve()];
+    server.set("client.listen", ports[0].address()).set("federation.listen", ports[1].address());
+    assert!(complaint(&server).contains("already in use"));
+
+    ada.get("/account/whoami").await.ok();
+}
+
+#[tokio::test]
+async fn a_data_folder_belongs_to_one_server_name() {
+    let mut server = World::new().wade().await;
+    server.kill();
+    let name = server.name().to_owned();
+    assert!(complaint(server.set("server_name", "renamed.test")).contains(&name));
+}
+
+#[tokio::test]
+async fn the_signing_key_is_private_and_never_replaced() {
+    let mut server = World::new().wade().await;
+    let path = server.data_dir().join("signing.key");
+    let key = fs::read_to_string(&path).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+
+    server.crash_and_restart().await;
+    assert_eq!(fs::read_to_string(&path).unwrap(), key);
+
+    server.kill();
+    fs::write(&path, "ed25519 damaged").unwrap();
+    assert!(complaint(&server).contains("signing.key"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), "ed25519 damaged");
+}
+
+#[tokio::test]
+async fn sigterm_stops_the_server_cleanly_with_a_connection_open() {
+    let mut server = World::new().wade().await;
+    let _idle = tokio::net::TcpStream::connect(server.client().address()).await.unwrap();
+    let _handshaking = tokio::net::TcpStream::connect(server.federation_address()).await.unwrap();
+    assert!(server.stop().await.success());
+}

@@ -1,0 +1,85 @@
+// One user of matrix-js-sdk, which keeps syncing and obeys a JSON command on each line of input.
+// `nio_user.py` obeys the same commands.
+
+const readline = require("node:readline");
+
+// The library logs to the console, and standard output is for answers.
+for (const level of ["log", "info", "debug"]) console[level] = console.error;
+
+const sdk = require("matrix-js-sdk");
+
+let client;
+
+const commands = {
+  async log_in({ url, user, password }) {
+    const session = await sdk.createClient({ baseUrl: url }).loginRequest({
+      type: "m.login.password",
+      identifier: { type: "m.id.user", user },
+      password,
+    });
+    client = sdk.createClient({
+      baseUrl: url,
+      userId: session.user_id,
+      deviceId: session.device_id,
+      accessToken: session.access_token,
+    });
+    const synced = new Promise((resolve, reject) => {
+      client.once(sdk.ClientEvent.Sync, (state, _, data) =>
+        state === sdk.SyncState.Prepared ? resolve() : reject(data.error),
+      );
+    });
+    await client.startClient({ lazyLoadMembers: true });
+    await synced;
+  },
+
+  async create_room({ name, alias, version, initial_state }) {
+    const options = { name, room_alias_name: alias, room_version: version, initial_state };
+    return (await client.createRoom(options)).room_id;
+  },
+
+  join: async ({ room }) => (await client.joinRoom(room)).roomId,
+  say: async ({ room, text }) => (await client.sendTextMessage(room, text)).event_id,
+  set_topic: ({ room, topic }) => client.setRoomTopic(room, topic),
+  redact: ({ room, event }) => client.redactEvent(room, event),
+  invite: ({ room, user }) => client.invite(room, user),
+  kick: ({ room, user }) => client.kick(room, user),
+  ban: ({ room, user }) => client.ban(room, user),
+  unban: ({ room, user }) => client.unban(room, user),
+  leave: ({ room }) => client.leave(room),
+
+  async scroll_back({ room: id }) {
+    const room = client.getRoom(id);
+    while (room.oldState.paginationToken !== null) await client.scrollback(room, 5);
+  },
+
+  view({ room: id }) {
+    const room = client.getRoom(id);
+    if (!room) return {};
+    const messages = room
+      .getLiveTimeline()
+      .getEvents()
+      .filter((event) => event.getType() === "m.room.message" && event.status === null);
+    return {
+      membership: room.getMyMembership(),
+      name: room.name,
+      topic: room.currentState.getStateEvents("m.room.topic", "")?.getContent().topic,
+      messages: messages.map((event) => event.getContent().body ?? null),
+    };
+  },
+};
+
+async function main() {
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [name, args] = JSON.parse(line);
+    let answer;
+    try {
+      answer = { Ok: (await commands[name](args)) ?? null };
+    } catch (error) {
+      answer = { Err: `${error.errcode}: ${error.message}` };
+    }
+    process.stdout.write(`${JSON.stringify(answer)}\n`);
+  }
+  process.exit();
+}
+
+main();
