@@ -1,0 +1,63 @@
+//! Installs Synapse and two client libraries under `target/`, and runs the tests that use them.
+
+use std::{fs, path::Path};
+
+use anyhow::{Result, ensure};
+
+use crate::shell::{cargo, command, root, run, succeeds, target_dir};
+
+/// What pins the versions, in the tests' own folder.
+const MANIFESTS: &str = "crates/wade/tests/interop";
+
+pub(crate) fn test(filters: &[String]) -> Result<()> {
+    install()?;
+    // With `--workspace` the features are those of the main test run, so nothing is built again.
+    run(cargo("test --locked --workspace --test end_to_end -- --ignored").args(filters))
+}
+
+pub(crate) fn install() -> Result<()> {
+    install_once("python", &["requirements.txt"], python_packages)?;
+    install_once("node", &["package.json", "package-lock.json"], node_packages)
+}
+
+/// Installs into a fresh folder, unless that has been done from the same manifests.
+fn install_once(name: &str, manifests: &[&str], install: fn(&Path) -> Result<()>) -> Result<()> {
+    let folder = target_dir().join("tmp/interop").join(name);
+    let sources: Vec<_> = manifests.iter().map(|file| root().join(MANIFESTS).join(file)).collect();
+    let wanted = sources.iter().map(fs::read_to_string).collect::<Result<String, _>>()?;
+    let receipt = folder.join("installed");
+    if fs::read_to_string(&receipt).is_ok_and(|installed| installed == wanted) {
+        return Ok(());
+    }
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(&folder)?;
+    for (source, file) in sources.iter().zip(manifests) {
+        fs::copy(source, folder.join(file))?;
+    }
+    install(&folder)?;
+    Ok(fs::write(receipt, wanted)?)
+}
+
+fn python_packages(folder: &Path) -> Result<()> {
+    let check = "import ensurepip, sys, venv; sys.exit(sys.version_info < (3, 10))";
+    ensure!(
+        succeeds(command("python3", "-c").arg(check)),
+        "the tests against Synapse need Python 3.10 or later with venv \
+         (on Debian: apt-get install python3 python3-venv)"
+    );
+    run(command("python3", "-m venv .").current_dir(folder))?;
+    let pip = "-m pip install --quiet --disable-pip-version-check --requirement requirements.txt";
+    run(command(folder.join("bin/python"), pip).current_dir(folder))
+}
+
+fn node_packages(folder: &Path) -> Result<()> {
+    let check = "process.exit(parseInt(process.versions.node) >= 20 ? 0 : 1)";
+    ensure!(
+        succeeds(command("node", "-e").arg(check)) && succeeds(&mut command("npm", "--version")),
+        "the tests with matrix-js-sdk need Node.js 20 or later with npm \
+         (on Debian 13: apt-get install nodejs npm)"
+    );
+    run(command("npm", "ci --ignore-scripts --no-audit --no-fund").current_dir(folder))
+}

@@ -1,0 +1,53 @@
+//! The commands behind `cargo xtask test` and `cargo demo`.
+//!
+//! It only runs other programs, and depends on nothing that would make it slow to build.
+
+mod interop;
+mod shell;
+
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    process::{Command, ExitCode},
+};
+
+use anyhow::{Result, anyhow, bail};
+
+use crate::shell::{cargo, run, target_dir};
+
+const USAGE: &str = "\
+usage: cargo xtask test              format, lints, and every test
+       cargo xtask interop [FILTER]  only the tests against Synapse and real clients
+       cargo demo [--exit]           join a generated room from a cold server";
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let outcome = match arguments.split_first() {
+        Some((task, [])) if task == "test" => test(),
+        Some((task, filters)) if task == "interop" => interop::test(filters),
+        Some((task, options)) if task == "demo" => demo(options),
+        _ => Err(anyhow!("unknown task\n{USAGE}")),
+    };
+    if let Err(error) = outcome {
+        eprintln!("error: {error:#}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
+}
+
+fn test() -> Result<()> {
+    // First, so that a missing tool is named in seconds and not after the build.
+    interop::install()?;
+    run(&mut cargo("fmt --all --check"))?;
+    run(&mut cargo("clippy --locked --workspace --all-targets -- --deny warnings"))?;
+    run(&mut cargo("test --locked --workspace"))?;
+    interop::test(&[])
+}
+
+fn demo(options: &[String]) -> Result<()> {
+    run(&mut cargo("build --locked --release --bins"))?;
+    let mut lab = Command::new(target_dir().join("release/wade-lab"));
+    // In our place, so that Ctrl-C reaches the lab alone and it can stop its servers.
+    let error = lab.arg("demo").args(options).exec();
+    bail!("cannot run wade-lab: {error}")
+}
