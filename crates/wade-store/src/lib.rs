@@ -11,6 +11,7 @@ mod batch;
 mod commit;
 mod database;
 mod error;
+mod keys;
 pub mod rooms;
 mod schema;
 mod sqlite;

@@ -11,6 +11,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("stream.sql"),
     include_str!("accounts.sql"),
     include_str!("rooms.sql"),
+    include_str!("federation.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

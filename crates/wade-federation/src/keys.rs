@@ -1,0 +1,167 @@
+//! The key ring: other servers' signing keys, and whose word we have for them.
+//!
+//! [`KeyRing::check`] judges an event by the keys at hand and never waits, so it suits CPU threads.
+//! What it lacks it names as [`Need`]s, any number of which go to one [`KeyRing::fetch`].
+//! [`KeyRing::verify`] does both for a single event.
+//!
+//! A missing key is never a verdict, and neither is a signature that fails under a key which we
+//! know only second-hand.
+
+mod document;
+mod fetch;
+mod held;
+mod owners;
+mod ring;
+mod serve;
+mod testimony;
+#[cfg(test)]
+mod tests;
+
+use std::{cell::RefCell, sync::Arc};
+
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName};
+use tokio::time::Instant;
+use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
+use wade_net::Transport;
+use wade_store::Store;
+
+pub(crate) use self::serve::{own_keys, query_many, query_one};
+use self::{held::Provenance, owners::Owners, ring::Ring};
+
+const MAX_FRUITLESS_SEARCHES: usize = 4096;
+
+/// An event may claim any number of signatures, and an honest one has a few at most.
+const MAX_KEY_IDS: usize = 16;
+
+/// Any one of a server's keys, as valid at some moment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Need {
+    server: OwnedServerName,
+    key_ids: Vec<String>,
+    at: Timestamp,
+    /// Second-hand keys under which a signature failed, and which therefore will not do.
+    doubted: Vec<[u8; 32]>,
+}
+
+impl Need {
+    fn new<'a>(server: &ServerName, ids: impl IntoIterator<Item = &'a str>, at: Timestamp) -> Self {
+        let key_ids = ids.into_iter().take(MAX_KEY_IDS).map(str::to_owned).collect();
+        Self { server: server.to_owned(), key_ids, at, doubted: Vec::new() }
+    }
+
+    /// The keys that `event` must be checked with, held or not.
+    pub fn of(event: &Unverified) -> impl Iterator<Item = Self> {
+        let need = |by: &Signatures| Self::new(by.server(), by.key_ids(), event.origin_server_ts());
+        event.required_signatures().iter().map(need)
+    }
+
+    pub fn server(&self) -> &ServerName {
+        &self.server
+    }
+}
+
+/// Why an event did not verify.
+#[derive(Debug, thiserror::Error)]
+pub enum Unproven {
+    /// This copy is no good. Another copy of the same event may be.
+    #[error("the signature of {0} is missing or wrong")]
+    BadSignature(OwnedServerName),
+    /// Undecided until the `needs` are met.
+    #[error("a key that signed {} is unavailable", event.id())]
+    KeyUnavailable { event: Box<Unverified>, needs: Vec<Need> },
+}
+
+/// Clones share their keys.
+#[derive(Clone)]
+pub struct KeyRing(Arc<Shared>);
+
+struct Shared {
+    identity: Arc<Identity>,
+    transport: Transport,
+    notaries: Vec<OwnedServerName>,
+    ring: Arc<Ring>,
+    owners: Owners,
+    fruitless: Mutex<Cache<Search, Instant>>,
+}
+
+/// A server, its key IDs, and the witnesses that were asked for them.
+type Search = (OwnedServerName, Vec<String>, Vec<OwnedServerName>);
+
+impl KeyRing {
+    /// Loads the keys in `store`. The word of `notaries` is taken for any server's keys.
+    pub async fn open(
+        identity: Arc<Identity>,
+        store: Store,
+        transport: Transport,
+        notaries: Vec<OwnedServerName>,
+    ) -> wade_store::Result<Self> {
+        let ring = Ring::load(store).await?;
+        ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
+        let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
+        Ok(Self(Arc::new(Shared { identity, transport, notaries, ring, owners, fruitless })))
+    }
+
+    /// Checks the signatures on `event` with the keys at hand.
+    pub fn check(&self, event: Unverified) -> Result<Verified, Unproven> {
+        let at = event.origin_server_ts();
+        // Remembered as they are used, since a better key may arrive while we judge.
+        let second_hand = RefCell::new(Vec::new());
+        let (event, error) = match event.verify(|server, id| {
+            let (key, provenance) = self.0.ring.read(server, |held| held.for_event(id, at))?;
+            if provenance < Provenance::Notary {
+                second_hand.borrow_mut().push((server.to_owned(), *key.as_bytes()));
+            }
+            Some(key)
+        }) {
+            Ok(verified) => return Ok(verified),
+            Err(failure) => failure,
+        };
+
+        let mut needs: Vec<_> = Need::of(&event).collect();
+        if let SignatureError::Bad(server) = error {
+            let used = second_hand.into_inner().into_iter();
+            let doubted: Vec<_> = used.filter(|(s, _)| *s == server).map(|(_, key)| key).collect();
+            match needs.iter_mut().find(|need| need.server == server) {
+                Some(need) if !doubted.is_empty() => need.doubted = doubted,
+                _ => return Err(Unproven::BadSignature(server)),
+            }
+        }
+        Err(Unproven::KeyUnavailable { event, needs })
+    }
+
+    /// Checks the signatures on `event`, fetching keys as [`Self::fetch`] does if it must.
+    pub async fn verify(
+        &self,
+        event: Unverified,
+        witnesses: &[OwnedServerName],
+    ) -> Result<Verified, Unproven> {
+        self.fetch(Need::of(&event).collect::<Vec<_>>(), witnesses).await;
+        match self.check(event) {
+            Err(Unproven::KeyUnavailable { event, needs })
+                if needs.iter().any(|need| !need.doubted.is_empty()) =>
+            {
+                self.fetch(needs, witnesses).await;
+                self.check(*event)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a key at hand meets `need`.
+    pub fn meets(&self, need: &Need) -> bool {
+        let good = |(key, provenance): &(VerifyKey, Provenance)| {
+            *provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
+        };
+        let found = self.0.ring.read(&need.server, |held| {
+            need.key_ids.iter().filter_map(|id| held.for_event(id, need.at)).find(good)
+        });
+        found.is_some()
+    }
+
+    /// The key at hand that may authenticate a request now.
+    pub(crate) fn request_key(&self, server: &ServerName, key_id: &str) -> Option<VerifyKey> {
+        self.0.ring.read(server, |held| held.for_request(key_id, Timestamp::now()))
+    }
+}

@@ -1,0 +1,240 @@
+//! Finding keys without letting dead servers hold anyone up.
+//!
+//! Owners are asked first, and each has a moment of grace in which nobody else's word counts. After
+//! that its request runs on, while notaries and witnesses are asked about all that is still missing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream, stream::FuturesUnordered};
+use ruma::{
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName,
+    api::federation::discovery::{
+        get_remote_server_keys_batch::v2::{self as query, QueryCriteria},
+        get_server_keys,
+    },
+};
+use tokio::{
+    task::JoinSet,
+    time::{self, Instant},
+};
+use wade_graph::VerifyKey;
+use wade_net::{Limits, Transport};
+
+use super::{
+    KeyRing, Need,
+    document::{Document, MAX_DOCUMENT_BYTES},
+    held::Provenance,
+    owners::{LONGEST_REST, Question, SHORTEST_REST},
+    testimony::Testimony,
+};
+
+/// Three round trips of 80 ms for a cold HTTPS request, and a little over.
+const GRACE: Duration = Duration::from_millis(300);
+
+/// Owners within their grace at once. Silent ones leave when it ends, so they cost no more.
+const OWNERS_AT_ONCE: usize = 128;
+
+/// Among this many servers one is likely dead, so the others are asked while the grace runs.
+const LIKELY_TO_NEED_OTHERS: usize = 16;
+
+const MAX_WITNESSES: usize = 4;
+const SERVERS_PER_QUERY: usize = 256;
+
+/// For this long, a search that failed is not repeated with the same witnesses.
+const FRUITLESS_REST: Duration = Duration::from_secs(2);
+
+const OWNER_LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(15), max_bytes: MAX_DOCUMENT_BYTES as u64 };
+const QUERY_LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_bytes: 4 << 20 };
+
+/// Who answered a query, and with what.
+type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
+
+impl KeyRing {
+    /// Looks for keys until every need is met or every source has answered or timed out.
+    ///
+    /// `witnesses` are peers likely to hold the keys, such as the one that sent the event, the best
+    /// first. A need that is still unmet afterwards may be met by a later call.
+    pub async fn fetch(
+        &self,
+        needs: impl IntoIterator<Item = Need>,
+        witnesses: &[OwnedServerName],
+    ) {
+        let witnesses = &witnesses[..witnesses.len().min(MAX_WITNESSES)];
+        let mut needs: Vec<_> = needs.into_iter().filter(|need| !self.meets(need)).collect();
+        let owners: BTreeSet<_> = needs.iter().map(|need| need.server.clone()).collect();
+
+        let early = (LIKELY_TO_NEED_OTHERS..=SERVERS_PER_QUERY).contains(&owners.len());
+        let early_answers = early.then(|| self.query(&needs, witnesses));
+        let questions = self.ask_owners(owners).await;
+
+        needs.retain(|need| !self.meets(need));
+        let answers = early_answers.unwrap_or_else(|| self.query(&needs, witnesses));
+        self.weigh(&mut needs, questions, answers).await;
+
+        let mut fruitless = self.0.fruitless.lock();
+        for need in needs {
+            let search = (need.server, need.key_ids, witnesses.to_vec());
+            if fruitless.get(&search).is_none_or(|at| at.elapsed() >= FRUITLESS_REST) {
+                fruitless.insert(search, Instant::now());
+            }
+        }
+    }
+
+    /// The key to authenticate a request with, after asking its owner again and any notaries.
+    pub(crate) async fn refresh_request_key(
+        &self,
+        server: &ServerName,
+        key_id: &str,
+    ) -> Option<VerifyKey> {
+        // The request is a sign of life, so a long rest that the server earned while down is over.
+        let Some(question) = self.ask_owner(server, SHORTEST_REST) else {
+            return self.request_key(server, key_id);
+        };
+        time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();
+        if self.request_key(server, key_id).is_none() {
+            let need = Need::new(server, [key_id], Timestamp::now());
+            let mut answers = self.query(&[need], &[]);
+            let owner = question.ended();
+            let notaries = async {
+                while let Some(Ok((_, documents))) = answers.join_next().await {
+                    self.learn_from_notary(documents);
+                }
+            };
+            let mut sources =
+                FuturesUnordered::from_iter([owner.left_future(), notaries.right_future()]);
+            while self.request_key(server, key_id).is_none() && sources.next().await.is_some() {}
+        }
+        self.request_key(server, key_id)
+    }
+
+    /// Gives each owner its grace, and returns the questions, some of which may still be open.
+    pub(super) async fn ask_owners(&self, owners: BTreeSet<OwnedServerName>) -> Vec<Question> {
+        let ask = |owner: OwnedServerName| async move {
+            let question = self.ask_owner(&owner, LONGEST_REST)?;
+            let answered = time::timeout_at(question.asked + GRACE, question.clone().ended());
+            answered.await.is_err().then_some(question)
+        };
+        let slow = stream::iter(owners).map(ask).buffer_unordered(OWNERS_AT_ONCE);
+        slow.filter_map(std::future::ready).collect().await
+    }
+
+    fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {
+        if owner == self.0.identity.server_name {
+            return None;
+        }
+        let (ring, server) = (self.clone(), owner.to_owned());
+        self.0.owners.ask(owner, longest_rest, async move {
+            let request = get_server_keys::v2::Request::new();
+            let answer = ring.0.transport.send_within(&server, request, OWNER_LIMITS).await;
+            match answer.map(|answer| Document::check(answer.server_key.json(), Timestamp::now())) {
+                Ok(Some(document)) if document.server == server => {
+                    ring.0.ring.update(&server, |held| held.learn_from_owner(document));
+                }
+                Ok(_) => tracing::warn!(%server, "its key document is invalid"),
+                Err(error) => tracing::debug!(%server, %error, "no keys from their owner"),
+            }
+        })
+    }
+
+    /// Starts asking the notaries and `witnesses`.
+    fn query(&self, needs: &[Need], witnesses: &[OwnedServerName]) -> Answers {
+        let mut wanted = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
+        for need in needs.iter().filter(|need| !self.was_just_fruitless(need, witnesses)) {
+            let keys = wanted.entry(need.server.clone()).or_default();
+            for id in need.key_ids.iter().filter_map(|id| id.as_str().try_into().ok()) {
+                let minimum = &mut keys.entry(id).or_default().minimum_valid_until_ts;
+                *minimum = Some(need.at).max(*minimum);
+            }
+        }
+
+        let mut answers = Answers::new();
+        let sources: BTreeSet<_> = self.0.notaries.iter().chain(witnesses).collect();
+        for source in sources.into_iter().filter(|name| **name != self.0.identity.server_name) {
+            // A server's word on its own keys is taken as an owner's, or not at all.
+            let others: Vec<_> = wanted.iter().filter(|(server, _)| *server != source).collect();
+            for batch in others.chunks(SERVERS_PER_QUERY) {
+                let batch = batch.iter().map(|&(server, keys)| (server.clone(), keys.clone()));
+                let (transport, source) = (self.0.transport.clone(), source.clone());
+                answers.spawn(put_query(transport, source, query::Request::new(batch.collect())));
+            }
+        }
+        answers
+    }
+
+    fn was_just_fruitless(&self, need: &Need, witnesses: &[OwnedServerName]) -> bool {
+        let search = (need.server.clone(), need.key_ids.clone(), witnesses.to_vec());
+        self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_REST)
+    }
+
+    /// Takes in answers until no need is left, or no answer is still to come.
+    async fn weigh(&self, needs: &mut Vec<Need>, questions: Vec<Question>, mut answers: Answers) {
+        let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
+        let mut testimony = Testimony::default();
+        // The first witness to speak is not believed until the others have had time to differ.
+        let mut verdict_due = None;
+        while !needs.is_empty() {
+            if answers.is_empty() {
+                verdict_due = verdict_due.map(|_| Instant::now());
+            }
+            tokio::select! {
+                // Hundreds of silent owners time out together, and deserve one look at the needs.
+                Some(()) = owners.next() => while let Some(Some(())) = owners.next().now_or_never() {},
+                Some(answer) = answers.join_next() => match answer {
+                    Ok((source, documents)) if self.0.notaries.contains(&source) => {
+                        self.learn_from_notary(documents);
+                    }
+                    Ok((witness, documents)) => for document in documents {
+                        testimony.hear(&witness, document);
+                        verdict_due.get_or_insert(Instant::now() + GRACE);
+                    },
+                    Err(error) => tracing::error!(%error, "a key query was lost"),
+                },
+                Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
+                    verdict_due = None;
+                    let unmet: BTreeSet<_> = needs.iter().map(|need| &*need.server).collect();
+                    for (server, provenance, key) in testimony.findings() {
+                        if unmet.contains(server) {
+                            self.0.ring.update(server, |held| held.learn(provenance, key.clone()));
+                        }
+                    }
+                }
+                else => return,
+            }
+            needs.retain(|need| !self.meets(need));
+        }
+    }
+
+    fn learn_from_notary(&self, documents: Vec<Document>) {
+        for Document { server, keys, .. } in documents {
+            self.0.ring.update(&server, |held| {
+                keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));
+            });
+        }
+    }
+}
+
+/// The documents that `source` has of the servers asked about. Its own signature on them is not
+/// checked, since that would only repeat what TLS has shown.
+async fn put_query(
+    transport: Transport,
+    source: OwnedServerName,
+    request: query::Request,
+) -> (OwnedServerName, Vec<Document>) {
+    let asked: BTreeSet<_> = request.server_keys.keys().cloned().collect();
+    let documents = match transport.send_within(&source, request, QUERY_LIMITS).await {
+        Ok(answer) => answer.server_keys,
+        Err(error) => {
+            tracing::debug!(%source, %error, "no answer to a key query");
+            Vec::new()
+        }
+    };
+    let check = move || {
+        let checked = documents.iter().filter_map(|d| Document::check(d.json(), Timestamp::now()));
+        checked.filter(|document| asked.contains(&document.server)).collect()
+    };
+    (source, tokio::task::spawn_blocking(check).await.unwrap_or_default())
+}

@@ -1,0 +1,75 @@
+//! Every server's keys, in memory, and copied to the store as they change.
+
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    sync::Arc,
+};
+
+use parking_lot::{Mutex, RwLock};
+use ruma::{OwnedServerName, ServerName};
+use wade_store::{Batch, Error, Result, Store};
+
+use super::held::HeldKeys;
+
+pub(super) struct Ring {
+    servers: RwLock<HashMap<OwnedServerName, HeldKeys>>,
+    unsaved: Mutex<HashSet<OwnedServerName>>,
+    /// Locked while saving, so that an older copy never overwrites a newer one.
+    store: tokio::sync::Mutex<Store>,
+}
+
+impl Ring {
+    pub(super) async fn load(store: Store) -> Result<Arc<Self>> {
+        let parse = |(server, json): (_, String)| {
+            Ok((server, serde_json::from_str(&json).map_err(Error::damaged)?))
+        };
+        let load = move |store: &Store| -> Result<HashMap<_, _>> {
+            store.server_keys()?.into_iter().map(parse).collect()
+        };
+        let servers = store.read(load).await?.into();
+        Ok(Arc::new(Self { servers, unsaved: Mutex::default(), store: store.into() }))
+    }
+
+    pub(super) fn read<T>(
+        &self,
+        server: &ServerName,
+        read: impl FnOnce(&HeldKeys) -> Option<T>,
+    ) -> Option<T> {
+        self.servers.read().get(server).and_then(read)
+    }
+
+    /// The change counts at once. It is saved soon after, and a crash between costs only a fetch.
+    pub(super) fn update(
+        self: &Arc<Self>,
+        server: &ServerName,
+        change: impl FnOnce(&mut HeldKeys),
+    ) {
+        change(self.servers.write().entry(server.to_owned()).or_default());
+        let mut unsaved = self.unsaved.lock();
+        if unsaved.is_empty() {
+            let ring = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = ring.save().await {
+                    tracing::warn!(%error, "some keys will be fetched again after a restart");
+                }
+            });
+        }
+        unsaved.insert(server.to_owned());
+    }
+
+    pub(super) async fn save(&self) -> Result<()> {
+        let store = self.store.lock().await;
+        let mut batch = Batch::default();
+        let unsaved = mem::take(&mut *self.unsaved.lock());
+        for server in unsaved {
+            if let Some(json) = self.read(&server, |held| serde_json::to_string(held).ok()) {
+                batch.put_server_keys(&server, json);
+            }
+        }
+        if !batch.is_empty() {
+            store.commit(batch).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! Publishing our own keys, and acting as a notary for other servers'.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures_util::future::join_all;
+use ruma::{
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName,
+    api::federation::discovery::{
+        ServerSigningKeys, get_remote_server_keys::v2 as one,
+        get_remote_server_keys_batch::v2 as many, get_server_keys::v2 as own,
+    },
+    serde::Raw,
+};
+use serde_json::value::RawValue;
+use tokio::{task, time};
+use wade_http::{Anyone, MatrixError, Result};
+
+use super::{
+    KeyRing,
+    document::{countersign, publish},
+    owners::Question,
+};
+
+const MAX_SERVERS_PER_QUERY: usize = 4096;
+
+/// Anyone may query, so one query must not make us contact the whole federation.
+const MAX_REFRESHED_PER_QUERY: usize = 256;
+
+/// How long a slow owner may delay the keys that we do hold for the rest of the query.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A server, and for each key ID asked for (or for any) the time it should be valid until.
+type Wanted = (OwnedServerName, Vec<(Option<String>, Timestamp)>);
+
+pub(crate) async fn own_keys(keys: KeyRing, _: Anyone, _: own::Request) -> Result<own::Response> {
+    Ok(own::Response::new(Raw::from_json(keys.own_document())))
+}
+
+pub(crate) async fn query_one(
+    keys: KeyRing,
+    _: Anyone,
+    request: one::Request,
+) -> Result<one::Response> {
+    let wanted = vec![(request.server_name, vec![(None, request.minimum_valid_until_ts)])];
+    Ok(one::Response::new(keys.notarize(wanted).await?))
+}
+
+pub(crate) async fn query_many(
+    keys: KeyRing,
+    _: Anyone,
+    request: many::Request,
+) -> Result<many::Response> {
+    if request.server_keys.len() > MAX_SERVERS_PER_QUERY {
+        return Err(MatrixError::too_large(format!("Over {MAX_SERVERS_PER_QUERY} servers")));
+    }
+    let now = Timestamp::now();
+    let wanted = request.server_keys.into_iter().map(|(server, ids)| {
+        let any = ids.is_empty().then_some((None, now));
+        let named = ids.into_iter().map(|(id, criteria)| {
+            (Some(id.to_string()), criteria.minimum_valid_until_ts.unwrap_or(now))
+        });
+        (server, named.chain(any).collect())
+    });
+    Ok(many::Response::new(keys.notarize(wanted.collect()).await?))
+}
+
+impl KeyRing {
+    fn own_document(&self) -> Box<RawValue> {
+        let identity = &self.0.identity;
+        let retired = self.0.ring.read(&identity.server_name, |held| {
+            Some(held.owners_keys().filter(|key| key.validity.is_retired()).cloned().collect())
+        });
+        publish(identity, retired.unwrap_or_default(), Timestamp::now())
+    }
+
+    /// Only what we had from the owners themselves: hearsay does not gain by our signature.
+    async fn notarize(&self, wanted: Vec<Wanted>) -> Result<Vec<Raw<ServerSigningKeys>>> {
+        let stale = wanted.iter().filter(|wanted| !self.has_first_hand(wanted));
+        let stale: BTreeSet<_> =
+            stale.take(MAX_REFRESHED_PER_QUERY).map(|(server, _)| server.clone()).collect();
+        let patience = |q: Question| time::timeout_at(q.asked + PATIENCE, q.ended());
+        join_all(self.ask_owners(stale).await.into_iter().map(patience)).await;
+
+        let keys = self.clone();
+        let sign = move || {
+            let documents = wanted.iter().flat_map(|(server, _)| keys.signed_documents(server));
+            documents.map(Raw::from_json).collect()
+        };
+        task::spawn_blocking(sign).await.map_err(MatrixError::internal)
+    }
+
+    fn has_first_hand(&self, (server, ids): &Wanted) -> bool {
+        let complete = self.0.ring.read(server, |held| {
+            Some(ids.iter().all(|(id, until)| {
+                held.owners_keys().any(|key| match id {
+                    Some(id) if key.validity.is_retired() => key.id == *id,
+                    Some(id) => key.id == *id && *until <= key.validity.end(),
+                    None => *until <= key.validity.end(),
+                })
+            }))
+        });
+        complete.unwrap_or(false)
+    }
+
+    fn signed_documents(&self, server: &OwnedServerName) -> Vec<Box<RawValue>> {
+        if *server == self.0.identity.server_name {
+            return vec![self.own_document()];
+        }
+        let held = self.0.ring.read(server, |held| Some(Vec::from_iter(held.documents().cloned())));
+        held.iter().flatten().filter_map(|json| countersign(json, &self.0.identity)).collect()
+    }
+}

@@ -1,0 +1,60 @@
+//! The authenticated server behind a request.
+
+use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
+use tokio::task;
+use wade_graph::VerifyKey;
+use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_net::XMatrix;
+
+use crate::api::Api;
+
+/// Hashing and re-encoding more than this would hold up the other tasks on an async thread.
+const MAX_INLINE_BYTES: usize = 128 * 1024;
+
+/// A server that signed the request, with a key that we have from it or from a notary.
+#[derive(Clone, Debug)]
+pub struct Peer(pub OwnedServerName);
+
+impl Satisfies<ServerSignatures> for Peer {}
+
+impl Caller<Api> for Peer {
+    async fn authenticate(request: &Incoming, api: &Api) -> Result<Self> {
+        let claim = XMatrix::of(request.http())
+            .ok_or_else(|| MatrixError::unauthorized("No valid X-Matrix Authorization header"))?;
+        let us = &api.identity.server_name;
+        if claim.destination.as_ref().is_some_and(|destination| destination != us) {
+            return Err(MatrixError::unauthorized(format!("This server is {us}")));
+        }
+        if claim.origin == *us {
+            return Err(MatrixError::unauthorized("A server does not federate with itself"));
+        }
+
+        let held = api.keys.request_key(&claim.origin, &claim.key_id);
+        if !holds(&claim, request, us, held).await? {
+            // Asked even if we hold the key: a reinstalled server may have reused its ID.
+            let fresh = api.keys.refresh_request_key(&claim.origin, &claim.key_id).await;
+            if !holds(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
+                return Err(MatrixError::unauthorized(match fresh {
+                    Some(_) => "The signature is wrong".to_owned(),
+                    None => format!("The key {} of {} is unavailable", claim.key_id, claim.origin),
+                }));
+            }
+        }
+        Ok(Self(claim.origin))
+    }
+}
+
+async fn holds(
+    claim: &XMatrix,
+    request: &Incoming,
+    us: &OwnedServerName,
+    key: Option<VerifyKey>,
+) -> Result<bool> {
+    let Some(key) = key else { return Ok(false) };
+    if request.http().body().len() <= MAX_INLINE_BYTES {
+        return Ok(claim.holds(request.http(), us, key));
+    }
+    let (claim, request, us) = (claim.clone(), request.http().clone(), us.clone());
+    let check = move || claim.holds(&request, &us, key);
+    task::spawn_blocking(check).await.map_err(MatrixError::internal)
+}
