@@ -62,14 +62,7 @@ impl Draft {
     }
 
     pub(crate) fn membership(&self) -> Option<Membership> {
-        if self.event_type != TimelineEventType::RoomMember {
-            return None;
-        }
-        Some(match self.content.get("membership")?.as_str()? {
-            "join" => Membership::Joined,
-            "ban" => Membership::Banned,
-            _ => Membership::Outside,
-        })
+        Membership::in_event(&self.event_type, &self.content)
     }
 }
 

@@ -25,6 +25,9 @@ use crate::Key;
 pub(crate) struct Id([u8; 44]);
 
 impl Id {
+    /// Stands for the ID of an event that is not finished.
+    pub(crate) const UNKNOWN: Self = Self([b'$'; 44]);
+
     pub(crate) fn parse(id: &str) -> Option<Self> {
         id.as_bytes().try_into().ok().filter(|_| id.starts_with('$')).map(Self)
     }
@@ -106,7 +109,7 @@ impl Pdu {
         Unsigned { id: Id(id), pdu: self, redacted }
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let mut json = Vec::with_capacity(1024);
         serde_json::to_writer(&mut json, self).expect("every key is a string");
         json

@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use ruma::{OwnedEventId, RoomId, ServerName, events::StateEventType};
+use ruma::{EventId, OwnedEventId, RoomId, ServerName, events::StateEventType};
 
-use crate::{RoomSpec, Server, SpecError, generate::Script, graph::Graph};
+use crate::{RoomSpec, Server, SpecError, generate::Script, graph::Graph, pdu::Id};
 
 /// How much of a room's history a file holds. Both forms end in the same heads and state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +72,15 @@ impl Room {
     /// The state after all the heads, sorted.
     pub fn state(&self) -> Vec<StateEntry> {
         StateEntry::all_in(&self.graph)
+    }
+
+    /// The state after an event of the short form, or `None` for any other event.
+    pub fn state_after(&self, event: &EventId) -> Option<Vec<OwnedEventId>> {
+        let node = &self.graph[self.graph.find(Id::parse(event.as_str())?)?].node;
+        let mut ancestry = node.ancestry.clone();
+        ancestry.insert(node.position);
+        let state = self.graph.state_within(&ancestry);
+        Some(state.into_iter().map(|index| self.graph[index].node.id.into()).collect())
     }
 
     /// Writes one signed event a line, parents and auth events first, as `wade import` reads them.

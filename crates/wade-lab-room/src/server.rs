@@ -43,8 +43,6 @@ impl Server {
 pub(crate) struct Rank(pub(crate) usize);
 
 impl Rank {
-    pub(crate) const FOUNDER: Self = Self(0);
-
     /// Zipf's law: the server's part in members and traffic, relative to the busiest.
     pub(crate) fn weight(self) -> f64 {
         1.0 / (self.0 + 1) as f64

@@ -8,10 +8,15 @@
 mod ancestry;
 mod compose;
 mod frontier;
+mod queries;
 
 use std::{collections::HashMap, iter::successors, ops::Index as IndexOp, time::Duration};
 
-use ruma::{OwnedRoomId, UserId, events::StateEventType, room_version_rules::RoomVersionRules};
+use ruma::{
+    CanonicalJsonObject, OwnedRoomId, UserId,
+    events::{StateEventType, TimelineEventType},
+    room_version_rules::RoomVersionRules,
+};
 
 pub(crate) use self::{
     ancestry::{Ancestry, Position},
@@ -29,12 +34,30 @@ pub(crate) fn member_key(user: &UserId) -> StateKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Index(pub(crate) usize);
 
+impl Index {
+    pub(crate) const CREATE: Self = Self(0);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Membership {
     Joined,
     Banned,
     /// Left, invited or knocking.
     Outside,
+}
+
+impl Membership {
+    pub(crate) fn in_event(
+        kind: &TimelineEventType,
+        content: &CanonicalJsonObject,
+    ) -> Option<Self> {
+        let value = content.get("membership").filter(|_| *kind == TimelineEventType::RoomMember)?;
+        Some(match value.as_str()? {
+            "join" => Self::Joined,
+            "ban" => Self::Banned,
+            _ => Self::Outside,
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -126,8 +149,13 @@ impl Graph {
         self.version_within(self.newest(key)?, ancestry)
     }
 
+    /// The version of the same piece of state that this event replaced.
+    pub(crate) fn replaced_by(&self, index: Index) -> Option<Index> {
+        self.events[index.0].1
+    }
+
     fn version_within(&self, newest: Index, ancestry: &Ancestry) -> Option<Index> {
-        successors(Some(newest), |index| self.events[index.0].1)
+        successors(Some(newest), |&index| self.replaced_by(index))
             .find(|&index| ancestry.contains(self[index].node.position))
     }
 }

@@ -1,0 +1,182 @@
+//! Signed federation requests, in the name of any server whose key is at hand.
+
+mod pool;
+
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http::{Method, Request, Response, header};
+use http_body_util::{BodyExt, Full};
+use hyper_util::rt::TokioIo;
+use ruma::{OwnedServerName, ServerName};
+use rustls::pki_types;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use tokio::{net::TcpSocket, time::timeout};
+use tokio_rustls::TlsConnector;
+
+use self::pool::{Connection, Pool};
+use crate::{Authority, CertificateError, Key, authority::bare_host};
+
+/// As long as Synapse waits for a transaction's answer.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The server that makes a request.
+#[derive(Clone, Debug)]
+pub struct Caller {
+    pub name: OwnedServerName,
+    pub key: Key,
+}
+
+/// A request's method, target and body.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<'a> {
+    pub method: &'a Method,
+    /// The path and query, already percent-encoded.
+    pub uri: &'a str,
+    /// Canonical JSON, since it is signed as it stands.
+    pub body: Option<&'a RawValue>,
+}
+
+impl<'a> Call<'a> {
+    pub fn get(uri: &'a str) -> Self {
+        Self { method: &Method::GET, uri, body: None }
+    }
+
+    pub fn put(uri: &'a str, body: &'a RawValue) -> Self {
+        Self { method: &Method::PUT, uri, body: Some(body) }
+    }
+
+    pub fn post(uri: &'a str, body: &'a RawValue) -> Self {
+        Self { method: &Method::POST, uri, body: Some(body) }
+    }
+}
+
+/// Why a request got no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("no address is given for {0}, and it is not on this machine")]
+    NoAddress(OwnedServerName),
+    #[error("cannot connect: {0}")]
+    Connect(#[from] io::Error),
+    #[error("cannot form the request: {0}")]
+    Malformed(#[from] http::Error),
+    #[error("{0}{cause}", cause = .0.source().map(|cause| format!(": {cause}")).unwrap_or_default())]
+    Http(#[from] hyper::Error),
+    #[error("no answer within {PATIENCE:?}")]
+    Timeout,
+}
+
+/// Calls the lab's servers over TLS. It does no discovery, and so reaches nobody outside the lab.
+pub struct FederationClient {
+    tls: TlsConnector,
+    addresses: BTreeMap<OwnedServerName, SocketAddr>,
+    pool: Pool,
+}
+
+impl FederationClient {
+    /// A server is dialled at its entry in `addresses`, or else at its name if that is a loopback
+    /// address with a port. About `connections` are open at most.
+    pub fn new(
+        authority: &Authority,
+        addresses: BTreeMap<OwnedServerName, SocketAddr>,
+        connections: usize,
+    ) -> Result<Self, CertificateError> {
+        let tls = Arc::new(authority.client_config()?).into();
+        Ok(Self { tls, addresses, pool: Pool::new(connections) })
+    }
+
+    /// Makes one request and reads its whole answer. The request may be repeated, if it met a
+    /// connection that the peer had just closed.
+    pub async fn call(
+        &self,
+        from: &Caller,
+        to: &ServerName,
+        call: Call<'_>,
+    ) -> Result<Response<Bytes>, CallError> {
+        let request = signed(from, to, call)?;
+        let (lease, reused) = self.pool.lease(&from.name, to).await;
+        let exchange = async {
+            let mut answered = None;
+            if let Some(mut connection) = reused
+                && connection.ready().await.is_ok()
+                && let Ok(response) = connection.send_request(request.clone()).await
+            {
+                answered = Some((connection, response));
+            }
+            let (connection, response) = match answered {
+                Some(answered) => answered,
+                None => {
+                    let mut connection = self.connect(&from.name, to).await?;
+                    let response = connection.send_request(request).await?;
+                    (connection, response)
+                }
+            };
+            let (head, body) = response.into_parts();
+            let body = body.collect().await?.to_bytes();
+            lease.give_back(&from.name, connection);
+            Ok(Response::from_parts(head, body))
+        };
+        timeout(PATIENCE, exchange).await.unwrap_or(Err(CallError::Timeout))
+    }
+
+    async fn connect(&self, from: &ServerName, to: &ServerName) -> Result<Connection, CallError> {
+        let address = self.address(to).ok_or_else(|| CallError::NoAddress(to.to_owned()))?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        // The lab's links tell callers apart by their address.
+        if let Some(own) = self.address(from).map(|own| own.ip())
+            && [own, address.ip()].iter().all(|ip| matches!(ip, IpAddr::V4(ip) if ip.is_loopback()))
+        {
+            socket.bind((own, 0).into())?;
+        }
+        socket.set_nodelay(true)?;
+
+        let host = pki_types::ServerName::try_from(bare_host(to).to_owned());
+        let stream = socket.connect(address).await?;
+        let stream = self.tls.connect(host.map_err(io::Error::other)?, stream).await?;
+        let (connection, driver) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(driver);
+        Ok(connection)
+    }
+
+    fn address(&self, server: &ServerName) -> Option<SocketAddr> {
+        let in_name = || server.as_str().parse().ok().filter(|a: &SocketAddr| a.ip().is_loopback());
+        self.addresses.get(server).copied().or_else(in_name)
+    }
+}
+
+fn signed(from: &Caller, to: &ServerName, call: Call<'_>) -> http::Result<Request<Full<Bytes>>> {
+    #[derive(Serialize)]
+    struct Signed<'a> {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        content: Option<&'a RawValue>,
+        destination: &'a ServerName,
+        method: &'a str,
+        origin: &'a ServerName,
+        uri: &'a str,
+    }
+
+    let (Caller { name, key }, Call { method, uri, body }) = (from, call);
+    let signed =
+        Signed { content: body, destination: to, method: method.as_str(), origin: name, uri };
+    let sig = key.signature(&serde_json::to_vec(&signed).expect("every key is a string"));
+    let id = key.id();
+    Request::builder()
+        .method(method)
+        .uri(uri)
+        .header(header::HOST, to.as_str())
+        .header(header::CONTENT_TYPE, "application/json")
+        .header(
+            header::AUTHORIZATION,
+            format!(r#"X-Matrix origin="{name}",destination="{to}",key="{id}",sig="{sig}""#),
+        )
+        .body(body.map_or_else(Full::default, |body| body.get().to_owned().into()))
+}

@@ -1,0 +1,160 @@
+//! Other servers' events on their way in: checked, recorded, and their missing parents fetched.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use parking_lot::RwLock;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use ruma::{
+    CanonicalJsonObject, OwnedServerName,
+    signatures::{self, PublicKeyMap, Verified},
+    state_res::{self, Event as _},
+};
+use serde::Deserialize;
+use serde_json::value::to_raw_value;
+use tokio::time::sleep;
+use wade_lab_check::history::{Delivery, Recorder};
+
+use super::{
+    StandIn, Tasks,
+    keyring::Keyring,
+    received::Received,
+    replica::{Admission, Replica},
+    short,
+    tally::Counter,
+};
+use crate::{Call, FederationClient, pdu::Id};
+
+/// Nearly every missing parent is merely on its way, and comes within this time.
+const GRACE: Duration = Duration::from_millis(500);
+/// The wait doubles after each, so the last is made after about four minutes.
+const FETCH_ATTEMPTS: u32 = 9;
+
+pub(super) struct Intake {
+    pub(super) replica: Arc<RwLock<Replica>>,
+    pub(super) keyring: Arc<Keyring>,
+    pub(super) client: Arc<FederationClient>,
+    pub(super) recorder: Recorder,
+    pub(super) counter: Counter,
+    pub(super) tasks: Tasks,
+}
+
+/// Who handed an event to whom.
+#[derive(Clone)]
+pub(super) struct Handover {
+    pub(super) from: OwnedServerName,
+    pub(super) to: Arc<StandIn>,
+}
+
+/// The body of a transaction, and of an answer to `/event`.
+#[derive(Deserialize)]
+pub(super) struct Pdus {
+    #[serde(default)]
+    pub(super) pdus: Vec<CanonicalJsonObject>,
+}
+
+impl Intake {
+    /// Checks an event's form, hashes and signatures. A refusal names it, if it has a name.
+    pub(super) async fn verify(
+        &self,
+        mut pdu: CanonicalJsonObject,
+        to: &StandIn,
+    ) -> Result<Received, (Option<Id>, String)> {
+        pdu.remove("unsigned");
+        let rules = self.replica.read().graph.rules.clone();
+        let hash = signatures::reference_hash(&pdu, &rules);
+        let id = hash.ok().and_then(|hash| Id::parse(&format!("${hash}")));
+
+        let checks = async {
+            let id = id.ok_or("it cannot be hashed")?;
+            state_res::check_pdu_format(&pdu, &rules.event_format)?;
+            let mut keys = PublicKeyMap::new();
+            let signers =
+                signatures::required_server_signatures_to_verify_event(&pdu, &rules.signatures);
+            for signer in signers.map_err(|why| why.to_string())? {
+                let wanted = key_ids(&pdu, signer.as_str()).ok_or("a signature is missing")?;
+                keys.insert(signer.to_string(), self.keyring.keys(to, &signer, &wanted).await?);
+            }
+            match signatures::verify_event(&keys, &pdu, &rules).map_err(|why| why.to_string())? {
+                Verified::All => {}
+                Verified::Signatures => return Err("its content does not match its hash".into()),
+            }
+
+            let json = to_raw_value(&pdu).map_err(|why| why.to_string())?;
+            let event = Received::parse(id, json.get().to_owned().into())?;
+            if event.room_id() != Some(self.replica.read().graph.room_id()) {
+                return Err("it belongs to another room".into());
+            }
+            self.recorder.pdu(short(id), &json);
+            Ok(event)
+        };
+        checks.await.map_err(|why: String| {
+            self.counter.complain(|tally| &mut tally.invalid, format!("event {id:?}: {why}"));
+            (id, why)
+        })
+    }
+
+    /// Offers an event to the room, and asks its bearer for whatever it cites that does not come.
+    pub(super) fn admit(self: &Arc<Self>, event: Received, handover: &Handover) -> Admission {
+        self.admit_then_wait(event, handover, GRACE)
+    }
+
+    pub(super) fn record_delivery(&self, to: &StandIn, events: &[Id]) {
+        if !events.is_empty() {
+            let (to, events) = (to.caller.name.to_string(), events.iter().copied().map(short));
+            self.recorder.record(Delivery {
+                to,
+                at: self.recorder.now(),
+                events: events.collect(),
+            });
+        }
+    }
+
+    fn admit_then_wait(
+        self: &Arc<Self>,
+        event: Received,
+        via: &Handover,
+        wait: Duration,
+    ) -> Admission {
+        let admission = self.replica.write().admit(event, via.to.rank);
+        if let Admission::Waiting(missing) = &admission {
+            for &id in missing {
+                self.tasks.spawn(self.clone().pursue(id, via.clone(), wait));
+            }
+        }
+        admission
+    }
+
+    /// Boxed because what it fetches may set off the next pursuit.
+    fn pursue(self: Arc<Self>, id: Id, via: Handover, wait: Duration) -> BoxFuture<'static, ()> {
+        async move {
+            sleep(wait).await;
+            for attempt in 1..=FETCH_ATTEMPTS {
+                if !self.replica.read().lacks(id) {
+                    return;
+                }
+                if let Some(event) = self.fetch(id, &via).await {
+                    self.record_delivery(&via.to, &[id]);
+                    // Its own parents are older still, and have had their time to come.
+                    self.admit_then_wait(event, &via, Duration::ZERO);
+                    return;
+                }
+                sleep(GRACE * 2u32.pow(attempt - 1)).await;
+            }
+        }
+        .boxed()
+    }
+
+    async fn fetch(&self, id: Id, via: &Handover) -> Option<Received> {
+        let encoded = utf8_percent_encode(id.as_str(), NON_ALPHANUMERIC);
+        let uri = format!("/_matrix/federation/v1/event/{encoded}");
+        let answer = self.client.call(&via.to.caller, &via.from, Call::get(&uri)).await.ok()?;
+        let Pdus { mut pdus } = serde_json::from_slice(answer.body()).ok()?;
+        self.verify(pdus.pop()?, &via.to).await.ok().filter(|event| event.id == id)
+    }
+}
+
+fn key_ids<'a>(pdu: &'a CanonicalJsonObject, signer: &str) -> Option<Vec<&'a str>> {
+    let signatures = pdu.get("signatures")?.as_object()?.get(signer)?.as_object()?;
+    Some(signatures.keys().map(String::as_str).collect())
+}

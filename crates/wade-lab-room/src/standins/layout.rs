@@ -1,0 +1,45 @@
+//! Which servers are stand-ins, and where they run.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize};
+
+/// The stand-ins of a whole run. Every shard is given the same layout.
+///
+/// A living server of the room that no shard plays is taken to be real, as is any that joins later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// For each process, the servers that it plays and where each listens. List the dead too: a
+    /// silent one needs its address held.
+    pub shards: Vec<BTreeMap<OwnedServerName, SocketAddr>>,
+    /// Where to dial the servers, real or not, whose name is not a loopback address with a port.
+    /// A stand-in's own calls come from the address at which it is dialled.
+    pub addresses: BTreeMap<OwnedServerName, SocketAddr>,
+    /// How many connections a shard may have open in each direction. It also takes a file for each
+    /// of its servers, and under pressure a second.
+    pub connections: usize,
+}
+
+impl Layout {
+    /// Deals servers out to shards, with a budget that lets one process play all 2,400 within
+    /// 20,000 open files.
+    pub fn dealt(
+        servers: impl IntoIterator<Item = (OwnedServerName, SocketAddr)>,
+        shards: usize,
+    ) -> Self {
+        let mut dealt = vec![BTreeMap::new(); shards];
+        for ((name, listen), shard) in servers.into_iter().zip((0..shards).cycle()) {
+            dealt[shard].insert(name, listen);
+        }
+        Self { shards: dealt, addresses: BTreeMap::new(), connections: 7000 }
+    }
+
+    pub(super) fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.shards.iter().flat_map(BTreeMap::keys)
+    }
+
+    pub(super) fn plays(&self, server: &OwnedServerName) -> bool {
+        self.shards.iter().any(|shard| shard.contains_key(server))
+    }
+}

@@ -1,0 +1,194 @@
+//! Stand-ins: light servers that speak plain Matrix for those that are not real processes.
+//!
+//! Each has its own name, address, certificate and key. Those of one process, a *shard*, share one
+//! copy of the room. Shards pass their events to each other as any two servers would.
+
+mod api;
+mod audience;
+mod intake;
+mod keyring;
+mod layout;
+mod listener;
+mod misbehaviour;
+mod outbox;
+mod received;
+mod replica;
+mod tally;
+mod traffic;
+
+use std::{
+    collections::HashMap,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::RwLock;
+use ruma::{OwnedEventId, OwnedServerName, ServerName};
+use tokio::{net::TcpListener, sync::watch};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use wade_lab_check::history::Recorder;
+
+use self::{
+    api::Api, intake::Intake, keyring::Keyring, listener::Doors, misbehaviour::Conduct,
+    outbox::Outbox, replica::Replica, tally::Counter, traffic::Crowd,
+};
+pub use self::{
+    layout::Layout,
+    misbehaviour::{Misbehaviour, Mischief, Scope},
+    tally::Tally,
+    traffic::Traffic,
+};
+use crate::{
+    Authority, Caller, CertificateError, Fate, FederationClient, Room, StateEntry, server::Rank,
+};
+
+/// One shard's running stand-ins. Dropping it stops them.
+///
+/// They record every `Pdu`, `Publish`, `Push` and `Delivery` in the run's history.
+pub struct StandIns {
+    living: HashMap<OwnedServerName, Arc<StandIn>>,
+    replica: Arc<RwLock<Replica>>,
+    outbox: Arc<Outbox>,
+    counter: Counter,
+    traffic: watch::Sender<Traffic>,
+    _silent: Vec<TcpListener>,
+    _stop: DropGuard,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the layout has no shard number {0}")]
+    NoSuchShard(usize),
+    #[error("{0} is not one of the room's servers")]
+    Stranger(OwnedServerName),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+}
+
+/// A living server that this shard plays.
+struct StandIn {
+    caller: Caller,
+    rank: Rank,
+    conduct: Conduct,
+}
+
+/// The shard's background work, all of which ends with it.
+#[derive(Clone, Default)]
+struct Tasks(CancellationToken);
+
+impl Tasks {
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(work));
+    }
+}
+
+impl StandIns {
+    /// Starts shard number `shard` of the layout on the current Tokio runtime, and returns when all
+    /// its servers listen. They say nothing until they are given [`Traffic`].
+    pub fn start(
+        room: &Room,
+        authority: &Authority,
+        layout: &Layout,
+        shard: usize,
+        recorder: Recorder,
+    ) -> Result<Self, StartError> {
+        let own = layout.shards.get(shard).ok_or(StartError::NoSuchShard(shard))?;
+        let (tasks, counter) = (Tasks::default(), Counter::default());
+        let stop = tasks.0.clone().drop_guard();
+
+        let addresses = layout.addresses.clone();
+        let client = Arc::new(FederationClient::new(authority, addresses, layout.connections)?);
+        let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
+        let keyring = Arc::new(Keyring::new(room, client.clone()));
+        let outbox =
+            Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone(), tasks.clone()));
+        let intake = Arc::new(Intake {
+            replica: replica.clone(),
+            keyring: keyring.clone(),
+            client,
+            recorder: recorder.clone(),
+            counter: counter.clone(),
+            tasks: tasks.clone(),
+        });
+        let api = Api {
+            replica: replica.clone(),
+            keyring,
+            intake,
+            outbox: outbox.clone(),
+            stand_ins: layout.servers().cloned().collect(),
+            counter: counter.clone(),
+        };
+        let doors = Arc::new(Doors::new(api, layout.connections, tasks.clone()));
+
+        let ranks: HashMap<_, _> = room.spec().servers.iter().zip((0..).map(Rank)).collect();
+        let (mut living, mut silent) = (HashMap::new(), Vec::new());
+        for (name, &address) in own {
+            let rank = *ranks.get(name).ok_or_else(|| StartError::Stranger(name.clone()))?;
+            let server = &room.servers()[rank.0];
+            let listen = || listener::bind(address).map_err(|why| StartError::Listen(address, why));
+            match server.fate {
+                Fate::Refusing => {}
+                // Connections wait in the kernel for an `accept` that never comes, and cost no file.
+                Fate::Silent => silent.push(listen()?),
+                Fate::Alive => {
+                    let caller = Caller { name: name.clone(), key: server.key.clone() };
+                    let stand_in = Arc::new(StandIn { caller, rank, conduct: Conduct::default() });
+                    doors.open(listen()?, authority.issue(name)?.server_config()?, &stand_in);
+                    living.insert(name.clone(), stand_in);
+                }
+            }
+        }
+
+        let (traffic, orders) = watch::channel(Traffic::SILENCE);
+        if let Some(crowd) = Crowd::new(room, layout, shard, living.values()) {
+            let stage = traffic::Stage {
+                replica: replica.clone(),
+                outbox: outbox.clone(),
+                recorder,
+                counter: counter.clone(),
+            };
+            tasks.spawn(stage.play(crowd, orders));
+        }
+        Ok(Self { living, replica, outbox, counter, traffic, _silent: silent, _stop: stop })
+    }
+
+    /// Changes the traffic from now on. Give every shard the same: each takes its own part of it.
+    pub fn set_traffic(&self, traffic: Traffic) {
+        self.traffic.send_replace(traffic);
+    }
+
+    /// Makes a stand-in misbehave until the result is dropped, beside any other ways in which it
+    /// does. `None` if the server is not a living one of this shard.
+    pub fn misbehave(&self, server: &ServerName, how: Misbehaviour) -> Option<Mischief> {
+        Some(self.living.get(server)?.conduct.begin(how))
+    }
+
+    pub fn tally(&self) -> Tally {
+        let waiting = self.replica.read().waiting();
+        Tally { backlog: self.outbox.backlog(), waiting, ..self.counter.read() }
+    }
+
+    /// The events that this shard holds and nothing cites yet.
+    pub fn heads(&self) -> Vec<OwnedEventId> {
+        self.replica.read().graph.frontier.heads().iter().map(|head| head.id.into()).collect()
+    }
+
+    /// The state after all the heads, sorted. See [`Tally::contested`] for when to trust it.
+    pub fn state(&self) -> Vec<StateEntry> {
+        StateEntry::all_in(&self.replica.read().graph)
+    }
+}
+
+/// The time since 1970.
+fn now() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// The name that the history gives an event.
+fn short(id: crate::pdu::Id) -> wade_lab_check::history::Id {
+    wade_lab_check::history::Id::of(id.as_str())
+}

@@ -1,0 +1,245 @@
+//! A shard's copy of the room, and the only place where it grows.
+
+use std::collections::{HashMap, HashSet};
+
+use bytes::Bytes;
+use rand::Rng;
+use ruma::{
+    RoomVersionId, UserId,
+    events::StateEventType,
+    state_res::{self, Event as _},
+};
+
+use super::{
+    Layout, StandIn,
+    audience::{Audience, Destination},
+    now,
+    outbox::Outgoing,
+    received::{Received, id_of},
+    tally::Counter,
+};
+use crate::{
+    Room,
+    draft::Draft,
+    graph::{Ancestry, Event, Graph, Index, Membership, Parents, StateKey},
+    pdu::Id,
+    server::Rank,
+};
+
+const MAX_WAITING: usize = 100_000;
+
+pub(super) struct Replica {
+    pub(super) version: RoomVersionId,
+    pub(super) graph: Graph,
+    pub(super) audience: Audience,
+    /// Every piece of state that is not a membership, so that a partial join need not search.
+    pub(super) other_state: Vec<StateKey>,
+    pdus: Vec<Bytes>,
+    /// What each rejected event descends from, which its children inherit.
+    rejected: HashMap<Id, Ancestry>,
+    /// Events that came early, under the event that each is waiting for.
+    blocked: HashMap<Id, Vec<(Received, Rank)>>,
+    waiting: HashSet<Id>,
+    counter: Counter,
+}
+
+/// What became of another server's event.
+pub(super) enum Admission {
+    Held(Index),
+    /// It is judged once these have come.
+    Waiting(Vec<Id>),
+    Rejected(String),
+    NoRoomToWait,
+}
+
+impl Replica {
+    pub(super) fn new(room: &Room, layout: &Layout, shard: usize, counter: Counter) -> Self {
+        let keys = room.graph.current_state().map(|(key, _)| key);
+        Self {
+            version: room.spec().version.clone(),
+            graph: room.graph.clone(),
+            audience: Audience::new(room, layout, shard),
+            other_state: keys.filter(|key| key.0 != StateEventType::RoomMember).cloned().collect(),
+            pdus: room.pdus.clone(),
+            rejected: HashMap::new(),
+            blocked: HashMap::new(),
+            waiting: HashSet::new(),
+            counter,
+        }
+    }
+
+    pub(super) fn pdus(&self, events: &[Index]) -> Vec<Bytes> {
+        events.iter().map(|index| self.pdus[index.0].clone()).collect()
+    }
+
+    /// An event ready to be pushed, and everybody who should get it.
+    pub(super) fn outgoing(&self, index: Index) -> (Outgoing, Vec<Destination>) {
+        let node = &self.graph[index].node;
+        (
+            Outgoing { id: node.id, pdu: self.pdus[index.0].clone() },
+            self.audience.of(&node.ancestry),
+        )
+    }
+
+    pub(super) fn waiting(&self) -> u64 {
+        self.waiting.len() as u64
+    }
+
+    /// Whether an event has yet to arrive.
+    pub(super) fn lacks(&self, id: Id) -> bool {
+        !self.has_judged(id) && !self.waiting.contains(&id)
+    }
+
+    /// Makes a stand-in's event, unless real servers' users have since taken away its right to.
+    pub(super) fn publish(
+        &mut self,
+        draft: Draft,
+        by: &StandIn,
+        rng: &mut impl Rng,
+    ) -> Result<Index, String> {
+        let now = now();
+        let proposal = self.graph.propose(draft, by.rank, now, rng);
+        let trial = Received::parse(Id::UNKNOWN, proposal.pdu.encode().into())?;
+        self.authorize_within(&trial, &proposal.parents.ancestry)?;
+
+        let (event, unsigned) = self.graph.commit(proposal, now);
+        Ok(self.keep(event, unsigned.sign(&by.caller.key)))
+    }
+
+    /// Takes in a validly signed event that reached the stand-in of rank `at`.
+    pub(super) fn admit(&mut self, event: Received, at: Rank) -> Admission {
+        if let Some(index) = self.graph.find(event.id) {
+            return Admission::Held(index);
+        } else if self.rejected.contains_key(&event.id) {
+            return Admission::Rejected("it was rejected before".into());
+        } else if self.waiting.contains(&event.id) {
+            return Admission::Waiting(Vec::new());
+        } else if self.waiting.len() >= MAX_WAITING && !self.missing_for(&event).is_empty() {
+            return Admission::NoRoomToWait;
+        }
+
+        let mut unblocking = vec![event.id];
+        let admission = self.try_admit(event, at);
+        while let Some(id) = unblocking.pop() {
+            if self.has_judged(id) {
+                for (event, at) in self.blocked.remove(&id).unwrap_or_default() {
+                    unblocking.push(event.id);
+                    self.try_admit(event, at);
+                }
+            }
+        }
+        admission
+    }
+
+    fn try_admit(&mut self, event: Received, at: Rank) -> Admission {
+        let missing = self.missing_for(&event);
+        if let Some(&first) = missing.first() {
+            self.waiting.insert(event.id);
+            self.blocked.entry(first).or_default().push((event, at));
+            return Admission::Waiting(missing);
+        }
+        self.waiting.remove(&event.id);
+
+        let mut parents = Parents::default();
+        for &id in &event.prev_ids {
+            match self.graph.find(id) {
+                Some(index) => parents.add(&self.graph[index].node),
+                None => parents.ancestry.merge(&self.rejected[&id]),
+            }
+        }
+        match self.authorize(&event, &parents.ancestry) {
+            Ok(auth_events) => {
+                Admission::Held(self.accept(event, auth_events, parents.ancestry, at))
+            }
+            Err(why) => {
+                self.counter.complain(|it| &mut it.rejected, format!("{:?}: {why}", event.id));
+                self.rejected.insert(event.id, parents.ancestry);
+                Admission::Rejected(why)
+            }
+        }
+    }
+
+    fn accept(
+        &mut self,
+        event: Received,
+        auth_events: Vec<Index>,
+        ancestry: Ancestry,
+        at: Rank,
+    ) -> Index {
+        self.counter.count(|tally| &mut tally.accepted);
+        let key = event.key();
+        let newest = key.as_ref().and_then(|key| self.graph.newest(key));
+        if newest.is_some_and(|newest| !ancestry.contains(self.graph[newest].node.position)) {
+            self.counter.count(|tally| &mut tally.contested);
+        }
+        let kept = Event {
+            node: self.graph.place(event.id, event.depth(), ancestry, at, now()),
+            origin_server_ts: event.origin_server_ts().get().into(),
+            membership: event.membership(),
+            prev_events: event.prev_ids,
+            auth_events,
+            key,
+        };
+        self.keep(kept, event.json)
+    }
+
+    fn keep(&mut self, event: Event, pdu: Bytes) -> Index {
+        let index = self.graph.keep(event);
+        self.pdus.push(pdu);
+
+        let (event, replaced) = (&self.graph[index], self.graph.replaced_by(index));
+        let is_join = |index: Index| self.graph[index].membership == Some(Membership::Joined);
+        match &event.key {
+            Some((StateEventType::RoomMember, user)) => {
+                if let Ok(server) = <&UserId>::try_from(user.as_str()).map(UserId::server_name) {
+                    match (replaced.is_some_and(is_join), is_join(index)) {
+                        (false, true) => self.audience.user_joined(server, event.node.position),
+                        (true, false) => self.audience.user_left(server),
+                        _ => {}
+                    }
+                }
+            }
+            Some(key) if replaced.is_none() => self.other_state.push(key.clone()),
+            _ => {}
+        }
+        index
+    }
+
+    /// Checks an event against its own auth events, which it returns, and the state before it.
+    fn authorize(&self, event: &Received, ancestry: &Ancestry) -> Result<Vec<Index>, String> {
+        let rules = &self.graph.rules.authorization;
+        let held = |id: &_| Some(self.read(self.graph.find(id_of(id)?)?));
+        state_res::check_state_independent_auth_rules(rules, event, held)?;
+
+        let cited: Vec<_> = event.auth_ids.iter().filter_map(|&id| self.graph.find(id)).collect();
+        state_res::check_state_dependent_auth_rules(rules, event, |kind, state_key| {
+            let key = Some((kind.clone(), state_key.to_owned()));
+            // Version 12 cites the create event only through the room ID.
+            let mut candidates = cited.iter().copied().chain([Index::CREATE]);
+            Some(self.read(candidates.find(|&index| self.graph[index].key == key)?))
+        })?;
+        self.authorize_within(event, ancestry)?;
+        Ok(cited)
+    }
+
+    fn authorize_within(&self, event: &Received, ancestry: &Ancestry) -> Result<(), String> {
+        let rules = &self.graph.rules.authorization;
+        state_res::check_state_dependent_auth_rules(rules, event, |kind, state_key| {
+            Some(self.read(self.graph.lookup(&(kind.clone(), state_key.to_owned()), ancestry)?))
+        })
+    }
+
+    fn read(&self, index: Index) -> Received {
+        Received::parse(self.graph[index].node.id, self.pdus[index.0].clone())
+            .expect("held events parse")
+    }
+
+    fn missing_for(&self, event: &Received) -> Vec<Id> {
+        let cited = event.prev_ids.iter().chain(&event.auth_ids).copied();
+        cited.filter(|&id| !self.has_judged(id)).collect()
+    }
+
+    fn has_judged(&self, id: Id) -> bool {
+        self.graph.find(id).is_some() || self.rejected.contains_key(&id)
+    }
+}
