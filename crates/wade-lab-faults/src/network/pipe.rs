@@ -30,6 +30,7 @@ const CHUNK: usize = 10 * SEGMENT;
 const HEADERS: usize = 52;
 /// A sender is held back once this much waits for its receiver.
 const MOST_QUEUED: usize = 4 << 20;
+const TIMER_SLACK: Duration = Duration::from_millis(5);
 
 enum Cargo {
     Bytes(Vec<u8>),
@@ -91,14 +92,22 @@ impl<'a> Pipe<'a> {
             match cargo {
                 Cargo::Bytes(bytes) => {
                     self.cross(self.flow.to, Way::Down, bytes.len()).await;
-                    // If the receiver is gone, the other direction finds out and brings the news
-                    // back, behind whatever the receiver had still sent.
-                    let _ = to.write_all(&bytes).await;
+                    if let Err(gone) = to.write_all(&bytes).await {
+                        self.bring_back_bad_news().await;
+                        return Err(gone);
+                    }
                 }
                 Cargo::Closed => return to.shutdown().await.or(Ok(())),
                 Cargo::Reset => return Err(io::ErrorKind::ConnectionReset.into()),
             }
         }
+    }
+
+    /// A reset travels like anything else, behind what the other side had still sent.
+    async fn bring_back_bad_news(&self) {
+        let back = self.flow.reversed();
+        Box::pin(self.relay.until_healed(back)).await;
+        wait_until(Instant::now() + self.relay.round_trip(back) / 2 + TIMER_SLACK).await;
     }
 
     /// Takes a turn on a host's link, if the host is on this machine.

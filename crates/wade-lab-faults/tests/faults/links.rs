@@ -246,6 +246,15 @@ async fn calling_a_dead_server_fails() {
 }
 
 #[tokio::test]
+async fn a_sender_learns_that_its_receiver_has_gone() {
+    let world = World::perfect().await;
+    let (caller, mut callee) = world.connect(A, B).await;
+    drop(caller);
+    let mut long_answer = tokio::io::repeat(1).take(1 << 30);
+    tokio::io::copy(&mut long_answer, &mut callee).await.expect_err("nobody is reading");
+}
+
+#[tokio::test]
 async fn links_hold_between_machines() {
     let world = World::new(&[host(Link::PERFECT), Host { machine: 1, ..host(Link::SMALL) }]).await;
     let start = Instant::now();
