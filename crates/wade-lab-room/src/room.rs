@@ -74,6 +74,11 @@ impl Room {
         StateEntry::all_in(&self.graph)
     }
 
+    /// Whether this is an event of the short form.
+    pub fn holds(&self, event_id: &str) -> bool {
+        Id::parse(event_id).is_some_and(|id| self.graph.find(id).is_some())
+    }
+
     /// The state after an event of the short form, or `None` for any other event.
     pub fn state_after(&self, event: &EventId) -> Option<Vec<OwnedEventId>> {
         let node = &self.graph[self.graph.find(Id::parse(event.as_str())?)?].node;

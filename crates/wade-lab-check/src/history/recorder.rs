@@ -30,6 +30,7 @@ struct Shared {
     file: Mutex<io::Result<BufWriter<File>>>,
     pdus: Mutex<HashSet<Id>>,
     sets: Mutex<Sets>,
+    listener: Box<dyn Fn(&Record) + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -40,8 +41,18 @@ struct Sets {
 
 impl Recorder {
     pub fn create(path: &Path, clock: Clock) -> io::Result<Self> {
+        Self::overheard(path, clock, |_| {})
+    }
+
+    /// Also shows each record to `listener`, so that a runner can follow what others record.
+    pub fn overheard(
+        path: &Path,
+        clock: Clock,
+        listener: impl Fn(&Record) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let file = Mutex::new(Ok(BufWriter::with_capacity(1 << 20, File::create(path)?)));
-        Ok(Self(Arc::new(Shared { clock, file, pdus: Mutex::default(), sets: Mutex::default() })))
+        let (pdus, sets) = Default::default();
+        Ok(Self(Arc::new(Shared { clock, file, pdus, sets, listener: Box::new(listener) })))
     }
 
     pub fn clock(&self) -> Clock {
@@ -53,7 +64,9 @@ impl Recorder {
     }
 
     pub fn record(&self, record: impl Into<Record>) {
-        let line = serde_json::to_vec(&record.into()).map_err(io::Error::from).map(|mut line| {
+        let record = record.into();
+        (self.0.listener)(&record);
+        let line = serde_json::to_vec(&record).map_err(io::Error::from).map(|mut line| {
             // A peer's JSON is kept as it came, and may be spread over lines.
             line.retain(|&byte| byte != b'\n');
             line.push(b'\n');
