@@ -1,6 +1,6 @@
 //! The run's own facts: what was there, what was done to it, and what it cost.
 
-use std::path::PathBuf;
+use std::{fmt, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -162,6 +162,24 @@ pub enum FaultKind {
     Misbehave {
         how: String,
     },
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Kill => f.write_str("kill"),
+            Self::Restart => f.write_str("restart"),
+            Self::Pause => f.write_str("pause"),
+            Self::PowerLoss => f.write_str("power loss"),
+            Self::Failover => f.write_str("failover"),
+            Self::FullDisk => f.write_str("full disk"),
+            Self::OldDisk { .. } => f.write_str("old disk"),
+            Self::EmptyDisk => f.write_str("empty disk"),
+            Self::ClockSkew { .. } => f.write_str("clock skew"),
+            Self::Partition { .. } => f.write_str("partition"),
+            Self::Slow { how } | Self::Misbehave { how } => f.write_str(how),
+        }
+    }
 }
 
 /// A sample of a real server's process. Counters are totals, and may fall back at a restart.

@@ -25,11 +25,13 @@
 mod facts;
 mod ids;
 mod observations;
+mod reader;
 mod recorder;
 mod time;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::reader::{History, lines};
 pub use self::{facts::*, ids::*, observations::*, recorder::Recorder, time::*};
 
 /// The history's name in a run's folder.

@@ -1,5 +1,7 @@
 //! What clients and peers sent, and what they got back.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -20,6 +22,15 @@ pub enum Failure {
     },
     /// No connection, a broken one, or the client gave up. The request may still have happened.
     NoAnswer(String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Refused { status, errcode } => write!(f, "{status} {errcode}"),
+            Self::NoAnswer(why) => write!(f, "no answer ({why})"),
+        }
+    }
 }
 
 /// One attempt by a real server's user to make an event: a message, state, a ban, a leave.

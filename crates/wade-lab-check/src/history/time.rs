@@ -1,6 +1,7 @@
 //! One time line for a run, however many machines take part.
 
 use std::{
+    fmt,
     ops::Add,
     time::{Duration, Instant},
 };
@@ -8,7 +9,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since the run began, on the clock of the machine that leads it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Time(pub u64);
 
 impl Time {
@@ -18,6 +21,12 @@ impl Time {
     /// How long after `earlier` this is, or zero if it is not after it.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.3} s", self.since(Self(0)).as_secs_f64())
     }
 }
 

@@ -1,0 +1,231 @@
+//! The history, arranged for judging: who was in the room when, what was made, and who holds it.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use roaring::RoaringBitmap;
+
+use super::outages::Outages;
+use crate::{
+    Error,
+    history::{Audit, History, Id, Join, ServerKind, Stage, Time},
+    oracle::{Ix, Oracle, State},
+};
+
+/// An event whose ID was returned: by a real server to its user, or by a stand-in's push.
+pub(crate) struct Made<'h> {
+    pub id: Id,
+    pub ix: Option<Ix>,
+    pub origin: &'h str,
+    pub due: Time,
+    /// The real servers that acknowledged it, with when they were asked and when they answered.
+    /// The earliest comes first.
+    pub receipts: Vec<(&'h str, Time, Time)>,
+}
+
+impl<'h> Made<'h> {
+    /// The first real server to have it, and since when.
+    pub(crate) fn source(&self) -> (&'h str, Time) {
+        let (server, _, done) = self.receipts[0];
+        (server, done)
+    }
+}
+
+/// A span of a real server's life in the room.
+pub(crate) struct Stay<'h> {
+    /// The join that began it, unless the server is a founder.
+    pub join: Option<&'h Join>,
+    pub join_event: Option<Ix>,
+    pub from: Time,
+    /// When it lost the disk that knew of the room, or joined afresh.
+    pub until: Time,
+}
+
+impl Stay<'_> {
+    /// Counts from when the join was due, since a sync may outrun the join's own answer.
+    pub(crate) fn spans(&self, at: Time) -> bool {
+        self.join.is_none_or(|join| join.due <= at) && at < self.until
+    }
+}
+
+/// A real server's last audit.
+pub(crate) struct Holdings<'h> {
+    pub audit: &'h Audit,
+    pub shown: RoaringBitmap,
+    pub held: RoaringBitmap,
+    /// What it holds that the history has no PDU of.
+    pub unknown: Vec<Id>,
+}
+
+impl Holdings<'_> {
+    pub(crate) fn hides(&self, ix: Ix) -> bool {
+        self.held.contains(ix.0) && !self.shown.contains(ix.0)
+    }
+}
+
+pub(crate) struct Case<'h> {
+    pub history: &'h History,
+    pub oracle: &'h Oracle,
+    pub outages: Outages,
+    pub kinds: BTreeMap<&'h str, ServerKind>,
+    /// In the order they were due.
+    pub made: Vec<Made<'h>>,
+    pub stays: BTreeMap<&'h str, Vec<Stay<'h>>>,
+    pub holdings: BTreeMap<&'h str, Holdings<'h>>,
+    pub first_state: State,
+    /// The state of a server that holds every event.
+    pub last_state: State,
+    /// When the load began.
+    pub start: Time,
+    /// When the clients stopped looking.
+    pub end: Time,
+    /// How far apart two machines' clocks may be.
+    pub clock_error: Duration,
+}
+
+impl<'h> Case<'h> {
+    pub(crate) fn new(history: &'h History, oracle: &'h Oracle) -> Result<Self, Error> {
+        let outages = Outages::new(&history.faults);
+        let first_heads = || oracle.first_heads.iter().copied();
+        let error_us = history.machines.iter().map(|machine| machine.clock_error_us).max();
+        let last_send = history.sends.iter().map(|send| send.done).max();
+        Ok(Self {
+            kinds: history.servers.iter().map(|it| (it.name.as_str(), it.kind)).collect(),
+            made: made(history, oracle),
+            stays: stays(history, oracle, &outages),
+            holdings: holdings(history, oracle)?,
+            first_state: oracle.current_state(first_heads())?,
+            last_state: oracle.current_state(first_heads().chain(oracle.graph.live()))?,
+            start: history.start_of(Stage::Load).unwrap_or_default(),
+            end: history.start_of(Stage::Audit).or(last_send).unwrap_or_default(),
+            clock_error: Duration::from_micros(2 * error_us.unwrap_or(0)),
+            history,
+            oracle,
+            outages,
+        })
+    }
+
+    pub(crate) fn servers(&self, kind: ServerKind) -> impl Iterator<Item = &'h str> {
+        self.kinds.iter().filter(move |&(_, &it)| it == kind).map(|(&name, _)| name)
+    }
+
+    /// The last stay that had begun at `at`.
+    pub(crate) fn stay_at(&self, server: &str, at: Time) -> Option<&Stay<'h>> {
+        let began = |stay: &&Stay| stay.join.is_none_or(|join| join.due <= at);
+        self.stays.get(server)?.iter().rfind(began)
+    }
+
+    /// The stay that lasted to the end, of a server that is still in the room then.
+    pub(crate) fn last_stay(&self, server: &str) -> Option<&Stay<'h>> {
+        let stay = self.stays.get(server)?.last().filter(|stay| stay.until == Time::NEVER)?;
+        let left = stay.join.is_some_and(|join| {
+            let member = self.oracle.member(&self.last_state, &join.user);
+            member.is_some_and(|event| event.joined().is_none())
+                && self.holdings.get(server).is_none_or(|it| it.audit.state.is_err())
+        });
+        (!left).then_some(stay)
+    }
+
+    /// The accepted events that are not state.
+    pub(crate) fn messages(&self) -> impl Iterator<Item = (Ix, &Made<'h>)> {
+        let known = self.made.iter().filter_map(|made| Some((made.ix?, made)));
+        known.filter(|&(ix, _)| self.oracle.graph[ix].key.is_none() && !self.oracle.is_rejected(ix))
+    }
+
+    pub(crate) fn describe(&self, id: Id) -> String {
+        let graph = &self.oracle.graph;
+        graph.find(id).map_or_else(|| id.to_string(), |ix| graph.describe(ix))
+    }
+}
+
+fn made<'h>(history: &'h History, oracle: &Oracle) -> Vec<Made<'h>> {
+    let new =
+        |id, origin, due| Made { id, ix: oracle.graph.find(id), origin, due, receipts: vec![] };
+    let mut made: HashMap<Id, Made> = HashMap::new();
+    for publish in &history.published {
+        made.insert(publish.event, new(publish.event, publish.server.as_str(), publish.due));
+    }
+    for send in &history.sends {
+        if let Ok(id) = send.outcome {
+            let made = made.entry(id).or_insert_with(|| new(id, &send.server, send.due));
+            made.receipts.push((&send.server, send.sent, send.done));
+        }
+    }
+    for push in &history.pushes {
+        for id in &push.acknowledged {
+            if let Some(made) = made.get_mut(id) {
+                made.receipts.push((&push.to, push.sent, push.done));
+            }
+        }
+    }
+    let mut made: Vec<Made> = made.into_values().filter(|it| !it.receipts.is_empty()).collect();
+    made.iter_mut().for_each(|made| made.receipts.sort_by_key(|&(_, _, done)| done));
+    made.sort_by_key(|made| (made.due, made.id));
+    made
+}
+
+fn stays<'h>(
+    history: &'h History,
+    oracle: &Oracle,
+    outages: &Outages,
+) -> BTreeMap<&'h str, Vec<Stay<'h>>> {
+    let mut stays: BTreeMap<_, Vec<Stay>> = BTreeMap::new();
+    for server in history.servers.iter().filter(|it| it.kind == ServerKind::Founder) {
+        let until = outages.disk_destroyed(&server.name, Time(0), Time(0)).unwrap_or(Time::NEVER);
+        stays.insert(
+            &*server.name,
+            vec![Stay { join: None, join_event: None, from: Time(0), until }],
+        );
+    }
+    let mut join_events: HashMap<&str, Vec<Ix>> = HashMap::new();
+    for ix in oracle.graph.live() {
+        if let Some(user) = oracle.graph[ix].event.joined() {
+            join_events.entry(user).or_default().push(ix);
+        }
+    }
+    // Taken from the back, a user's successful joins get their events oldest first.
+    for events in join_events.values_mut() {
+        events.sort_by_key(|&ix| std::cmp::Reverse(oracle.place(ix)));
+    }
+    for join in history.joins.iter().filter(|join| join.outcome.is_ok()) {
+        let stays = stays.entry(&join.server).or_default();
+        if let Some(last) = stays.last_mut() {
+            last.until = last.until.min(join.due);
+        }
+        stays.push(Stay {
+            join: Some(join),
+            join_event: join_events.get_mut(join.user.as_str()).and_then(Vec::pop),
+            from: join.done,
+            until: outages
+                .disk_destroyed(&join.server, join.done, join.done)
+                .unwrap_or(Time::NEVER),
+        });
+    }
+    stays
+}
+
+fn holdings<'h>(
+    history: &'h History,
+    oracle: &Oracle,
+) -> Result<BTreeMap<&'h str, Holdings<'h>>, Error> {
+    let mut holdings = BTreeMap::new();
+    for audit in &history.audits {
+        let mut unknown = Vec::new();
+        let mut numbered = |set| -> Result<RoaringBitmap, Error> {
+            let mut numbers = RoaringBitmap::new();
+            for &id in history.expand(set)?.iter() {
+                match oracle.graph.find(id) {
+                    Some(ix) => _ = numbers.insert(ix.0),
+                    None => unknown.push(id),
+                }
+            }
+            Ok(numbers)
+        };
+        let shown = numbered(&audit.shown)?;
+        let held = numbered(&audit.served)? | &shown;
+        holdings.insert(audit.server.as_str(), Holdings { audit, shown, held, unknown });
+    }
+    Ok(holdings)
+}

@@ -1,0 +1,96 @@
+//! Whether the run did what it claims. A quiet checker must mean a good server, not a blind lab.
+
+use super::{
+    case::Case,
+    findings::{Findings, some_of},
+    partial,
+    streams::Stream,
+};
+use crate::{
+    history::{Failure, FaultKind, Id, ServerKind, Stage},
+    oracle::{Ix, Verdict},
+};
+
+pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
+    let history = case.history;
+    if history.start_of(Stage::End).is_none() {
+        findings.doubt("the run was cut short".into());
+    }
+    if case.made.is_empty() {
+        findings.doubt("no event was ever acknowledged, so there is nothing to judge".into());
+    }
+    for fault in &history.faults {
+        let name = format!(
+            "{} of {} at {}",
+            fault.kind,
+            some_of(&fault.servers, String::clone),
+            fault.from
+        );
+        let lasting = matches!(
+            fault.kind,
+            FaultKind::Slow { .. } | FaultKind::ClockSkew { .. } | FaultKind::Misbehave { .. }
+        );
+        if fault.evidence.is_none() {
+            findings.doubt(format!("a fault never took effect: {name}"));
+        } else if !lasting && fault.until.is_none_or(|until| until > case.end) {
+            findings.doubt(format!("a fault had not ended before the audit: {name}"));
+        }
+    }
+
+    let named = (history.sends.iter().map(|it| &it.server))
+        .chain(history.joins.iter().map(|it| &it.server))
+        .chain(history.clients.iter().map(|it| &it.server))
+        .chain(history.published.iter().map(|it| &it.server));
+    for server in named.filter(|server| !case.kinds.contains_key(server.as_str())) {
+        findings.doubt(format!("{server} took part without being listed"));
+    }
+    for server in case.servers(ServerKind::Founder).chain(case.servers(ServerKind::Joiner)) {
+        judge_server(case, streams, server, findings);
+    }
+
+    for stay in case.stays.values().flatten().filter(|stay| stay.join_event.is_none()) {
+        if let Some(join) = stay.join {
+            findings.doubt(format!("the history lacks the join event of {}", join.user));
+        }
+    }
+    let mut unknown: Vec<Id> =
+        streams.iter().flat_map(|stream| &stream.view.unknown).copied().collect();
+    unknown.sort_unstable();
+    unknown.dedup();
+    if !unknown.is_empty() {
+        let events = some_of(&unknown, Id::to_string);
+        findings.doubt(format!("clients were shown events that the history lacks: {events}"));
+    }
+}
+
+fn judge_server(case: &Case, streams: &[Stream], server: &str, findings: &mut Findings) {
+    let Some(stay) = case.last_stay(server) else {
+        if !case.stays.contains_key(server)
+            && !case.history.joins.iter().any(|it| it.server == server)
+        {
+            findings.doubt(format!("{server} never tried to join"));
+        }
+        return;
+    };
+    let Some(holdings) = case.holdings.get(server) else {
+        return findings.doubt(format!("{server} was never audited"));
+    };
+    if holdings.audit.at < case.end {
+        findings.doubt(format!("{server} was audited before the run had settled"));
+    }
+    // A joiner that is still partial is the `join` promise's business.
+    let excused = |failure: &Failure| {
+        matches!(failure, Failure::Refused { status: 503, .. })
+            && stay.join.is_some()
+            && partial::full_at(case, streams, server, stay).is_none()
+    };
+    if let Some(failure) = holdings.audit.state.as_ref().err().filter(|failure| !excused(failure)) {
+        findings.doubt(format!("{server} did not give its final state: {failure}"));
+    }
+    if let Some(ix) =
+        holdings.shown.iter().map(Ix).find(|&ix| case.oracle.verdict(ix) == Verdict::Pending)
+    {
+        findings
+            .doubt(format!("the history lacks an ancestor of {}", case.oracle.graph.describe(ix)));
+    }
+}

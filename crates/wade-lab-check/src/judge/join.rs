@@ -1,0 +1,210 @@
+//! `join`: a join returns within 3 s and users send and read at once. Full state follows within 10
+//! minutes of connectivity.
+//!
+//! Its limits: the 3 s is judged while the joiner and at least one of its residents stay up and
+//! connected. It covers joining, reading and, unless the room is encrypted, sending (ruling 7).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ruma::events::{StateEventType, room::member::MembershipState};
+
+use super::{
+    case::{Case, Stay},
+    findings::{Findings, Promise},
+    partial,
+    sightings::Sightings,
+    streams::Stream,
+};
+use crate::history::{Failure, Join, Members, Sent, ServerKind, Time};
+
+const AT_ONCE: Duration = Duration::from_secs(3);
+const FULL_STATE: Duration = Duration::from_secs(600);
+
+/// One user's way into the room, over however many attempts. `None` is what never happened.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival<'h> {
+    /// The last attempt.
+    pub join: &'h Join,
+    pub returned: Option<Time>,
+    /// The last attempt at the user's first event.
+    pub first_send: Option<&'h Sent>,
+    /// When a lazy-loading client first had the room.
+    pub room_shown: Option<Time>,
+    pub full: Option<Time>,
+}
+
+pub(super) fn judge<'h>(
+    case: &Case<'h>,
+    streams: &[Stream],
+    sightings: &Sightings,
+    findings: &mut Findings,
+) -> Vec<Arrival<'h>> {
+    let attempts: BTreeMap<_, &Join> =
+        case.history.joins.iter().map(|join| ((join.due, &join.user), join)).collect();
+    let mut arrivals = Vec::new();
+    for join in attempts.into_values() {
+        let stays = case.stays.get(join.server.as_str()).into_iter().flatten();
+        let stay = { stays }.find(|stay| stay.join.is_some_and(|it| std::ptr::eq(it, join)));
+        let arrival = Arrival::new(case, streams, join, stay);
+        let mut judge = Judge { case, arrival: &arrival, findings };
+        judge.promptness(streams);
+        if let Some(stay) = stay {
+            judge.reading(sightings, stay);
+            judge.full_state(stay);
+        }
+        arrivals.push(arrival);
+    }
+    arrivals
+}
+
+impl<'h> Arrival<'h> {
+    fn new(case: &Case<'h>, streams: &[Stream], join: &'h Join, stay: Option<&Stay>) -> Self {
+        let during = |at| stay.is_some_and(|stay| stay.spans(at));
+        let sends =
+            || case.history.sends.iter().filter(|it| it.user == join.user && during(it.sent));
+        let first_due = sends().map(|send| send.due).min();
+        let changes = lazy_streams(streams, join).flat_map(|stream| &stream.flags.changes);
+        Self {
+            join,
+            returned: stay.map(|stay| stay.from),
+            first_send: sends().rfind(|send| Some(send.due) == first_due),
+            room_shown: changes.map(|change| change.0).filter(|&at| during(at)).min(),
+            full: stay.and_then(|stay| partial::full_at(case, streams, &join.server, stay)),
+        }
+    }
+}
+
+fn lazy_streams<'a>(streams: &'a [Stream], join: &Join) -> impl Iterator<Item = &'a Stream<'a>> {
+    streams.iter().filter(|it| it.client.user == join.user && it.client.members == Members::Lazy)
+}
+
+struct Judge<'a> {
+    case: &'a Case<'a>,
+    arrival: &'a Arrival<'a>,
+    findings: &'a mut Findings,
+}
+
+impl Judge<'_> {
+    fn violation(&mut self, what: String) {
+        let Join { user, due, .. } = self.arrival.join;
+        self.findings.violation(Promise::Join, format!("{user}, joining at {due}, {what}"));
+    }
+
+    /// Whether the joiner and one of its residents stayed up and connected.
+    fn has_resident(&self, from: Time, until: Time) -> bool {
+        let (case, join) = (self.case, self.arrival.join);
+        join.via.iter().any(|resident| {
+            let in_room = case.stay_at(resident, from).is_some_and(|stay| stay.until > until);
+            (in_room || case.kinds.get(resident.as_str()) == Some(&ServerKind::StandIn))
+                && case.outages.connected(&join.server, resident, from, until)
+        })
+    }
+
+    fn promptness(&mut self, streams: &[Stream]) {
+        let (case, Arrival { join, returned, first_send, room_shown, .. }) =
+            (self.case, self.arrival);
+        let member = case.oracle.member(&case.last_state, &join.user);
+        let banned = member.is_some_and(|event| event.membership == Some(MembershipState::Ban));
+        let forbidden =
+            |failure: &Failure| banned && matches!(failure, Failure::Refused { status: 403, .. });
+        if join.outcome.as_ref().is_err_and(forbidden) {
+            return self.findings.excused(Promise::Join, "joins by banned users");
+        }
+        if !self.has_resident(join.due, join.due + AT_ONCE) {
+            return self
+                .findings
+                .excused(Promise::Join, "joins without a resident up and connected");
+        }
+        self.findings.judged(Promise::Join, 1, "joins held to 3 s");
+        let late = |at: Time| Some(at.since(join.due)).filter(|&took| took > AT_ONCE);
+        if let Err(failure) = &join.outcome {
+            return self.violation(format!("never got in: {failure}"));
+        }
+        if let Some(took) = returned.and_then(late) {
+            return self.violation(format!("got in after {took:.2?}"));
+        }
+
+        match room_shown.map(late) {
+            Some(None) => {}
+            Some(Some(took)) => self.violation(format!("saw the room only after {took:.2?}")),
+            None if lazy_streams(streams, join).next().is_some() => {
+                self.violation("never saw the room".into())
+            }
+            None => {
+                self.findings.doubt(format!("{} joined without a lazy-loading client", join.user))
+            }
+        }
+
+        let encryption = case.oracle.graph.key(&StateEventType::RoomEncryption, "");
+        if encryption.is_some_and(|key| case.last_state.get(key).is_some()) {
+            return self.findings.excused(Promise::Join, "first messages in an encrypted room");
+        }
+        let Some(send) = first_send else {
+            return self.findings.doubt(format!("{} joined but never tried to speak", join.user));
+        };
+        // Time that the user let pass before speaking is not the server's.
+        let answered = join.done + send.done.since(send.due.max(join.done));
+        match (&send.outcome, late(answered)) {
+            _ if !self.has_resident(send.due, send.due + AT_ONCE) => {}
+            (Err(failure), _) if forbidden(failure) => {}
+            (Err(failure), _) => self.violation(format!("could not speak: {failure}")),
+            (Ok(_), Some(took)) => self.violation(format!("could speak only after {took:.2?}")),
+            (Ok(_), None) => {}
+        }
+    }
+
+    /// Until the state is full, the timeline must not stand still for 3 s while a message waits.
+    fn reading(&mut self, sightings: &Sightings, stay: &Stay) {
+        let (case, join) = (self.case, self.arrival.join);
+        let until = self.arrival.full.unwrap_or(case.end).min(stay.until);
+        let others =
+            || case.messages().filter(|(_, it)| it.due >= join.due && it.origin != join.server);
+        let mut shown: Vec<Time> =
+            others().filter_map(|(ix, _)| sightings.first(&join.server, ix)).collect();
+        shown.sort_unstable();
+        let owed = others().filter(|(_, made)| made.due >= stay.from + case.clock_error);
+        // However soon the state is full, the first message counts.
+        for (count, (ix, made)) in owed.enumerate() {
+            if count > 0 && made.due > until {
+                break;
+            }
+            let (source, since) = made.source();
+            let deadline = since + AT_ONCE + case.clock_error;
+            let next = shown.get(shown.partition_point(|&at| at + case.clock_error < made.due));
+            if next.is_none_or(|&at| at > deadline)
+                && sightings.first(source, ix).is_some()
+                && case.last_stay(&join.server).is_some()
+                && deadline < stay.until
+                && self.has_resident(made.due, deadline)
+                && case.outages.connected(&join.server, source, made.due, deadline)
+            {
+                let waited = next.unwrap_or(&case.end).since(since);
+                let event = case.oracle.graph.describe(ix);
+                return self.violation(format!(
+                    "read nothing for {waited:.2?} after {source} had {event} at {since}"
+                ));
+            }
+        }
+    }
+
+    fn full_state(&mut self, stay: &Stay) {
+        let (case, Arrival { join, full, .. }) = (self.case, self.arrival);
+        let sources: Vec<&str> =
+            case.servers(ServerKind::Founder).chain(join.via.iter().map(String::as_str)).collect();
+        let until = full.unwrap_or(case.end.min(stay.until));
+        let connected = case.outages.connectivity(&join.server, &sources, stay.from, until);
+        if full.is_some() || connected > FULL_STATE {
+            self.findings.judged(Promise::Join, 1, "resyncs held to 10 minutes");
+        } else if stay.until == Time::NEVER && case.last_stay(&join.server).is_some() {
+            let server = &join.server;
+            self.findings.doubt(format!(
+                "the run ended with {server} still partial, after {connected:.0?} of its 10 minutes"
+            ));
+        }
+        if connected > FULL_STATE {
+            self.violation(format!(
+                "was still without full state after {connected:.0?} of connectivity"
+            ));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Judges the five promises. Each has a module, which opens with the promise and its limits.
+
+mod bounds;
+mod case;
+mod converge;
+mod coverage;
+mod findings;
+mod join;
+mod order;
+mod outages;
+mod partial;
+mod saved;
+mod sightings;
+mod streams;
+mod view;
+
+pub use self::findings::{Findings, Promise, Tally, Violation};
+pub(crate) use self::{
+    case::{Case, Made},
+    findings::some_of,
+    join::Arrival,
+    sightings::Sightings,
+};
+use crate::Error;
+
+/// The findings, and what was learned on the way that the report's figures need.
+pub(crate) struct Judgement<'h> {
+    pub findings: Findings,
+    pub sightings: Sightings,
+    pub arrivals: Vec<Arrival<'h>>,
+}
+
+pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
+    let promises = Promise::ALL.map(|promise| (promise, Tally::default())).into();
+    let mut findings = Findings { promises, ..Findings::default() };
+    let (streams, sightings) = streams::follow(case, &mut findings)?;
+    coverage::judge(case, &streams, &mut findings);
+    saved::judge(case, &sightings, &mut findings);
+    let arrivals = join::judge(case, &streams, &sightings, &mut findings);
+    partial::judge(case, &streams, &mut findings)?;
+    converge::judge(case, &streams, &mut findings)?;
+    order::judge_descent(case, &mut findings);
+    findings.violations.sort_by_key(|violation| violation.promise);
+    Ok(Judgement { findings, sightings, arrivals })
+}

@@ -1,0 +1,167 @@
+//! `saved`: an event whose ID was returned survives crashes and reaches every reachable server in
+//! the room.
+//!
+//! Its limits: saved means held, even if hidden. Only an event whose every copy was on a destroyed
+//! disk is excused. An event ID does not mean authorized, but a user who may speak never loses a
+//! message to the server's choice of auth events (ruling 5).
+
+use std::collections::HashMap;
+
+use ruma::events::room::member::MembershipState;
+
+use super::{
+    case::{Case, Made, Stay},
+    findings::{Findings, Promise::Saved, some_of},
+    sightings::Sightings,
+};
+use crate::{
+    history::{ServerKind, Time},
+    oracle::{Ix, Verdict},
+};
+
+pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings) {
+    // A join returns no ID, but its 200 is the same promise.
+    let joins: Vec<Made> = (case.stays.values().flatten())
+        .filter_map(|stay| {
+            let (join, ix) = stay.join.zip(stay.join_event)?;
+            let id = case.oracle.graph[ix].event.short_id();
+            let receipts = vec![(&*join.server, join.due, join.done)];
+            Some(Made { id, ix: Some(ix), origin: &join.server, due: join.due, receipts })
+        })
+        .collect();
+    let owed: Vec<(Ix, &Made)> = (case.made.iter().chain(&joins))
+        .filter_map(|made| Some((must_spread(case, sightings, made, findings)?, made)))
+        .collect();
+    findings.judged(Saved, owed.len(), "events");
+
+    let mut demand = |server: &str, owed: Vec<Ix>, holds: &dyn Fn(Ix) -> bool| {
+        findings.judged(Saved, owed.len(), "copies owed to servers");
+        let missing: Vec<Ix> = owed.iter().copied().filter(|&ix| !holds(ix)).collect();
+        if !missing.is_empty() {
+            let events = some_of(&missing, |&ix| case.oracle.graph.describe(ix));
+            findings.violation(
+                Saved,
+                format!(
+                    "{server} lacks {} of the {} events owed to it: {events}",
+                    missing.len(),
+                    owed.len()
+                ),
+            );
+        }
+    };
+    for (&server, holdings) in &case.holdings {
+        let Some(stay) = case.last_stay(server) else { continue };
+        let owed = owed.iter().filter(|(ix, made)| was_in_room(case, stay, *ix, made));
+        demand(server, owed.map(|it| it.0).collect(), &|ix| holdings.held.contains(ix.0));
+    }
+
+    // A stand-in's events are for stand-ins to deliver.
+    let ours =
+        owed.iter().filter(|(_, made)| case.kinds.get(made.origin) != Some(&ServerKind::StandIn));
+    let ours: Vec<Ix> = ours.map(|it| it.0).collect();
+    let members = joined_by_server(case);
+    for server in case.servers(ServerKind::StandIn) {
+        let Some(users) = members.get(server) else { continue };
+        if !case.outages.connected(server, server, case.end, case.end) {
+            continue;
+        }
+        let holds = |ix| sightings.first(server, ix).is_some();
+        let in_room = |ix| {
+            let state = case.oracle.state_after(ix);
+            let member = |user| case.oracle.member(state?, user)?.joined();
+            users.iter().any(|user| member(user).is_some())
+        };
+        demand(
+            server,
+            ours.iter().copied().filter(|&ix| holds(ix) || in_room(ix)).collect(),
+            &holds,
+        );
+    }
+}
+
+/// The event, if every server in the room must end up with it.
+fn must_spread(
+    case: &Case,
+    sightings: &Sightings,
+    made: &Made,
+    findings: &mut Findings,
+) -> Option<Ix> {
+    let (event, origin) = (|| case.describe(made.id), made.origin);
+    let ours = case.kinds.get(origin) != Some(&ServerKind::StandIn);
+    let Some(ix) = made.ix else {
+        if !ours || case.holdings.values().any(|holdings| holdings.unknown.contains(&made.id)) {
+            findings.doubt(format!("the history lacks the PDU of {}", event()));
+        } else if every_copy_destroyed(case, sightings, made) {
+            findings.excused(Saved, "events whose every copy was on a destroyed disk");
+        } else {
+            findings.violation(
+                Saved,
+                format!(
+                    "{origin} returned {} at {}, and no server holds it",
+                    event(),
+                    made.source().1
+                ),
+            );
+        }
+        return None;
+    };
+    match case.oracle.verdict(ix) {
+        Verdict::Accepted if every_copy_destroyed(case, sightings, made) => {
+            findings.excused(Saved, "events whose every copy was on a destroyed disk");
+        }
+        Verdict::Accepted if !ours && is_minted_under_ban(case, ix) => {
+            findings.excused(Saved, "events of banned users that no server took in");
+        }
+        Verdict::Accepted => return Some(ix),
+        Verdict::Miscited if ours => {
+            findings.violation(Saved, format!("{} is lost: its sender was entitled to it, but {origin} cited auth events that do not allow it", event()));
+        }
+        Verdict::Miscited | Verdict::Unauthorized => findings.excused(Saved, "unauthorized events"),
+        Verdict::Pending if ours => {
+            findings.doubt(format!("the history lacks an ancestor of {}", event()))
+        }
+        Verdict::Pending => findings.excused(Saved, "events whose parents nobody served"),
+    }
+    None
+}
+
+fn every_copy_destroyed(case: &Case, sightings: &Sightings, made: &Made) -> bool {
+    let destroyed =
+        |server, from, until| case.outages.disk_destroyed(server, from, until).is_some();
+    let survived = |ix: Ix| {
+        case.holdings.values().any(|holdings| holdings.held.contains(ix.0))
+            || (case.kinds.keys())
+                .any(|server| sightings.all(server, ix).any(|at| !destroyed(server, at, at)))
+    };
+    made.receipts.iter().all(|&(server, sent, done)| destroyed(server, sent, done))
+        && !made.ix.is_some_and(survived)
+}
+
+/// Ruling 3 lets a server bound what it takes in from a banned user.
+fn is_minted_under_ban(case: &Case, ix: Ix) -> bool {
+    let sender =
+        case.oracle.member(&case.last_state, case.oracle.graph[ix].event.pdu.sender.as_str());
+    sender.is_some_and(|event| event.membership == Some(MembershipState::Ban))
+        && !case.holdings.values().any(|holdings| holdings.held.contains(ix.0))
+}
+
+/// A joiner is owed what was made after its join returned, even by servers that had not heard of it.
+fn was_in_room(case: &Case, stay: &Stay, ix: Ix, made: &Made) -> bool {
+    let Some(join) = stay.join else { return true };
+    let answered: Time = made.source().1;
+    made.due >= stay.from + case.clock_error
+        || stay
+            .join_event
+            .is_some_and(|it| it == ix || answered >= join.due && case.oracle.descends(ix, it))
+}
+
+/// The users who are joined at the end, by server.
+fn joined_by_server<'a>(case: &'a Case) -> HashMap<&'a str, Vec<&'a str>> {
+    let mut members: HashMap<_, Vec<_>> = HashMap::new();
+    for user in case.last_state.events().filter_map(|ix| case.oracle.graph[ix].event.joined()) {
+        if let Some((_, server)) = user.split_once(':') {
+            members.entry(server).or_default().push(user);
+        }
+    }
+    members
+}

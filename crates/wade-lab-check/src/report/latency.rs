@@ -1,0 +1,90 @@
+//! How long things took. What never happened counts as having taken until the end of the run, so
+//! that failing is never faster than succeeding.
+
+use std::{collections::HashMap, time::Duration};
+
+use rayon::prelude::*;
+
+use crate::{
+    history::{FaultKind, Join, ServerKind, Time},
+    judge::{Arrival, Case, Made, Sightings},
+    oracle::Ix,
+};
+
+/// How one message spread.
+pub(super) struct Journey {
+    pub due: Time,
+    /// Until the last reachable server showed it.
+    pub visible: Option<Duration>,
+    /// The longest that a server went without showing it while it could have had it.
+    pub stall: Duration,
+}
+
+pub(super) fn journeys(case: &Case, sightings: &Sightings) -> Vec<Journey> {
+    let messages: Vec<(Ix, &Made)> =
+        case.messages().filter(|(_, made)| made.due >= case.start).collect();
+    messages.into_par_iter().filter_map(|(ix, made)| journey(case, sightings, ix, made)).collect()
+}
+
+fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Journey> {
+    let real = case.stays.keys().filter_map(|&server| {
+        let stay = case.stay_at(server, made.due).filter(|stay| stay.from <= made.due)?;
+        let hidden = || case.holdings.get(server).is_none_or(|it| it.hides(ix));
+        let shown = sightings.passed(case.oracle, server, ix, made.due);
+        let shown =
+            shown.or_else(|| (!hidden() && case.last_stay(server).is_some()).then_some(case.end));
+        shown.filter(|&at| at < stay.until).map(|at| (server, at))
+    });
+    let stand_ins = (case.servers(ServerKind::StandIn))
+        .take_while(|_| case.kinds.get(made.origin) != Some(&ServerKind::StandIn))
+        .filter_map(|server| Some((server, sightings.first(server, ix)?)));
+
+    let (source, since) = made.source();
+    let waits = real.chain(stand_ins).map(|(server, shown)| {
+        match case.outages.ended(server, source, made.due, shown) {
+            None => (Some(shown.since(made.due)), shown.since(since)),
+            Some(outage) => (None, shown.since(since.max(outage))),
+        }
+    });
+    let (visible, stall) = waits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))?;
+    Some(Journey { due: made.due, visible, stall })
+}
+
+/// For each scheduled send, how long its event ID took, if it came.
+pub(super) fn sends(case: &Case) -> Vec<Option<Duration>> {
+    let mut sends = HashMap::new();
+    for send in case.history.sends.iter().filter(|send| send.due >= case.start) {
+        let took: &mut Option<Duration> = sends.entry((&send.user, send.due)).or_default();
+        *took = took.or(send.outcome.is_ok().then(|| send.done.since(send.due)));
+    }
+    sends.into_values().collect()
+}
+
+/// When the last of the four conditions of "time to speak" came true. `None` if the run gave one of
+/// them no chance to.
+pub(super) fn spoke(case: &Case, sightings: &Sightings, arrival: &Arrival) -> Option<Time> {
+    let Join { server, via, witness, due, .. } = arrival.join;
+    let Some(returned) = arrival.returned else { return Some(case.end) };
+    let (send, witness) = (arrival.first_send?, witness.as_ref()?);
+    let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
+    let heard = own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due));
+    let from_afar = |made: &Made| made.origin != server && !via.iter().any(|it| it == made.origin);
+    let read = (case.messages())
+        .filter(|(_, made)| made.due >= *due && from_afar(made))
+        .map(|(ix, _)| sightings.first(server, ix).unwrap_or(case.end))
+        .min()?;
+    Some(returned.max(send.done).max(heard.unwrap_or(case.end)).max(read))
+}
+
+pub(super) fn failovers(case: &Case) -> impl Iterator<Item = Duration> {
+    let faults = case.history.faults.iter();
+    faults.filter(|fault| fault.kind == FaultKind::Failover && fault.evidence.is_some()).map(
+        |fault| {
+            let next = (case.history.sends.iter())
+                .filter(|send| send.outcome.is_ok() && send.sent > fault.from)
+                .filter(|send| fault.servers.contains(&send.server))
+                .map(|send| send.done);
+            next.min().unwrap_or(case.end).since(fault.from)
+        },
+    )
+}

@@ -1,0 +1,249 @@
+//! The run in figures: `report.json`, a summary for the terminal, and a page.
+
+mod chart;
+mod cost;
+mod latency;
+mod page;
+mod spread;
+mod timeline;
+mod units;
+
+use std::{fmt, time::Duration};
+
+use serde::Serialize;
+
+pub(crate) use self::page::page;
+pub use self::{cost::Cost, spread::Spread};
+use self::{latency::Journey, spread::Samples};
+use crate::{
+    history::{ServerKind, Stage, Time},
+    judge::{Arrival, Case, Findings, Judgement, Promise},
+    oracle::{Confirmation, Ix},
+};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Every promise that was tried held.
+    Kept,
+    Violated,
+    /// No violation was seen, but the run could not have shown every one.
+    Inconclusive,
+}
+
+impl Outcome {
+    pub fn exit_code(self) -> u8 {
+        match self {
+            Self::Kept => 0,
+            Self::Violated => 1,
+            Self::Inconclusive => 2,
+        }
+    }
+}
+
+/// `report.json`. What the run did not measure is `None`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub seed: u64,
+    pub build: String,
+    pub outcome: Outcome,
+    #[serde(flatten)]
+    pub findings: Findings,
+    pub real_servers: usize,
+    pub stand_ins: usize,
+    pub dead_servers: usize,
+    /// Joined members when the run began.
+    pub members: usize,
+    /// The events in the state and its auth chain when the run began.
+    pub state_events: usize,
+    pub history_messages: u64,
+    pub messages_per_s: Option<f64>,
+    pub faults_injected: usize,
+    pub speak_ms: Option<Spread>,
+    pub full_state_s: Option<Spread>,
+    pub send_ms: Option<Spread>,
+    /// Sends that never got an event ID, and so are not in `send_ms`.
+    pub sends_failed: usize,
+    pub visible_ms: Option<Spread>,
+    pub stall_ms: Option<f64>,
+    pub cpu_us_per_delivery: Option<f64>,
+    pub peak_rss_mib: Option<f64>,
+    pub peak_uplink_mbit: Option<f64>,
+    pub resident_upload_mb: Option<f64>,
+    pub failover_s: Option<Spread>,
+    pub oracle: Confirmation,
+    pub servers: Vec<Cost>,
+}
+
+/// The samples behind the report's spreads, which the page draws.
+pub(crate) struct Measurements<'h> {
+    /// Each with when its user had spoken.
+    arrivals: Vec<(Arrival<'h>, Option<Time>)>,
+    journeys: Vec<Journey>,
+    speak: Samples,
+    full_state: Samples,
+    send: Samples,
+    sends_failed: usize,
+    visible: Samples,
+    failover: Samples,
+}
+
+impl<'h> Measurements<'h> {
+    pub(crate) fn take(case: &Case, judgement: &Judgement<'h>) -> Self {
+        let sightings = &judgement.sightings;
+        let arrivals: Vec<_> = judgement
+            .arrivals
+            .iter()
+            .map(|&it| (it, latency::spoke(case, sightings, &it)))
+            .collect();
+        let (journeys, sends) = (latency::journeys(case, sightings), latency::sends(case));
+        let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
+        Self {
+            speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
+            full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
+            send: sends.iter().flatten().copied().collect(),
+            sends_failed: sends.iter().filter(|took| took.is_none()).count(),
+            visible: journeys.iter().filter_map(|journey| journey.visible).collect(),
+            failover: latency::failovers(case).collect(),
+            arrivals,
+            journeys,
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn new(
+        case: &Case,
+        findings: Findings,
+        measured: &Measurements,
+        oracle: Confirmation,
+    ) -> Self {
+        let (history, graph) = (case.history, &case.oracle.graph);
+        let count = |kind| case.servers(kind).count();
+        let servers = cost::costs(case);
+        let worst =
+            |figure: fn(&Cost) -> Option<f64>| servers.iter().filter_map(figure).reduce(f64::max);
+        let stall = measured.journeys.iter().map(|journey| journey.stall).max();
+        Self {
+            scenario: history.run.scenario.clone(),
+            seed: history.run.seed,
+            build: history.run.build.clone(),
+            outcome: match (findings.violations.is_empty(), findings.doubts.is_empty()) {
+                (false, _) => Outcome::Violated,
+                (true, false) => Outcome::Inconclusive,
+                (true, true) => Outcome::Kept,
+            },
+            findings,
+            real_servers: count(ServerKind::Founder) + count(ServerKind::Joiner),
+            stand_ins: count(ServerKind::StandIn),
+            dead_servers: count(ServerKind::Dead),
+            members: case.first_state.events().filter_map(|ix| graph[ix].event.joined()).count(),
+            state_events: graph.auth_chain(case.first_state.events()).len(),
+            history_messages: history.room.history_messages,
+            messages_per_s: messages_per_s(case),
+            faults_injected: history.faults.iter().filter(|fault| fault.evidence.is_some()).count(),
+            speak_ms: measured.speak.spread(MILLISECOND),
+            full_state_s: measured.full_state.spread(SECOND),
+            send_ms: measured.send.spread(MILLISECOND),
+            sends_failed: measured.sends_failed,
+            visible_ms: measured.visible.spread(MILLISECOND),
+            stall_ms: stall.map(|stall| stall.div_duration_f64(MILLISECOND)),
+            cpu_us_per_delivery: cpu_us_per_delivery(case, &servers),
+            peak_rss_mib: worst(|cost| Some(cost.peak_rss_mib)),
+            peak_uplink_mbit: worst(|cost| cost.peak_uplink_mbit),
+            resident_upload_mb: history
+                .uploads
+                .iter()
+                .map(|it| it.bytes)
+                .max()
+                .map(|it| it as f64 / 1e6),
+            failover_s: measured.failover.spread(SECOND),
+            oracle,
+            servers,
+        }
+    }
+
+    /// The figures that were measured: a name, a value, and a word more.
+    fn headlines(&self) -> Vec<(&'static str, String, String)> {
+        let spread = |name, spread: Option<Spread>, unit: Duration| {
+            let Spread { count, p50, p99, .. } = spread?;
+            let [p50, p99] = [p50, p99].map(|value| units::duration(unit.mul_f64(value)));
+            Some((name, p99, format!("p99 of {}; median {p50}", units::count(count as u64))))
+        };
+        let figure = |name, value: Option<f64>, unit, note: &str| {
+            Some((name, format!("{} {unit}", units::number(value?)), note.to_owned()))
+        };
+        let failed = format!("{} sends failed", units::count(self.sends_failed as u64));
+        let stall = self.stall_ms.map(|ms| units::duration(MILLISECOND.mul_f64(ms)));
+        let headlines = [
+            spread("Time to speak", self.speak_ms, MILLISECOND),
+            spread("Full state", self.full_state_s, SECOND),
+            spread("Send", self.send_ms, MILLISECOND),
+            spread("Visible everywhere", self.visible_ms, MILLISECOND),
+            spread("Failover", self.failover_s, SECOND),
+            stall.map(|stall| ("Longest stall", stall, "of a deliverable message".into())),
+            figure("Messages", self.messages_per_s, "/s", &failed),
+            figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
+            figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),
+            figure("Peak uplink", self.peak_uplink_mbit, "Mbit/s", "worst server, over 10 s"),
+            figure("Resident upload", self.resident_upload_mb, "MB", "busiest resident in a storm"),
+        ];
+        headlines.into_iter().flatten().collect()
+    }
+
+    fn verdict(&self, promise: Promise) -> &'static str {
+        match self.findings.promises.get(&promise) {
+            Some(tally) if tally.violations > 0 => "broken",
+            Some(tally) if !tally.judged.is_empty() => "kept",
+            _ => "untried",
+        }
+    }
+}
+
+/// Only what was acknowledged while the load ran counts, so a backlog lowers the rate.
+fn messages_per_s(case: &Case) -> Option<f64> {
+    let load = case.history.start_of(Stage::Load)?..case.history.start_of(Stage::Settle)?;
+    let count = case.messages().filter(|(_, made)| load.contains(&made.source().1)).count();
+    (count > 0).then(|| count as f64 / load.end.since(load.start).as_secs_f64())
+}
+
+fn cpu_us_per_delivery(case: &Case, costs: &[Cost]) -> Option<f64> {
+    // What a joiner backfilled from before its join was not delivered to it.
+    let deliveries = case.holdings.iter().map(|(server, holdings)| {
+        let joined = case.stays.get(server).and_then(|stays| stays.first()).map(|stay| stay.from);
+        let made =
+            case.made.iter().filter(|made| made.due >= case.start && Some(made.due) >= joined);
+        made.filter_map(|made| made.ix).filter(|&Ix(ix)| holdings.held.contains(ix)).count()
+    });
+    let deliveries: usize = deliveries.sum();
+    let cpu_us = costs.iter().map(|cost| cost.cpu_s * 1e6).reduce(|sum, us| sum + us)?;
+    (deliveries > 0).then(|| cpu_us / deliveries as f64)
+}
+
+/// The summary for a terminal.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const EXAMPLES: usize = 5;
+
+        for (name, value, note) in self.headlines() {
+            writeln!(f, "{name:<19}{value:>12}  {note}")?;
+        }
+        writeln!(f)?;
+        for (&promise, tally) in &self.findings.promises {
+            let verdict = self.verdict(promise);
+            writeln!(f, "{promise:<9}{verdict:<8}{}", units::counts(&tally.judged))?;
+            let violations = self.findings.violations.iter().filter(|it| it.promise == promise);
+            for violation in violations.take(EXAMPLES) {
+                writeln!(f, "  ✗ {}", violation.detail)?;
+            }
+            if let Some(more @ 1..) = tally.violations.checked_sub(EXAMPLES as u64) {
+                writeln!(f, "  and {more} more")?;
+            }
+        }
+        self.findings.doubts.iter().take(EXAMPLES).try_for_each(|doubt| writeln!(f, "? {doubt}"))
+    }
+}

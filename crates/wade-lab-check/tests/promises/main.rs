@@ -1,0 +1,11 @@
+//! The checker can fail: each test breaks an honest history in one way, and it is caught.
+
+mod converge;
+mod coverage;
+mod join;
+mod order;
+mod partial;
+mod report;
+mod room;
+mod saved;
+mod story;

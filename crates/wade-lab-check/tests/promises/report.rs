@@ -1,0 +1,110 @@
+use std::fs;
+
+use serde_json::{Value, json};
+use wade_lab_check::{check, history::*};
+
+use crate::story::*;
+
+fn written(story: &Story, name: &str) -> String {
+    let folder = story.write();
+    check(folder.path()).expect("it can be judged");
+    fs::read_to_string(folder.path().join(name)).expect("it was written")
+}
+
+#[test]
+fn what_was_not_measured_is_null() {
+    let report: Value = serde_json::from_str(&written(&Story::honest(), "report.json")).unwrap();
+    for key in [
+        "cpu_us_per_delivery",
+        "peak_rss_mib",
+        "peak_uplink_mbit",
+        "resident_upload_mb",
+        "failover_s",
+    ] {
+        assert_eq!(report.get(key), Some(&Value::Null), "{key}");
+    }
+    let expected = json!({
+        "violations": [], "real_servers": 3, "stand_ins": 1, "members": 43, "state_events": 48,
+        "history_messages": 0, "messages_per_s": 4.0 / 19.0, "faults_injected": 0, "stall_ms": 70.0,
+        "speak_ms": { "count": 1, "p50": 550.0, "p99": 550.0, "max": 550.0 },
+        "full_state_s": { "count": 1, "p50": 6.0, "p99": 6.0, "max": 6.0 },
+        "send_ms": { "count": 4, "p50": 10.0, "p99": 10.0, "max": 10.0 },
+        "visible_ms": { "count": 4, "p50": 80.0, "p99": 80.0, "max": 80.0 },
+    });
+    for (key, value) in expected.as_object().unwrap() {
+        assert_eq!(&report[key], value, "{key}");
+    }
+}
+
+#[test]
+fn a_stall_that_ends_in_a_gap_still_counts() {
+    let mut story = Story::honest();
+    story.sync(HUB, "first").1.timeline.clear();
+    let (at, update) = story.sync(HUB, "second");
+    (*at, update.limited) = (ms(8510), true);
+    assert_eq!(story.judge().stall_ms, Some(6000.0));
+}
+
+#[test]
+fn a_stall_counts_only_from_the_end_of_an_outage() {
+    let mut story = Story::honest();
+    story.sync(HUB, "second").0 = ms(8500);
+    story.fault(FaultKind::Pause, "hub", 2600, 8000);
+    let report = story.judge();
+    assert_eq!((report.stall_ms, report.visible_ms.unwrap().max), (Some(500.0), 80.0));
+}
+
+#[test]
+fn a_joiner_who_is_never_heard_has_not_spoken_until_the_end() {
+    let mut story = Story::honest();
+    story.sync(FAR, "hello").1.timeline.clear();
+    assert_eq!(story.judge().speak_ms.unwrap().max, 28_000.0);
+}
+
+#[test]
+fn costs_add_up_across_a_restart() {
+    let mut story = Story::honest();
+    for (s, cpu_s, sent_mb) in [(1, 5, 100), (11, 7, 150), (21, 1, 10), (31, 2, 20)] {
+        let usage = Usage {
+            server: "hub".into(),
+            at: ms(s * 1000),
+            cpu_us: cpu_s * 1_000_000,
+            peak_rss_bytes: cpu_s << 20,
+            sent_bytes: Some(sent_mb * 1_000_000),
+            received_bytes: None,
+        };
+        story.more.push(usage.into());
+    }
+    let report = story.judge();
+    let hub = &report.servers[0];
+    assert_eq!((hub.cpu_s, hub.sent_mb, hub.received_mb), (4.0, Some(70.0), None));
+    assert_eq!(
+        (report.peak_rss_mib, report.peak_uplink_mbit.map(f64::round)),
+        (Some(7.0), Some(40.0))
+    );
+}
+
+#[test]
+fn the_page_stands_alone_and_escapes_what_it_quotes() {
+    let page = written(&Story::honest(), "report.html");
+    assert!(page.contains("All five promises held") && page.contains("&lt;story&gt;"));
+    assert!(["<script", "href=", "src=", "NaN"].iter().all(|text| !page.contains(text)));
+}
+
+#[test]
+fn the_histories_of_two_machines_merge_by_concatenation() {
+    let mut story = Story::honest();
+    let mut elsewhere = story.audits.remove(FAR);
+    let folder = story.write();
+    let (history, part) = (folder.path().join(FILE_NAME), folder.path().join("part.jsonl"));
+    let recorder = Recorder::create(&part, Clock::start()).unwrap();
+    let state = listed(elsewhere.state.as_mut().unwrap()).clone();
+    // Here the final state is written as a difference, and on the first machine whole.
+    recorder.set(state[1..].iter().copied().chain([story.id("spam")]));
+    let state = Ok(recorder.set(state));
+    recorder.record(Audit { state, ..elsewhere });
+    recorder.finish().unwrap();
+    fs::write(&history, [fs::read(&part).unwrap(), fs::read(&history).unwrap()].concat()).unwrap();
+    let report = check(folder.path()).unwrap();
+    assert_eq!(report.outcome.exit_code(), 0, "\n{report}");
+}

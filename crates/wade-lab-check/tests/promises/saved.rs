@@ -1,0 +1,101 @@
+use wade_lab_check::{Promise::Saved, history::*};
+
+use crate::{room::MEMBER, story::*};
+
+fn lose(story: &mut Story, server: usize, name: &str) {
+    let id = story.id(name);
+    listed(&mut story.audits[server].shown).retain(|&it| it != id);
+}
+
+/// `far` acknowledges a message at 10 s that never leaves it, and no longer has it at the end.
+fn vanished() -> Story {
+    let mut story = Story::honest();
+    story.say("doomed", FAR, 10_000, &[FAR]);
+    story.deliveries.pop();
+    story
+}
+
+#[test]
+fn an_event_that_a_server_showed_and_then_lost_is_caught() {
+    let mut story = Story::honest();
+    lose(&mut story, HUB, "first");
+    story.assert_breaks(Saved, "hub lacks 1 of");
+}
+
+#[test]
+fn a_joiner_is_owed_what_was_sent_after_its_join() {
+    let mut story = Story::honest();
+    lose(&mut story, NEWCOMER, "second");
+    story.assert_breaks(Saved, "newcomer lacks 1 of");
+}
+
+#[test]
+fn a_join_must_reach_the_other_servers() {
+    let mut story = Story::honest();
+    lose(&mut story, FAR, "join");
+    story.assert_breaks(Saved, "join of @ada:newcomer");
+}
+
+#[test]
+fn a_hidden_event_is_owed_too() {
+    let mut story = Story::honest();
+    listed(&mut story.audits[FAR].served).clear();
+    story.assert_breaks(Saved, "far lacks 1 of");
+}
+
+#[test]
+fn a_stand_in_is_owed_what_real_servers_send() {
+    let mut story = Story::honest();
+    story.deliveries.pop();
+    story.assert_breaks(Saved, "crowd lacks 1 of");
+}
+
+#[test]
+fn an_id_for_an_event_that_nobody_has_is_caught() {
+    let mut story = Story::honest();
+    story.sent(Id::of("invented"), HUB, 10_000);
+    story.assert_breaks(Saved, "no server holds it");
+}
+
+#[test]
+fn neither_a_crash_nor_a_partition_excuses_a_loss() {
+    let cut = FaultKind::Partition { others: vec!["hub".into(), "newcomer".into()] };
+    for kind in [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::FullDisk, cut] {
+        let mut story = vanished();
+        story.fault(kind, "far", 10_100, 12_000);
+        story.assert_breaks(Saved, "far lacks 1 of");
+    }
+}
+
+#[test]
+fn an_event_whose_only_copy_was_on_a_destroyed_disk_is_excused_and_counted() {
+    let mut story = vanished();
+    story.fault(FaultKind::OldDisk { copied: ms(9900) }, "far", 10_100, 12_000);
+    let excused = &story.assert_kept().findings.promises[&Saved].excused;
+    assert_eq!(excused["events whose every copy was on a destroyed disk"], 1);
+}
+
+#[test]
+fn an_old_disk_does_not_excuse_what_was_on_it() {
+    let mut story = vanished();
+    story.fault(FaultKind::OldDisk { copied: ms(11_000) }, "far", 11_500, 12_000);
+    story.assert_breaks(Saved, "far lacks 1 of");
+}
+
+#[test]
+fn a_destroyed_disk_does_not_excuse_an_event_that_had_left_it() {
+    let mut story = vanished();
+    story.show("doomed", story.id("doomed"), 10_060, &[HUB]);
+    story.fault(FaultKind::OldDisk { copied: ms(9900) }, "far", 10_100, 12_000);
+    story.assert_breaks(Saved, "hub lacks 1 of");
+}
+
+#[test]
+fn a_message_lost_to_its_servers_choice_of_auth_events_is_caught() {
+    let mut story = Story::honest();
+    let mut unsure = story.room.clone();
+    unsure.state.remove(&(MEMBER.into(), "@ada:newcomer".into()));
+    let lost = story.events.message(&mut unsure, "@ada:newcomer");
+    story.sent(lost, NEWCOMER, 10_000);
+    story.assert_breaks(Saved, "its sender was entitled to it");
+}
