@@ -115,9 +115,14 @@ async fn redactions(stage: &mut Stage, room: &str) {
 }
 
 async fn removals(stage: &mut Stage, club: &str) {
-    let Stage { owner, guest, second_guest, .. } = stage;
+    let Stage { host, owner, guest, second_guest, .. } = stage;
     owner.does_to("invite", second_guest, club).await;
     second_guest.becomes(club, "invite").await;
+    // Synapse shows an invitation before it has it in the room's state, and cannot accept it in
+    // between. That happens between two Synapses too.
+    if *host == Host::Wade {
+        knows_membership(&guest.account, club, second_guest.id(), "invite").await;
+    }
     second_guest.joins(club).await;
     knows_membership(&owner.account, club, second_guest.id(), "join").await;
 

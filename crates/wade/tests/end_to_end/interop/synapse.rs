@@ -2,10 +2,24 @@
 
 use std::{fs, process::Command};
 
+use ruma::serde::{Base64, base64::Standard};
 use serde_json::json;
 
 use super::installed;
 use crate::harness::{Client, Gate, Port, Process, World};
+
+/// Spelt out, because Synapse ignores its list of exceptions for a peer named by its address.
+const ALL_BUT_LOOPBACK: [&str; 9] = [
+    "0.0.0.0/2",
+    "64.0.0.0/3",
+    "96.0.0.0/4",
+    "112.0.0.0/5",
+    "120.0.0.0/6",
+    "124.0.0.0/7",
+    "126.0.0.0/8",
+    "128.0.0.0/1",
+    "::/0",
+];
 
 pub(super) struct Synapse {
     _process: Process,
@@ -27,6 +41,7 @@ impl Synapse {
             })
         };
         let unlimited = json!({ "per_second": 1000, "burst_count": 1000 });
+        let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
         let settings = json!({
             "server_name": gate.address(),
             "listeners": [
@@ -36,12 +51,12 @@ impl Synapse {
             "tls_certificate_path": world.certificate(),
             "tls_private_key_path": world.private_key(),
             "federation_custom_ca_list": [world.authority()],
-            "ip_range_blacklist": ["0.0.0.0/0", "::/0"],
-            "ip_range_whitelist": ["127.0.0.1"],
+            "ip_range_blacklist": ALL_BUT_LOOPBACK,
             "trusted_key_servers": [],
             "report_stats": false,
             "database": { "name": "sqlite3", "args": { "database": ":memory:" } },
             "enable_media_repo": false,
+            "signing_key": format!("ed25519 test {seed}"),
             "macaroon_secret_key": "only for tests",
             "enable_registration": true,
             "enable_registration_without_verification": true,
@@ -58,8 +73,7 @@ impl Synapse {
 
         let mut command = Command::new(installed("python/bin/python"));
         command.env_clear().current_dir(&folder);
-        command.args(["-m", "synapse.app.homeserver", "--generate-missing-and-run"]);
-        command.args(["--config-path", "synapse.yaml"]);
+        command.args(["-m", "synapse.app.homeserver", "--config-path", "synapse.yaml"]);
         let process =
             Process::serve(command, &folder.join("synapse.log"), &Client::new(client)).await;
         (Self { _process: process, ports, _world: world.clone() }, gate)
