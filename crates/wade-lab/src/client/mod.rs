@@ -1,0 +1,169 @@
+//! The Matrix client API, as far as the lab's users need it.
+
+mod http;
+mod sync;
+
+use ::http::Method;
+use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
+use serde_json::{Value, json};
+use wade_lab_check::history::{Failure, Id, Question};
+
+use self::http::Response;
+pub(crate) use self::http::{Http, escape};
+
+/// A logged-in user, and the one room that the run is about.
+#[derive(Clone)]
+pub(crate) struct User {
+    pub(crate) id: String,
+    room: String,
+    token: String,
+    http: Http,
+}
+
+/// What a user puts into the room.
+#[derive(Clone)]
+pub(crate) enum Draft {
+    /// Sending one twice makes one event, since the transaction ID is part of the draft.
+    Message {
+        transaction: String,
+        body: String,
+    },
+    State {
+        kind: &'static str,
+        key: String,
+        content: Value,
+    },
+}
+
+/// The event IDs, or for `/joined_members` the user IDs, that answer a [`Question`].
+pub(crate) struct Listing {
+    pub(crate) ids: Vec<Id>,
+    pub(crate) flagged_partial: bool,
+}
+
+/// One page of `/messages`, newest first.
+#[derive(Deserialize)]
+pub(crate) struct Page {
+    pub(crate) chunk: Vec<Event>,
+    pub(crate) end: Option<String>,
+}
+
+/// The little that the lab reads of an event in its client form.
+#[derive(Deserialize)]
+pub(crate) struct Event {
+    pub(crate) event_id: String,
+}
+
+impl Event {
+    pub(crate) fn id(&self) -> Id {
+        Id::of(&self.event_id)
+    }
+}
+
+impl User {
+    /// Only a user whom a person will log in as needs a password, and hashing one is slow.
+    pub(crate) async fn register(
+        http: &Http,
+        localpart: &str,
+        password: Option<&str>,
+        room: &str,
+    ) -> Result<Self, Failure> {
+        #[derive(Deserialize)]
+        struct Challenge {
+            session: String,
+        }
+        #[derive(Deserialize)]
+        struct Registered {
+            user_id: String,
+            access_token: String,
+        }
+
+        let mut body = json!({ "username": localpart });
+        if let Some(password) = password {
+            body["password"] = password.into();
+        }
+        let mut response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
+        if let Ok(Challenge { session }) = serde_json::from_slice(&response.body) {
+            body["auth"] = json!({ "type": "m.login.dummy", "session": session });
+            response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
+        }
+        let Registered { user_id, access_token } = response.json()?;
+        Ok(Self { id: user_id, room: room.to_owned(), token: access_token, http: http.clone() })
+    }
+
+    pub(crate) async fn join(&self, via: &[String]) -> Result<(), Failure> {
+        let via: Vec<_> = via.iter().map(|server| format!("via={}", escape(server))).collect();
+        let path = format!("/v3/join/{}?{}", escape(&self.room), via.join("&"));
+        self.request(Method::POST, &path, Some(&json!({}))).await?.json::<IgnoredAny>().map(drop)
+    }
+
+    /// Returns the event's ID.
+    pub(crate) async fn send(&self, draft: &Draft) -> Result<String, Failure> {
+        let response = match draft {
+            Draft::Message { transaction, body } => {
+                let path = self.room_path(&format!("send/m.room.message/{}", escape(transaction)));
+                let content = json!({ "msgtype": "m.text", "body": body });
+                self.request(Method::PUT, &path, Some(&content)).await?
+            }
+            Draft::State { kind, key, content } => {
+                let path = self.room_path(&format!("state/{kind}/{}", escape(key)));
+                self.request(Method::PUT, &path, Some(content)).await?
+            }
+        };
+        Ok(response.json::<Event>()?.event_id)
+    }
+
+    /// Pages backwards from `from`, or from the newest event.
+    pub(crate) async fn messages(&self, from: Option<&str>) -> Result<Page, Failure> {
+        let from = from.map(|token| format!("&from={}", escape(token))).unwrap_or_default();
+        self.get(&format!("messages?dir=b&limit=1000{from}")).await
+    }
+
+    pub(crate) async fn ask(&self, question: &Question) -> Result<Listing, Failure> {
+        #[derive(Deserialize)]
+        struct Members {
+            #[serde(default)]
+            chunk: Vec<Event>,
+            #[serde(default)]
+            joined: std::collections::HashMap<String, IgnoredAny>,
+            event_id: Option<String>,
+            #[serde(default, rename = "org.riverbendcommons.partial_state")]
+            partial: bool,
+        }
+
+        let path = match question {
+            Question::State => {
+                let state: Vec<Event> = self.get("state").await?;
+                let ids = state.iter().map(Event::id).collect();
+                return Ok(Listing { ids, flagged_partial: false });
+            }
+            Question::Members => "members".to_owned(),
+            Question::JoinedMembers => "joined_members".to_owned(),
+            Question::Member { user } => {
+                format!("state/m.room.member/{}?format=event", escape(user))
+            }
+        };
+        let Members { chunk, joined, event_id, partial } = self.get(&path).await?;
+        let names = joined.keys().chain(&event_id).map(|name| Id::of(name));
+        let ids = chunk.iter().map(Event::id).chain(names).collect();
+        Ok(Listing { ids, flagged_partial: partial })
+    }
+
+    async fn get<T: DeserializeOwned + Send + 'static>(&self, rest: &str) -> Result<T, Failure> {
+        let response = self.request(Method::GET, &self.room_path(rest), None).await?;
+        response.json_aside().await
+    }
+
+    fn room_path(&self, rest: &str) -> String {
+        format!("/v3/rooms/{}/{rest}", escape(&self.room))
+    }
+
+    async fn request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Response, Failure> {
+        self.http.request(method, path, Some(&self.token), body).await
+    }
+}

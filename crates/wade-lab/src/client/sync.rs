@@ -1,0 +1,114 @@
+//! `/sync`, and its translation into the history's terms.
+
+use std::{collections::HashMap, time::Duration};
+
+use http::Method;
+use serde::Deserialize;
+use serde_json::json;
+use wade_lab_check::history::{Failure, Id, Members, Recorder, RoomUpdate};
+
+use super::{Event, User, escape};
+
+/// So long that a client which falls behind still gets no gap.
+const TIMELINE_LIMIT: usize = 10_000;
+/// What a real client asks for when it first shows a room.
+const FIRST_TIMELINE_LIMIT: usize = 20;
+
+pub(crate) struct SyncResponse {
+    pub(crate) next_batch: String,
+    pub(crate) room: Option<RoomEntry>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct RoomEntry {
+    #[serde(skip)]
+    left: bool,
+    timeline: Events,
+    state: Events,
+    state_after: Option<Events>,
+    summary: Summary,
+    #[serde(rename = "org.riverbendcommons.partial_state")]
+    pub(crate) partial: Option<bool>,
+    #[serde(rename = "org.riverbendcommons.withdrawn")]
+    withdrawn: Withdrawn,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Events {
+    events: Vec<Event>,
+    limited: bool,
+}
+
+#[derive(Default, Deserialize)]
+struct Summary {
+    #[serde(rename = "m.joined_member_count")]
+    joined: Option<u64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Withdrawn {
+    events: Vec<String>,
+    state: Vec<(String, String)>,
+}
+
+impl User {
+    pub(crate) async fn sync(
+        &self,
+        members: Members,
+        since: Option<&str>,
+        timeout: Duration,
+    ) -> Result<SyncResponse, Failure> {
+        #[derive(Deserialize)]
+        struct Body {
+            next_batch: String,
+            #[serde(default)]
+            rooms: Rooms,
+        }
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Rooms {
+            join: HashMap<String, RoomEntry>,
+            leave: HashMap<String, RoomEntry>,
+        }
+
+        let limit = since.map_or(FIRST_TIMELINE_LIMIT, |_| TIMELINE_LIMIT);
+        let filter = json!({ "room": {
+            "state": { "lazy_load_members": members == Members::Lazy },
+            "timeline": { "limit": limit },
+        }});
+        let path = format!(
+            "/v3/sync?use_state_after=true&timeout={}&filter={}{}",
+            timeout.as_millis(),
+            escape(&filter.to_string()),
+            since.map(|token| format!("&since={}", escape(token))).unwrap_or_default(),
+        );
+        let Body { next_batch, mut rooms } =
+            self.request(Method::GET, &path, None).await?.json_aside().await?;
+        let left = rooms.leave.remove(&self.room).map(|entry| RoomEntry { left: true, ..entry });
+        Ok(SyncResponse { next_batch, room: rooms.join.remove(&self.room).or(left) })
+    }
+}
+
+impl RoomEntry {
+    pub(crate) fn timeline(&self) -> &[Event] {
+        &self.timeline.events
+    }
+
+    pub(crate) fn to_update(&self, recorder: &Recorder) -> RoomUpdate {
+        let set = |state: &Events| recorder.set(state.events.iter().map(Event::id));
+        RoomUpdate {
+            left: self.left,
+            timeline: self.timeline().iter().map(Event::id).collect(),
+            limited: self.timeline.limited,
+            state: set(&self.state),
+            state_after: self.state_after.as_ref().map(set),
+            partial: self.partial,
+            joined_count: self.summary.joined,
+            withdrawn_events: self.withdrawn.events.iter().map(|id| Id::of(id)).collect(),
+            withdrawn_state: self.withdrawn.state.clone(),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! One real server: its folder, its process and its users' logins.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::RwLock;
+use ruma::ServerName;
+use tokio::sync::Mutex;
+use wade_lab_faults::{DiskModel, Limits, Machine, Server, ServerSpec};
+use wade_lab_room::{Authority, Key};
+
+use crate::{
+    client::{Http, User},
+    plan::Part,
+};
+
+pub(crate) const KEY_FILE: &str = "signing.key";
+/// A thousand servers that start at once take their time.
+const START_UP: Duration = Duration::from_secs(300);
+
+/// What all the real servers of a run have in common.
+pub(crate) struct Template<'a> {
+    pub(crate) wade: &'a Path,
+    pub(crate) data: &'a Path,
+    pub(crate) logs: &'a Path,
+    pub(crate) seed: u64,
+    pub(crate) room: &'a str,
+    pub(crate) authority: &'a Authority,
+    pub(crate) notary: Option<&'a ServerName>,
+    pub(crate) limits: Limits,
+    pub(crate) disk: DiskModel,
+}
+
+pub(crate) struct Node {
+    pub(crate) part: Part,
+    pub(crate) process: Mutex<Server>,
+    pub(crate) log: PathBuf,
+    wade: PathBuf,
+    config: PathBuf,
+    room: String,
+    http: Http,
+    /// The first is the user through whose eyes the lab sees the room.
+    localparts: Vec<String>,
+    users: RwLock<HashMap<String, User>>,
+}
+
+impl Node {
+    /// Writes the server's settings, certificate and key, without starting it.
+    pub(crate) fn create(
+        machine: &Machine,
+        template: &Template,
+        part: &Part,
+        localparts: Vec<String>,
+    ) -> Result<Self> {
+        let folder = template.data.join(part.ip.to_string());
+        let (config, data_dir) = (folder.join("wade.toml"), folder.join("data"));
+        let identity = template.authority.issue(&part.name)?;
+        let key = Key::current(template.seed, &part.name);
+        fs::create_dir_all(&data_dir)?;
+        fs::write(data_dir.join(KEY_FILE), key.to_file_contents())?;
+        fs::write(folder.join("ca.pem"), template.authority.certificate_pem())?;
+        fs::write(folder.join("cert.pem"), identity.certificate_pem)?;
+        fs::write(folder.join("key.pem"), identity.key_pem)?;
+        fs::write(&config, settings(part, template.notary))?;
+
+        let log = template.logs.join(format!("{}.log", part.ip));
+        let spec = ServerSpec {
+            program: template.wade.to_owned(),
+            args: vec!["serve".into(), "--config".into(), config.clone().into()],
+            env: Vec::new(),
+            data_dir,
+            log: log.clone(),
+            address: Some(part.ip),
+            limits: template.limits,
+            disk: template.disk,
+        };
+        Ok(Self {
+            part: part.clone(),
+            process: Mutex::new(Server::new(machine, spec)?),
+            log,
+            wade: template.wade.to_owned(),
+            config,
+            room: template.room.to_owned(),
+            http: Http::new(part.client_address().into()),
+            localparts,
+            users: RwLock::default(),
+        })
+    }
+
+    pub(crate) async fn import(&self, machine: &Machine, room: &Path) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        let mut import = Command::new(&self.wade);
+        import.args(["import", "--config"]).args([&self.config, room]);
+        import.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let exit = machine.spawn(&mut import)?.wait().await?;
+        ensure!(exit.success(), "`wade import` ended with {exit}: see {}", self.log.display());
+        Ok(())
+    }
+
+    /// Starts the process, and waits until it serves clients.
+    pub(crate) async fn start(&self) -> Result<()> {
+        let mut process = self.process.lock().await;
+        process.start()?;
+        let address = self.part.client_address().into();
+        Ok(process.ready(address, "/_matrix/client/versions", START_UP).await?)
+    }
+
+    /// Gives each of its users an account, or a new one after the disk was lost.
+    pub(crate) async fn register_users(&self) -> Result<()> {
+        for localpart in &self.localparts {
+            let user = self.register(localpart, None).await?;
+            self.users.write().insert(localpart.clone(), user);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn register(&self, localpart: &str, password: Option<&str>) -> Result<User> {
+        User::register(&self.http, localpart, password, &self.room)
+            .await
+            .map_err(|failure| anyhow!("{failure}"))
+            .with_context(|| format!("cannot register {localpart} on {}", self.part.name))
+    }
+
+    pub(crate) fn user(&self, localpart: &str) -> User {
+        self.users.read().get(localpart).expect("every planned user was registered").clone()
+    }
+
+    pub(crate) fn first_user(&self) -> User {
+        self.user(&self.localparts[0])
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.part.name.to_string()
+    }
+}
+
+/// Paths are relative to the file.
+fn settings(part: &Part, notary: Option<&ServerName>) -> String {
+    let name = part.name.as_str();
+    let (client, federation) =
+        (part.client_address().to_string(), part.listening_address().to_string());
+    let notaries = Vec::from_iter(notary.map(ServerName::as_str));
+    toml::toml! {
+        server_name = name
+        data_dir = "data"
+
+        [client]
+        listen = client
+
+        [federation]
+        listen = federation
+        tls_cert = "cert.pem"
+        tls_key = "key.pem"
+        extra_ca = ["ca.pem"]
+        allow_ips = ["127.0.0.0/8"]
+        notaries = notaries
+
+        [registration]
+        mode = "open"
+
+        [limits]
+        rate_limits = false
+    }
+    .to_string()
+}

@@ -1,0 +1,128 @@
+//! The servers of a run: their names, roles and places.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use anyhow::{Result, ensure};
+use ruma::OwnedServerName;
+use wade_lab_faults::HostId;
+use wade_lab_room::{Fate, Room};
+
+use crate::scenario::Scenario;
+
+/// All three are below the ports that Linux hands out by itself.
+const CLIENT_PORT: u16 = 28008;
+const DIALLED_PORT: u16 = 28448;
+const LISTENING_PORT: u16 = 28449;
+
+const HOSTS_PER_SUBNET: usize = 250;
+
+/// The loopback addresses `127.N.0.0/16`, which one run has to itself.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Block(pub(crate) u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// A founder that others join through.
+    Resident,
+    /// Any other real server that starts in the room.
+    Founder,
+    StandIn,
+    Dead,
+    /// A real server that starts cold.
+    Joiner,
+}
+
+/// One server's part in the run.
+#[derive(Clone, Debug)]
+pub(crate) struct Part {
+    pub(crate) id: HostId,
+    pub(crate) name: OwnedServerName,
+    pub(crate) ip: Ipv4Addr,
+    pub(crate) role: Role,
+    pub(crate) machine: usize,
+}
+
+/// The room's servers, busiest first, and then the joiners.
+#[derive(Clone)]
+pub(crate) struct Cast(Vec<Part>);
+
+impl Cast {
+    /// Deals the servers out to the machines in turn.
+    pub(crate) fn new(scenario: &Scenario, block: Block, machines: usize) -> Result<Self> {
+        let count = scenario.room.servers + scenario.joiners();
+        ensure!(count <= HOSTS_PER_SUBNET * HOSTS_PER_SUBNET, "{count} servers are too many");
+        let part = |number: usize| {
+            let role = match number {
+                n if n < scenario.servers.residents => Role::Resident,
+                n if n < scenario.servers.founders => Role::Founder,
+                n if n < scenario.room.servers => Role::StandIn,
+                _ => Role::Joiner,
+            };
+            let (subnet, host) = (number / HOSTS_PER_SUBNET, number % HOSTS_PER_SUBNET + 1);
+            let ip = Ipv4Addr::new(127, block.0, subnet as u8, host as u8);
+            let name = format!("{ip}:{DIALLED_PORT}").try_into()?;
+            Ok(Part { id: HostId(number), name, ip, role, machine: number % machines })
+        };
+        (0..count).map(part).collect::<Result<_>>().map(Self)
+    }
+
+    /// Learns from the generated room which stand-ins have died.
+    pub(super) fn bury(&mut self, room: &Room) {
+        for (part, server) in self.0.iter_mut().zip(room.servers()) {
+            if server.fate != Fate::Alive {
+                part.role = Role::Dead;
+            }
+        }
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Part> {
+        self.0.iter()
+    }
+
+    pub(crate) fn playing(&self, role: Role) -> impl Iterator<Item = &Part> {
+        self.all().filter(move |part| part.role == role)
+    }
+
+    /// Residents included.
+    pub(crate) fn founders(&self) -> impl Iterator<Item = &Part> {
+        self.playing(Role::Resident).chain(self.playing(Role::Founder))
+    }
+
+    pub(crate) fn real_on(&self, machine: usize) -> impl Iterator<Item = &Part> {
+        self.all().filter(move |part| part.role.is_real() && part.machine == machine)
+    }
+
+    pub(crate) fn names(&self, ids: &[HostId]) -> Vec<String> {
+        ids.iter().map(|&id| self[id].name.to_string()).collect()
+    }
+}
+
+impl std::ops::Index<HostId> for Cast {
+    type Output = Part;
+
+    fn index(&self, id: HostId) -> &Part {
+        &self.0[id.0]
+    }
+}
+
+impl Role {
+    pub(crate) fn is_real(self) -> bool {
+        matches!(self, Self::Resident | Self::Founder | Self::Joiner)
+    }
+}
+
+impl Part {
+    pub(crate) fn client_address(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.ip, CLIENT_PORT)
+    }
+
+    /// The address in its name, where the modelled link begins.
+    pub(crate) fn dialled_address(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.ip, DIALLED_PORT)
+    }
+
+    /// Where it serves federation, behind the link.
+    pub(crate) fn listening_address(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.ip, LISTENING_PORT)
+    }
+}

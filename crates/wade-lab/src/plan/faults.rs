@@ -1,0 +1,131 @@
+//! The timeline of faults.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::{Rng, RngExt, seq::SliceRandom};
+use wade_lab_faults::{Cut, HostId};
+use wade_lab_room::{Misbehaviour, Scope};
+
+use super::{Cast, PlannedJoin, Role, some_time};
+use crate::scenario::{Faults, Kind, Scenario, Victims, Way};
+
+/// How many memberships a lying peer leaves out or serves stale.
+const LIES: usize = 3;
+const LONGEST_SKEW_MS: i64 = 30 * 60 * 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct PlannedFault {
+    pub(crate) at: Duration,
+    pub(crate) lasting: Duration,
+    pub(crate) blow: Blow,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Blow {
+    Server(HostId, Mishap),
+    Partition { cut: Cut, side: Vec<HostId>, others: Vec<HostId> },
+    SlowLink(HostId),
+    Misbehave(Vec<HostId>, Misbehaviour),
+}
+
+/// What can befall one real server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Mishap {
+    Kill,
+    Restart,
+    Pause,
+    PowerLoss,
+    FullDisk,
+    OldDisk,
+    /// With the join that brings it back.
+    EmptyDisk(PlannedJoin),
+    ClockSkew {
+        ms: i64,
+    },
+}
+
+pub(super) fn draw(
+    scenario: &Scenario,
+    cast: &Cast,
+    rng: &mut impl Rng,
+) -> Result<Vec<PlannedFault>> {
+    let mut timeline = Vec::new();
+    for faults in &scenario.faults {
+        for _ in 0..faults.times {
+            let (at, lasting) = (some_time(faults.at, faults.within, rng), faults.lasting);
+            let blows = blows(faults, at, cast, rng)?;
+            timeline.extend(blows.into_iter().map(|blow| PlannedFault { at, lasting, blow }));
+        }
+    }
+    timeline.sort_by_key(|fault| fault.at);
+    Ok(timeline)
+}
+
+fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Result<Vec<Blow>> {
+    let Faults { kind, on, servers, .. } = *faults;
+    let role = match on {
+        Victims::Founders => Role::Founder,
+        Victims::Residents => Role::Resident,
+        Victims::Joiners => Role::Joiner,
+        Victims::StandIns | Victims::BusiestStandIns => Role::StandIn,
+    };
+    let mut victims: Vec<_> = cast.playing(role).map(|part| part.id).collect();
+    ensure!(
+        (1..=victims.len()).contains(&servers),
+        "{kind:?} cannot strike {servers} of the {on:?}"
+    );
+    if on != Victims::BusiestStandIns {
+        victims.shuffle(rng);
+    }
+    victims.truncate(servers);
+
+    let mut others: Vec<_> =
+        cast.all().map(|part| part.id).filter(|id| !victims.contains(id)).collect();
+    let partition = |cut, others| Ok(vec![Blow::Partition { cut, side: victims.clone(), others }]);
+    let misbehave = |how| {
+        ensure!(!role.is_real(), "only stand-ins can be made to {kind:?}");
+        Ok(vec![Blow::Misbehave(victims.clone(), how)])
+    };
+    let each = |mishap: &mut dyn FnMut(HostId) -> Mishap| {
+        ensure!(role.is_real(), "{kind:?} needs real servers");
+        Ok(victims.iter().map(|&victim| Blow::Server(victim, mishap(victim))).collect())
+    };
+    match kind {
+        Kind::Kill => each(&mut |_| Mishap::Kill),
+        Kind::Restart => each(&mut |_| Mishap::Restart),
+        Kind::Pause => each(&mut |_| Mishap::Pause),
+        Kind::PowerLoss => each(&mut |_| Mishap::PowerLoss),
+        Kind::FullDisk => each(&mut |_| Mishap::FullDisk),
+        Kind::OldDisk => each(&mut |_| Mishap::OldDisk),
+        Kind::EmptyDisk => {
+            ensure!(role != Role::Joiner, "a joiner's disk starts out empty");
+            each(&mut |victim| {
+                Mishap::EmptyDisk(PlannedJoin::draw(victim, None, at, Way::Residents, cast, rng))
+            })
+        }
+        Kind::ClockSkew => each(&mut |_| Mishap::ClockSkew {
+            ms: rng.random_range(-LONGEST_SKEW_MS..=LONGEST_SKEW_MS),
+        }),
+        Kind::SlowLink => Ok(victims.iter().copied().map(Blow::SlowLink).collect()),
+        Kind::Partition => partition(Cut::BothWays, others),
+        Kind::OneWayPartition => partition(Cut::OneWay, others),
+        Kind::Firewall => partition(Cut::Calls, others),
+        Kind::NonTransitivePartition => {
+            // Every other server still reaches both sides.
+            others = others.into_iter().skip(rng.random_range(0..2)).step_by(2).collect();
+            partition(Cut::BothWays, others)
+        }
+        Kind::Stall => misbehave(Misbehaviour::Stall(Scope::Everything)),
+        Kind::StallResync => misbehave(Misbehaviour::Stall(Scope::State)),
+        Kind::Truncate => misbehave(Misbehaviour::Truncate(Scope::Everything)),
+        Kind::OmitState => misbehave(Misbehaviour::OmitState(LIES)),
+        Kind::StaleState => misbehave(Misbehaviour::StaleState(LIES)),
+        Kind::BadSignatures => misbehave(Misbehaviour::BadSignatures),
+        Kind::OmitServers => {
+            let omitted = cast.playing(Role::StandIn).filter(|part| others.contains(&part.id));
+            let omitted = omitted.step_by(2).map(|part| part.name.clone());
+            misbehave(Misbehaviour::OmitServers(omitted.collect()))
+        }
+    }
+}

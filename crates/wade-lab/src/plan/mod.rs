@@ -1,0 +1,73 @@
+//! Everything that the seed decides: who plays which server, and what happens when.
+//!
+//! Nothing here does I/O, so every machine of a run works out the same plan for itself.
+
+mod cast;
+mod faults;
+mod joins;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use wade_lab_room::{Room, RoomSpec};
+
+pub(crate) use self::{
+    cast::{Block, Cast, Part, Role},
+    faults::{Blow, Mishap, PlannedFault},
+    joins::PlannedJoin,
+    traffic::{Act, DRIFTER, accounts, founder_traffic},
+};
+use crate::scenario::Scenario;
+
+pub(crate) struct Plan {
+    pub(crate) scenario: Scenario,
+    pub(crate) cast: Cast,
+    pub(crate) room: Room,
+    pub(crate) joins: Vec<PlannedJoin>,
+    pub(crate) faults: Vec<PlannedFault>,
+}
+
+/// Each draws from a generator of its own, so that adding a fault moves no join and no message.
+#[derive(Clone, Copy)]
+enum Dice {
+    Joins = 1,
+    Faults,
+    Traffic,
+}
+
+impl Plan {
+    /// Generates the room, which blocks for seconds at full size.
+    pub(crate) fn draw(scenario: Scenario, mut cast: Cast) -> Result<Self> {
+        let room = Room::generate(room_spec(&scenario, &cast))?;
+        cast.bury(&room);
+        let joins = joins::draw(&scenario, &cast, &mut Dice::Joins.roll(&scenario));
+        let faults = faults::draw(&scenario, &cast, &mut Dice::Faults.roll(&scenario))?;
+        Ok(Self { scenario, cast, room, joins, faults })
+    }
+}
+
+pub(crate) fn room_spec(scenario: &Scenario, cast: &Cast) -> RoomSpec {
+    let names = cast.all().filter(|part| part.role != Role::Joiner).map(|part| part.name.clone());
+    let mut spec = RoomSpec::riverbend(scenario.seed, names.collect());
+    if scenario.room.graveyard {
+        spec = spec.graveyard();
+    }
+    spec.spared = cast.founders().map(|part| part.name.clone()).collect();
+    spec.version = scenario.room.version.clone().unwrap_or(spec.version);
+    spec.history_messages = scenario.room.history_messages.unwrap_or(spec.history_messages);
+    spec
+}
+
+impl Dice {
+    fn roll(self, scenario: &Scenario) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(scenario.seed.rotate_left(8) ^ self as u64)
+    }
+}
+
+fn some_time(from: Duration, within: Duration, rng: &mut impl Rng) -> Duration {
+    from + within.mul_f64(rng.random())
+}

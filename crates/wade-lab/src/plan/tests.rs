@@ -1,0 +1,83 @@
+use std::{collections::HashSet, fs, path::Path, time::Duration};
+
+use super::*;
+
+fn scenario(name: &str) -> Scenario {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    Scenario::load(&folder.join(name).with_extension("toml")).unwrap()
+}
+
+fn plan(scenario: Scenario, machines: usize) -> Plan {
+    let cast = Cast::new(&scenario, Block(100), machines).unwrap();
+    Plan::draw(scenario, cast).unwrap()
+}
+
+#[test]
+fn every_scenario_can_be_planned() {
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap()
+    {
+        let scenario = Scenario::load(&file.unwrap().path()).unwrap();
+        let cast = Cast::new(&scenario, Block(100), 3).unwrap();
+        let mut rng = Dice::Faults.roll(&scenario);
+        faults::draw(&scenario, &cast, &mut rng).unwrap();
+        assert_eq!(joins::draw(&scenario, &cast, &mut rng).len(), scenario.joiners());
+    }
+}
+
+#[test]
+fn the_seed_alone_decides_what_happens() {
+    let story = |plan: &Plan| {
+        let traffic: Vec<_> = founder_traffic(plan).take(500).collect();
+        (plan.room.heads(), plan.joins.clone(), plan.faults.clone(), traffic)
+    };
+    let alone = plan(scenario("every-fault"), 1);
+    let spread = plan(scenario("every-fault"), 4);
+    let reseeded = plan(Scenario { seed: 2, ..scenario("every-fault") }, 1);
+
+    assert_eq!(story(&alone), story(&spread));
+    assert_ne!(alone.faults, reseeded.faults);
+}
+
+#[test]
+fn a_storm_comes_in_clumps_within_a_minute_through_both_residents() {
+    let mut storm = scenario("storm");
+    storm.scale_to(60);
+    let Plan { joins, cast, scenario, .. } = plan(storm, 1);
+
+    let mut times: Vec<_> = joins.iter().map(|join| join.at - scenario.joins[0].at).collect();
+    times.sort();
+    let pauses = times.windows(2).filter(|pair| pair[1] - pair[0] > Duration::from_secs(1));
+    assert!(pauses.count() < 5);
+    assert!(times[49] <= Duration::from_secs(60));
+    assert_eq!(joins.iter().filter(|join| join.via[0] == joins[0].via[0]).count(), 25);
+    for join in &joins {
+        assert!(matches!(cast[join.witness.unwrap()].role, Role::Founder | Role::StandIn));
+    }
+}
+
+#[test]
+fn traffic_keeps_its_rate_and_never_bans_a_speaker() {
+    let plan = plan(scenario("every-fault"), 1);
+    let hour = founder_traffic(&plan).take_while(|&(at, ..)| at < Duration::from_secs(3600));
+    let (mut speakers, mut victims, mut messages) = (HashSet::new(), HashSet::new(), 0);
+    for (_, _, act) in hour {
+        match act {
+            Act::Speak { user } => {
+                speakers.insert(user);
+                messages += 1;
+            }
+            Act::Ban { victim, .. } => _ = victims.insert(victim),
+            Act::Drift => {}
+        }
+    }
+
+    assert!((35_000..37_000).contains(&messages), "{messages} in an hour at 10 a second");
+    assert!(!victims.is_empty() && victims.is_disjoint(&speakers));
+}
+
+#[test]
+fn a_misspelt_setting_is_refused() {
+    let text = include_str!("../../../../scenarios/smoke.toml").replace("joiners", "joyners");
+    let error = Scenario::parse("smoke", &text).unwrap_err().to_string();
+    assert!(error.contains("joyners"), "{error}");
+}

@@ -1,0 +1,78 @@
+//! What the lab is doing, on standard error: a live line in a terminal, plain lines in a log.
+
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    current: Mutex<Option<ProgressBar>>,
+    warnings: Mutex<Vec<String>>,
+}
+
+/// One step of a run. Dropping it prints how long it took.
+pub(crate) struct Task {
+    bar: ProgressBar,
+    logged: Mutex<Instant>,
+}
+
+impl Progress {
+    /// With a `length` it has a bar, and without one a spinner.
+    pub(crate) fn task(&self, name: &str, length: Option<usize>) -> Task {
+        let (bar, template) = match length {
+            Some(length) => (
+                ProgressBar::new(length as u64),
+                "{spinner:.cyan} {prefix:.bold} {bar:30.cyan/blue} {pos}/{len} {elapsed}",
+            ),
+            None => {
+                (ProgressBar::no_length(), "{spinner:.cyan} {prefix:.bold} {elapsed} {wide_msg}")
+            }
+        };
+        bar.set_style(ProgressStyle::with_template(template).expect("both templates are valid"));
+        bar.set_prefix(name.to_owned());
+        bar.enable_steady_tick(Duration::from_millis(100));
+        *self.current.lock() = Some(bar.clone());
+        Task { bar, logged: Mutex::new(Instant::now()) }
+    }
+
+    pub(crate) fn say(&self, line: &str) {
+        let bar = self.current.lock().clone().unwrap_or_else(ProgressBar::hidden);
+        bar.suspend(|| eprintln!("{line}"));
+    }
+
+    /// Says something that the report should repeat.
+    pub(crate) fn warn(&self, warning: String) {
+        self.say(&format!("! {warning}"));
+        self.warnings.lock().push(warning);
+    }
+
+    pub(crate) fn warnings(&self) -> Vec<String> {
+        self.warnings.lock().clone()
+    }
+}
+
+impl Task {
+    pub(crate) fn advance(&self) {
+        self.bar.inc(1);
+        self.show(format!("{} of {}", self.bar.position(), self.bar.length().unwrap_or(0)));
+    }
+
+    pub(crate) fn show(&self, status: String) {
+        let mut logged = self.logged.lock();
+        if self.bar.is_hidden() && logged.elapsed() >= LOG_EVERY {
+            *logged = Instant::now();
+            eprintln!("  {}, {} s: {status}", self.bar.prefix(), self.bar.elapsed().as_secs());
+        }
+        self.bar.set_message(status);
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+        eprintln!("{} ({:.1} s)", self.bar.prefix(), self.bar.elapsed().as_secs_f64());
+    }
+}

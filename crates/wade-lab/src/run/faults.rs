@@ -1,0 +1,202 @@
+//! Carries out the timeline of faults, and notes what shows that each took effect.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tokio::{sync::Mutex, time::sleep};
+use wade_lab_check::history::{Fault, FaultKind, Time};
+use wade_lab_faults::{Cut, HostId, Link, Status};
+use wade_lab_room::{Misbehaviour, Mischief};
+
+use super::{Lab, joiner};
+use crate::{
+    node::{KEY_FILE, Node},
+    plan::{Blow, Mishap, PlannedFault},
+};
+
+const GRACE: Duration = Duration::from_secs(30);
+const SLOW_LINK: Link = Link {
+    round_trip: Duration::from_millis(400),
+    up_bit_s: Some(2_000_000),
+    down_bit_s: Some(2_000_000),
+};
+
+/// Returns, for each planned fault, what this machine saw of it.
+pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Vec<Option<Fault>> {
+    // A server suffers one mishap at a time, and the next waits its turn.
+    let turns: HashMap<_, _> = lab.nodes.keys().map(|&host| (host, Mutex::new(()))).collect();
+    let strike = async |PlannedFault { at, lasting, blow }: &PlannedFault| {
+        lab.sleep_until(start + *at).await;
+        let fault = match blow {
+            Blow::Server(host, mishap) => {
+                let _turn = turns.get(host)?.lock().await;
+                befall(&lab, lab.nodes.get(host)?, mishap, *lasting).await
+            }
+            Blow::Partition { cut, side, others } => {
+                partition(&lab, *cut, side, others, *lasting).await
+            }
+            Blow::SlowLink(host) => slow_link(&lab, *host, *lasting).await,
+            Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, *lasting).await,
+        };
+        Some(fault)
+    };
+    join_all(lab.plan.faults.iter().map(strike)).await
+}
+
+/// Joins two machines' accounts of one fault.
+pub(super) fn merge(one: Fault, other: Fault) -> Fault {
+    Fault {
+        from: one.from.min(other.from),
+        until: one.until.zip(other.until).map(|(one, other)| one.max(other)),
+        evidence: one.evidence.or(other.evidence),
+        ..one
+    }
+}
+
+fn begin(lab: &Lab, kind: FaultKind, hosts: &[HostId]) -> Fault {
+    let servers = lab.plan.cast.names(hosts);
+    Fault { kind, servers, from: lab.recorder.now(), until: None, evidence: None }
+}
+
+fn end(lab: &Lab, fault: Fault, count: u64, what: &str) -> Fault {
+    Fault { until: Some(lab.recorder.now()), evidence: counted(count, what), ..fault }
+}
+
+fn counted(count: u64, what: &str) -> Option<String> {
+    (count > 0).then(|| format!("{count} {what}"))
+}
+
+async fn partition(
+    lab: &Lab,
+    cut: Cut,
+    side: &[HostId],
+    others: &[HostId],
+    lasting: Duration,
+) -> Fault {
+    let fault = begin(lab, FaultKind::Partition { others: lab.plan.cast.names(others) }, side);
+    match lab.network.partition(cut, side, others) {
+        Ok(partition) => {
+            sleep(lasting).await;
+            end(lab, fault, lab.network.heal(partition), &format!("connections held ({cut:?})"))
+        }
+        Err(error) => {
+            lab.progress.warn(format!("a partition failed: {error}"));
+            fault
+        }
+    }
+}
+
+async fn slow_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
+    let fault = begin(lab, FaultKind::Slow { how: "slow link".into() }, &[host]);
+    let before = lab.network.traffic(host).received_bytes;
+    lab.network.set_link(host, SLOW_LINK);
+    sleep(lasting).await;
+    lab.network.set_link(host, lab.plan.scenario.servers.size.link());
+    end(lab, fault, lab.network.traffic(host).received_bytes - before, "bytes slowed")
+}
+
+async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Duration) -> Fault {
+    let name = match how {
+        Misbehaviour::Stall(_) => "stalling",
+        Misbehaviour::Truncate(_) => "truncated answers",
+        Misbehaviour::OmitState(_) => "omitted state",
+        Misbehaviour::OmitServers(_) => "omitted servers",
+        Misbehaviour::StaleState(_) => "stale state",
+        Misbehaviour::BadSignatures => "bad signatures",
+    };
+    let fault = begin(lab, FaultKind::Misbehave { how: name.into() }, hosts);
+    let corrupt = |&host: &HostId| lab.stand_ins.misbehave(&lab.plan.cast[host].name, how.clone());
+    let mischief: Vec<_> = hosts.iter().filter_map(corrupt).collect();
+    sleep(lasting).await;
+    end(lab, fault, mischief.iter().map(Mischief::times).sum(), "exchanges spoiled")
+}
+
+async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> Fault {
+    let kind = match *mishap {
+        Mishap::Kill => FaultKind::Kill,
+        Mishap::Restart => FaultKind::Restart,
+        Mishap::Pause => FaultKind::Pause,
+        Mishap::PowerLoss => FaultKind::PowerLoss,
+        Mishap::FullDisk => FaultKind::FullDisk,
+        Mishap::OldDisk => FaultKind::OldDisk { copied: lab.recorder.now() },
+        Mishap::EmptyDisk(_) => FaultKind::EmptyDisk,
+        Mishap::ClockSkew { ms } => FaultKind::ClockSkew { ms },
+    };
+    let mut fault = begin(lab, kind, &[node.part.id]);
+    match suffer(lab, node, mishap, lasting, &mut fault).await {
+        Ok(()) => fault.until = Some(lab.recorder.now()),
+        Err(error) => lab.progress.warn(format!("{} of {}: {error:#}", fault.kind, node.name())),
+    }
+    if let (Mishap::EmptyDisk(join), Some(now)) = (mishap, fault.until) {
+        lab.arrivals.expect(join);
+        joiner::arrive(lab, node, join, now).await;
+    }
+    fault
+}
+
+/// Returns once the server is up again. The process is not kept locked, so it is still sampled.
+async fn suffer(
+    lab: &Lab,
+    node: &Node,
+    mishap: &Mishap,
+    lasting: Duration,
+    fault: &mut Fault,
+) -> Result<()> {
+    let process = || node.process.lock();
+    match mishap {
+        Mishap::Kill => {
+            process().await.kill().await?;
+            fault.evidence = Some("ended by SIGKILL".into());
+            sleep(lasting).await;
+        }
+        Mishap::Restart => {
+            let exit = process().await.terminate(GRACE).await?;
+            fault.evidence = Some(format!("stopped with {exit}"));
+            sleep(lasting).await;
+        }
+        Mishap::Pause => {
+            process().await.pause().await?;
+            fault.evidence = Some("every thread stopped".into());
+            sleep(lasting).await;
+            process().await.resume()?;
+        }
+        Mishap::PowerLoss => {
+            let lost = process().await.lose_power().await?;
+            fault.evidence = Some(format!("killed, and {} unsynced writes dropped", lost.writes));
+            sleep(lasting).await;
+        }
+        Mishap::FullDisk => {
+            process().await.fill_disk();
+            sleep(lasting).await;
+            fault.evidence = counted(process().await.free_disk(), "writes refused");
+        }
+        Mishap::OldDisk => {
+            let copy = process().await.copy_disk().await?;
+            sleep(lasting).await;
+            fault.from = lab.recorder.now();
+            process().await.kill().await?;
+            process().await.restore_disk(&copy).await?;
+            fault.evidence = Some(format!("killed, and given its disk of {lasting:?} before"));
+        }
+        Mishap::EmptyDisk(_) => {
+            process().await.kill().await?;
+            lab.observers.dismiss(node.part.id);
+            process().await.empty_disk(&[KEY_FILE]).await?;
+            fault.evidence = Some("killed, and left with only its key".into());
+            sleep(lasting).await;
+            node.start().await?;
+            node.register_users().await?;
+        }
+        Mishap::ClockSkew { ms } => {
+            process().await.skew_clock(*ms);
+            sleep(lasting).await;
+            fault.evidence = counted(process().await.skew_clock(0), "wrong readings of the clock");
+        }
+    }
+    // A server that crashed by itself stays down, for the audit to find.
+    if process().await.status()? == Status::Stopped {
+        node.start().await?;
+    }
+    Ok(())
+}

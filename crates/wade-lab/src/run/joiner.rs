@@ -1,0 +1,160 @@
+//! The main job: a user on a cold server joins the room, speaks, and waits for its full state.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
+use wade_lab_faults::HostId;
+
+use super::{
+    Lab,
+    observers::Sight,
+    retry::{Backoff, is_passing},
+};
+use crate::{
+    client::{Draft, User},
+    node::Node,
+    plan::PlannedJoin,
+};
+
+/// The promised ten minutes, and enough beyond them to show that the promise was broken.
+const GIVE_UP: Duration = Duration::from_secs(630);
+/// One joiner in this many also has a client that asks for all members.
+const EAGER_EVERY: usize = 10;
+
+/// How far a joiner has got, for the progress display and for knowing when to stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Cold,
+    Joining,
+    Joined,
+    Spoke,
+    Full,
+    GaveUp,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Arrival {
+    pub(crate) wave: Option<usize>,
+    pub(crate) step: Step,
+    /// When its join returned.
+    pub(crate) joined: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Arrivals(Mutex<BTreeMap<HostId, Arrival>>);
+
+impl Arrivals {
+    pub(super) fn all(&self) -> Vec<(HostId, Arrival)> {
+        self.0.lock().clone().into_iter().collect()
+    }
+
+    pub(super) fn expect(&self, join: &PlannedJoin) {
+        let arrival = Arrival { wave: join.wave, step: Step::Cold, joined: None };
+        self.0.lock().insert(join.joiner, arrival);
+    }
+
+    fn advance(&self, joiner: HostId, step: Step, now: Time) {
+        self.0.lock().entry(joiner).and_modify(|arrival| {
+            arrival.step = arrival.step.max(step);
+            arrival.joined = arrival.joined.or((step == Step::Joined).then_some(now));
+        });
+    }
+}
+
+/// Opens the user's clients now, and joins when it is `due`.
+pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time) {
+    let mut sight = lab.observers.follow(node, Members::Lazy);
+    if plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
+        lab.observers.follow(node, Members::All);
+    }
+    lab.sleep_until(due).await;
+
+    let joiner = Joiner { lab, node, user: node.first_user(), plan, due };
+    let whole_way = async {
+        joiner.reach(Step::Joining);
+        joiner.join().await?;
+        joiner.reach(Step::Joined);
+        let full = async { sight.wait_for(|&sight| sight == Sight::Full).await.map(drop).ok() };
+        let [listing, member] = joiner.questions().map(|question| joiner.probe(question));
+        tokio::join!(joiner.speak(), listing, member, full).3
+    };
+    let ended = timeout(GIVE_UP, whole_way).await.ok().flatten();
+    joiner.reach(ended.map_or(Step::GaveUp, |()| Step::Full));
+}
+
+struct Joiner<'a> {
+    lab: &'a Lab,
+    node: &'a Node,
+    user: User,
+    plan: &'a PlannedJoin,
+    due: Time,
+}
+
+impl Joiner<'_> {
+    fn reach(&self, step: Step) {
+        self.lab.arrivals.advance(self.plan.joiner, step, self.lab.recorder.now());
+    }
+
+    async fn join(&self) -> Option<()> {
+        let Lab { plan, recorder, .. } = self.lab;
+        let via = plan.cast.names(&self.plan.via);
+        let mut backoff = Backoff::default();
+        loop {
+            let outcome = self.user.join(&via).await;
+            recorder.record(Join {
+                server: self.node.name(),
+                user: self.user.id.clone(),
+                via: via.clone(),
+                witness: self.plan.witness.map(|witness| plan.cast[witness].name.to_string()),
+                due: self.due,
+                done: recorder.now(),
+                outcome: outcome.clone(),
+            });
+            match outcome {
+                Err(failure) if is_passing(&failure) => backoff.wait().await,
+                outcome => return outcome.ok(),
+            }
+        }
+    }
+
+    async fn speak(&self) {
+        let now = self.lab.recorder.now();
+        let body = "Hello! I have just waded in.".to_owned();
+        let hello = Draft::Message { transaction: format!("hello{}", now.0), body };
+        self.lab.sender.send(self.node, &self.user, &hello, now).await;
+        self.reach(Step::Spoke);
+    }
+
+    /// One of the three long lists, and one member whom a partial join is sure to leave out.
+    fn questions(&self) -> [Question; 2] {
+        let number = self.plan.joiner.0;
+        let lists = [Question::JoinedMembers, Question::Members, Question::State];
+        let servers = self.lab.plan.room.servers();
+        let members = &servers[(number + 1) % servers.len()].members;
+        let user = members[members.len() - 1].to_string();
+        [lists[number % lists.len()].clone(), Question::Member { user }]
+    }
+
+    /// Asks until the server gives an answer that it calls complete, or a final refusal.
+    async fn probe(&self, question: Question) {
+        let recorder = &self.lab.recorder;
+        let mut backoff = Backoff::default();
+        loop {
+            let sent = recorder.now();
+            let listing = self.user.ask(&question).await;
+            let done = recorder.now();
+            let again = listing.as_ref().map_or_else(is_passing, |it| it.flagged_partial);
+            let outcome =
+                listing.map(|it| Answer { ids: recorder.set(it.ids), flagged: it.flagged_partial });
+            let (server, question) = (self.node.name(), question.clone());
+            recorder.record(Probe { server, question, sent, done, outcome });
+            if !again {
+                return;
+            }
+            backoff.wait().await;
+        }
+    }
+}

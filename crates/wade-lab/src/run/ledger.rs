@@ -1,0 +1,124 @@
+//! A running tally of which events were made and who has had them.
+//!
+//! It tells the runner when the servers have caught up and what to ask them for. It judges
+//! nothing: that is the checker's work, from the history alone.
+
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use ruma::{room_version_rules::RoomVersionRules, signatures::reference_hash};
+use serde::{Deserialize, Serialize};
+use wade_lab_check::history::{Id, Record, Time};
+use wade_lab_faults::HostId;
+
+use crate::plan::Cast;
+
+/// An event that must reach the room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Made {
+    id: Id,
+    pub(crate) due: Time,
+    pub(crate) by: Maker,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Maker {
+    RealServer,
+    StandIn,
+}
+
+pub(crate) struct Ledger {
+    hosts: HashMap<String, HostId>,
+    rules: RoomVersionRules,
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    numbers: HashMap<Id, u32>,
+    /// A history has only short names, and a server must be asked by the whole ID.
+    event_ids: HashMap<Id, String>,
+    made: Vec<Made>,
+    had: HashMap<HostId, RoaringBitmap>,
+}
+
+impl Ledger {
+    pub(crate) fn new(cast: &Cast, rules: RoomVersionRules) -> Self {
+        let hosts = cast.all().map(|part| (part.name.to_string(), part.id)).collect();
+        Self { hosts, rules, book: Mutex::default() }
+    }
+
+    /// A real server returned this ID to its user.
+    pub(crate) fn sent(&self, event_id: &str, due: Time) {
+        let mut book = self.book.lock();
+        let id = book.learn(event_id);
+        book.made.push(Made { id, due, by: Maker::RealServer });
+    }
+
+    /// A real server showed these to a client.
+    pub(crate) fn shown<'a>(&self, server: HostId, event_ids: impl IntoIterator<Item = &'a str>) {
+        let mut book = self.book.lock();
+        let ids: Vec<_> = event_ids.into_iter().map(|event_id| book.learn(event_id)).collect();
+        book.credit(server, &ids);
+    }
+
+    /// Follows the stand-ins, which write to the history by themselves.
+    pub(crate) fn overhear(&self, record: &Record) {
+        match record {
+            Record::Publish(it) => {
+                self.book.lock().made.push(Made { id: it.event, due: it.due, by: Maker::StandIn });
+            }
+            Record::Delivery(it) => self.book.lock().credit(self.hosts[&it.to], &it.events),
+            Record::Pdu(it) => {
+                if let Ok(pdu) = serde_json::from_str(it.0.get())
+                    && let Ok(hash) = reference_hash(&pdu, &self.rules)
+                {
+                    self.book.lock().learn(&format!("${hash}"));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn made(&self) -> Vec<Made> {
+        self.book.lock().made.clone()
+    }
+
+    pub(crate) fn made_count(&self) -> usize {
+        self.book.lock().made.len()
+    }
+
+    /// Every event that was made or seen here.
+    pub(crate) fn event_ids(&self) -> Vec<String> {
+        self.book.lock().event_ids.values().cloned().collect()
+    }
+
+    /// Numbers a set of events, to be asked about by [`Ledger::lacks`].
+    pub(crate) fn set<'a>(&self, events: impl IntoIterator<Item = &'a Made>) -> RoaringBitmap {
+        let mut book = self.book.lock();
+        events.into_iter().map(|made| book.number(made.id)).collect()
+    }
+
+    pub(crate) fn lacks(&self, server: HostId, owed: &RoaringBitmap) -> u64 {
+        self.book.lock().had.get(&server).map_or(owed.len(), |had| owed.difference_len(had))
+    }
+}
+
+impl Book {
+    fn learn(&mut self, event_id: &str) -> Id {
+        let id = Id::of(event_id);
+        self.event_ids.entry(id).or_insert_with(|| event_id.to_owned());
+        id
+    }
+
+    fn number(&mut self, id: Id) -> u32 {
+        let next = self.numbers.len() as u32;
+        *self.numbers.entry(id).or_insert(next)
+    }
+
+    fn credit(&mut self, server: HostId, ids: &[Id]) {
+        let numbers: Vec<_> = ids.iter().map(|&id| self.number(id)).collect();
+        self.had.entry(server).or_default().extend(numbers);
+    }
+}

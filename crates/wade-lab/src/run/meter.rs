@@ -1,0 +1,104 @@
+//! Samples what the servers use, and notices those that die by themselves.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    sync::Arc,
+    time::Duration,
+};
+
+use wade_lab_check::history::{Upload, Usage};
+use wade_lab_faults::{HostId, Status};
+
+use super::{
+    Lab,
+    joiner::{Arrival, Step},
+};
+use crate::plan::Role;
+
+pub(super) async fn sample(lab: Arc<Lab>) {
+    let mut seconds = tokio::time::interval(Duration::from_secs(1));
+    seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut mourned = HashSet::new();
+    loop {
+        seconds.tick().await;
+        for (&host, node) in &lab.nodes {
+            // It is being started or stopped. The counters are totals, so nothing is lost.
+            let Ok(mut process) = node.process.try_lock() else { continue };
+            let Ok(used) = process.sample() else { continue };
+            let traffic = lab.network.traffic(host);
+            lab.recorder.record(Usage {
+                server: node.name(),
+                at: lab.recorder.now(),
+                cpu_us: used.cpu.as_micros() as u64,
+                peak_rss_bytes: used.peak_rss_bytes,
+                sent_bytes: Some(traffic.sent_bytes),
+                received_bytes: Some(traffic.received_bytes),
+            });
+            let death = match process.status() {
+                Ok(Status::Crashed(exit)) => format!("crashed with {exit}"),
+                Ok(Status::OutOfMemory) => "was killed for outgrowing its memory".into(),
+                _ => continue,
+            };
+            if mourned.insert(host) {
+                lab.progress.warn(format!("{} {death}: see {}", node.name(), node.log.display()));
+            }
+        }
+    }
+}
+
+/// What each resident here sends from a wave's first join until its last joiner has full state.
+pub(super) struct Uploads {
+    /// For each wave that has not ended, the residents' counts of bytes just before it began.
+    before: BTreeMap<usize, Vec<(HostId, u64)>>,
+}
+
+impl Uploads {
+    pub(super) fn new(lab: &Lab) -> Self {
+        let waves = 0..lab.plan.scenario.joins.len();
+        Self { before: waves.map(|wave| (wave, sent_by_residents(lab))).collect() }
+    }
+
+    pub(super) fn update(&mut self, lab: &Lab, arrivals: &BTreeMap<HostId, Arrival>) {
+        self.before.retain(|&wave, before| {
+            let steps = || arrivals.values().filter(|it| it.wave == Some(wave)).map(|it| it.step);
+            let ended = steps().all(|step| step >= Step::Full);
+            if ended {
+                for (&(host, before), (_, after)) in before.iter().zip(sent_by_residents(lab)) {
+                    let (resident, storm) = (lab.plan.cast[host].name.to_string(), wave as u32);
+                    lab.recorder.record(Upload { resident, storm, bytes: after - before });
+                }
+            } else if steps().all(|step| step == Step::Cold) {
+                *before = sent_by_residents(lab);
+            }
+            !ended
+        });
+    }
+}
+
+fn sent_by_residents(lab: &Lab) -> Vec<(HostId, u64)> {
+    let residents = lab.plan.cast.real_on(lab.machine).filter(|part| part.role == Role::Resident);
+    residents.map(|part| (part.id, lab.network.traffic(part.id).sent_bytes)).collect()
+}
+
+/// The whole machine's processor time so far, whoever used it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Ticks {
+    idle: u64,
+    all: u64,
+}
+
+impl Ticks {
+    pub(super) fn read() -> Self {
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        // The fourth and fifth are idle and waiting for I/O. Those after the eighth repeat others.
+        let fields = stat.split_whitespace().skip(1).take(8);
+        let ticks: Vec<u64> = fields.filter_map(|field| field.parse().ok()).collect();
+        Self { idle: ticks.iter().skip(3).take(2).sum(), all: ticks.iter().sum() }
+    }
+
+    pub(super) fn percent_busy_since(self, earlier: Self) -> u64 {
+        let idle = 100 * self.idle.saturating_sub(earlier.idle);
+        100u64.saturating_sub(idle / (self.all - earlier.all).max(1))
+    }
+}

@@ -1,0 +1,84 @@
+//! One run, stage by stage: set-up, load, settling and the audit.
+
+mod audit;
+mod facts;
+mod faults;
+mod joiner;
+mod ledger;
+mod load;
+mod meter;
+mod observers;
+mod peer;
+mod retry;
+mod setup;
+mod stages;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use wade_lab_check::history::{Phase, Recorder, Stage, Time};
+use wade_lab_faults::{HostId, Network};
+use wade_lab_room::StandIns;
+
+pub(crate) use self::setup::{Setup, set_up};
+use self::{joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer};
+use crate::{machines::Machines, node::Node, plan::Plan, progress::Progress};
+
+/// This machine's share of a running federation. Dropping it ends every process.
+pub(crate) struct Lab {
+    pub(crate) plan: Plan,
+    pub(crate) nodes: BTreeMap<HostId, Arc<Node>>,
+    pub(crate) stand_ins: StandIns,
+    machine: usize,
+    build: String,
+    network: Network,
+    peer: Peer,
+    recorder: Recorder,
+    ledger: Arc<Ledger>,
+    observers: Observers,
+    sender: Sender,
+    arrivals: Arrivals,
+    load_over: CancellationToken,
+    progress: Progress,
+}
+
+/// Plays the scenario. Afterwards the history is complete, and the servers are still up.
+pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<()> {
+    facts::record_cast(lab, machines);
+    let mut background = JoinSet::new();
+    background.spawn(meter::sample(lab.clone()));
+
+    let ticks = meter::Ticks::read();
+    let senders = stages::load(lab, machines).await?;
+    let busy = meter::Ticks::read().percent_busy_since(ticks);
+    stages::settle(lab, machines, senders).await?;
+
+    lab.observers.dismiss_all();
+    machines.exchange(()).await?;
+    lab.enter(Stage::Audit);
+    audit::audit(lab, machines).await?;
+    background.shutdown().await;
+
+    facts::record_run(lab, machines, busy).await?;
+    lab.enter(Stage::End);
+    Ok(lab.recorder.finish()?)
+}
+
+impl Lab {
+    /// What is true of the whole run is recorded by its leader alone.
+    fn leads(&self) -> bool {
+        self.machine == 0
+    }
+
+    fn enter(&self, stage: Stage) {
+        if self.leads() {
+            self.recorder.record(Phase { at: self.recorder.now(), stage });
+        }
+    }
+
+    async fn sleep_until(&self, time: Time) {
+        tokio::time::sleep(time.since(self.recorder.now())).await;
+    }
+}

@@ -1,0 +1,103 @@
+//! The clients that follow `/sync`, and so see everything that a server shows.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{sync::watch, task::JoinSet};
+use wade_lab_check::history::{Client, ClientId, Members, Recorder, Synced};
+use wade_lab_faults::HostId;
+
+use super::{ledger::Ledger, retry::Backoff};
+use crate::{client::User, node::Node};
+
+const LONG_POLL: Duration = Duration::from_secs(30);
+
+/// How a client was last shown the room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sight {
+    Nothing,
+    Partial,
+    Full,
+}
+
+pub(crate) struct Observers {
+    recorder: Recorder,
+    ledger: Arc<Ledger>,
+    next_id: AtomicU32,
+    clients: Mutex<HashMap<HostId, JoinSet<()>>>,
+}
+
+impl Observers {
+    pub(crate) fn new(recorder: Recorder, ledger: Arc<Ledger>, machine: usize) -> Self {
+        let next_id = AtomicU32::new(machine as u32 * 1_000_000);
+        Self { recorder, ledger, next_id, clients: Mutex::default() }
+    }
+
+    /// Starts a client of the node's first user. It keeps its token through any outage.
+    pub(crate) fn follow(&self, node: &Node, members: Members) -> watch::Receiver<Sight> {
+        let (user, host) = (node.first_user(), node.part.id);
+        let id = ClientId(self.next_id.fetch_add(1, Ordering::Relaxed));
+        self.recorder.record(Client { id, server: node.name(), user: user.id.clone(), members });
+        let (sight, seen) = watch::channel(Sight::Nothing);
+        let (recorder, ledger) = (self.recorder.clone(), self.ledger.clone());
+        let observer = Observer { id, host, user, members, sight, recorder, ledger };
+        self.clients.lock().entry(host).or_default().spawn(observer.run());
+        seen
+    }
+
+    /// Ends the clients of a server whose accounts are gone.
+    pub(crate) fn dismiss(&self, host: HostId) {
+        self.clients.lock().remove(&host);
+    }
+
+    pub(crate) fn dismiss_all(&self) {
+        self.clients.lock().clear();
+    }
+}
+
+struct Observer {
+    id: ClientId,
+    host: HostId,
+    user: User,
+    members: Members,
+    sight: watch::Sender<Sight>,
+    recorder: Recorder,
+    ledger: Arc<Ledger>,
+}
+
+impl Observer {
+    async fn run(self) {
+        let mut since: Option<String> = None;
+        let mut backoff = Backoff::default();
+        loop {
+            let answer = self.user.sync(self.members, since.as_deref(), LONG_POLL).await;
+            let (client, at) = (self.id, self.recorder.now());
+            let synced = Synced { client, at, since: since.clone(), ..Synced::default() };
+            let answer = match answer {
+                Ok(answer) => answer,
+                Err(failure) => {
+                    self.recorder.record(Synced { failure: Some(failure), ..synced });
+                    backoff.wait().await;
+                    continue;
+                }
+            };
+            let room = answer.room.as_ref().map(|room| room.to_update(&self.recorder));
+            self.recorder.record(Synced { next: answer.next_batch.clone(), room, ..synced });
+            if let Some(room) = &answer.room {
+                if self.members == Members::Lazy {
+                    self.ledger.shown(self.host, room.timeline().iter().map(|it| &*it.event_id));
+                }
+                let partial = room.partial == Some(true);
+                self.sight.send_replace(if partial { Sight::Partial } else { Sight::Full });
+            }
+            (since, backoff) = (Some(answer.next_batch), Backoff::default());
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! From a scenario to a federation that is up and silent.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    fs::{self, File},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+use wade_lab_check::history::{self, Recorder};
+use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network, Unsynced};
+use wade_lab_room::{Authority, Form, Layout, StandIns};
+
+use super::{
+    Lab,
+    ledger::Ledger,
+    load::{REQUESTS_IN_FLIGHT, Sender},
+    observers::Observers,
+    peer::{self, Peer},
+};
+use crate::{
+    budget::Budget,
+    machines::{Machines, Roster},
+    node::{Node, Template},
+    plan::{Block, Cast, Part, Plan, Role, accounts},
+    progress::Progress,
+    scenario::{Kind, Scenario},
+};
+
+/// The room as the founders import it, which the checker reads too.
+pub(super) const ROOM_FILE: &str = "room.jsonl";
+const JOINING_USER: &str = "newcomer";
+/// A process may have 20,000. The rest are for logs, pipes and the like.
+const OPEN_FILES: usize = 19_000;
+/// Its clients' connections, at rest and at work.
+const FILES_PER_NODE: usize = 8;
+
+/// What a run is given besides its scenario.
+pub(crate) struct Setup {
+    pub(crate) wade: PathBuf,
+    /// For the history, the reports and the logs.
+    pub(crate) out: PathBuf,
+    /// For what is removed afterwards.
+    pub(crate) data: PathBuf,
+    pub(crate) roster: Roster,
+    pub(crate) budget: Budget,
+}
+
+pub(crate) async fn set_up(
+    scenario: Scenario,
+    setup: &Setup,
+    machines: &mut Machines,
+    block: Block,
+) -> Result<Arc<Lab>> {
+    let (here, progress) = (setup.roster.this, Progress::default());
+    let build = version_of(&setup.wade)?;
+    let cast = Cast::new(&scenario, block, setup.roster.addresses.len())?;
+    setup.budget.check(&scenario, &cast, here, &setup.data)?;
+    let ours = (format!("{scenario:?}"), Authority::generate()?);
+    let mut offers = machines.exchange(ours).await?;
+    let agreed = offers.iter().all(|(theirs, _)| *theirs == offers[0].0);
+    ensure!(agreed, "the machines were given different scenarios or seeds");
+    let (_, authority) = offers.swap_remove(0);
+
+    let task = progress.task("Generating the room", None);
+    let (short, whole) = (setup.out.join(ROOM_FILE), setup.data.join("history.jsonl"));
+    let files = (short.clone(), whole.clone());
+    let plan = spawn_blocking(move || generate(scenario, cast, here, &files.0, &files.1)).await??;
+    drop(task);
+
+    let machine = Machine::new(&setup.data)?;
+    let nodes = create_nodes(&plan, setup, &machine, &authority)?;
+    let founders: Vec<_> = nodes.values().filter(|node| node.part.role != Role::Joiner).collect();
+    for_each(&progress, "Importing it", founders, async |node| {
+        let has_history = node.part.role == Role::Resident && whole.exists();
+        node.import(&machine, if has_history { &whole } else { &short }).await
+    })
+    .await?;
+
+    let rules = plan.room.spec().version.rules().context("unknown room version")?;
+    let ledger = Arc::new(Ledger::new(&plan.cast, rules));
+    let listener = ledger.clone();
+    let history = setup.out.join(history::FILE_NAME);
+    let recorder =
+        Recorder::overheard(&history, machines.clock, move |record| listener.overhear(record))?;
+    let network = start_network(&plan, &setup.roster, &machine).await?;
+    let layout = layout(&plan.cast, &setup.roster);
+    let stand_ins = StandIns::start(&plan.room, &authority, &layout, here, recorder.clone())?;
+    for_each(&progress, "Starting servers", nodes.values().collect(), async |node| {
+        node.start().await?;
+        node.register_users().await
+    })
+    .await?;
+
+    Ok(Arc::new(Lab {
+        peer: Peer::new(&plan, &authority)?,
+        observers: Observers::new(recorder.clone(), ledger.clone(), here),
+        sender: Sender::new(recorder.clone(), ledger.clone()),
+        arrivals: Default::default(),
+        load_over: Default::default(),
+        machine: here,
+        plan,
+        nodes,
+        stand_ins,
+        build,
+        network,
+        recorder,
+        ledger,
+        progress,
+    }))
+}
+
+fn version_of(wade: &Path) -> Result<String> {
+    let output = Command::new(wade).arg("--version").output().with_context(|| {
+        format!("cannot run {}: `cargo build --release` makes it", wade.display())
+    })?;
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
+}
+
+fn generate(
+    scenario: Scenario,
+    cast: Cast,
+    here: usize,
+    short: &Path,
+    whole: &Path,
+) -> Result<Plan> {
+    let plan = Plan::draw(scenario, cast)?;
+    plan.room.write(Form::Short, File::create(short)?)?;
+    let has_resident = plan.cast.real_on(here).any(|part| part.role == Role::Resident);
+    if has_resident && plan.scenario.room.history_messages.is_some() {
+        plan.room.write(Form::Whole, File::create(whole)?)?;
+    }
+    Ok(plan)
+}
+
+fn create_nodes(
+    plan: &Plan,
+    setup: &Setup,
+    machine: &Machine,
+    authority: &Authority,
+) -> Result<BTreeMap<HostId, Arc<Node>>> {
+    let Plan { scenario, cast, room, .. } = plan;
+    let logs = setup.out.join("lab-logs");
+    fs::create_dir_all(&logs)?;
+    let loses_power = scenario.faults.iter().any(|faults| faults.kind == Kind::PowerLoss);
+    let notary = cast.playing(Role::StandIn).next().filter(|_| scenario.servers.notary);
+    let template = Template {
+        wade: &setup.wade,
+        data: &setup.data,
+        logs: &logs,
+        seed: scenario.seed,
+        room: room.id().as_str(),
+        authority,
+        notary: notary.map(|part| &*part.name),
+        limits: scenario.servers.size.limits(),
+        disk: DiskModel {
+            unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },
+            fsync: scenario.servers.fsync.map_or(Fsync::Real, Fsync::Takes),
+        },
+    };
+    let create = |part: &Part| {
+        let users =
+            room.servers().get(part.id.0).map_or_else(|| vec![JOINING_USER.into()], accounts);
+        Ok((part.id, Arc::new(Node::create(machine, &template, part, users)?)))
+    };
+    cast.real_on(setup.roster.this).map(create).collect()
+}
+
+/// Works on as many servers at once as there are cores.
+async fn for_each(
+    progress: &Progress,
+    name: &str,
+    nodes: Vec<&Arc<Node>>,
+    work: impl AsyncFn(&Node) -> Result<()>,
+) -> Result<()> {
+    let task = progress.task(name, Some(nodes.len()));
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let done = stream::iter(nodes).map(|node| work(node)).buffer_unordered(cores);
+    done.map_ok(|()| task.advance()).try_collect().await
+}
+
+async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Result<Network> {
+    let host = |part: &Part| Host {
+        dial: part.dialled_address(),
+        listen: part.listening_address(),
+        kind: if part.role.is_real() { HostKind::Real } else { HostKind::StandIn },
+        link: plan.scenario.servers.size.link(),
+        machine: part.machine,
+    };
+    let several = roster.addresses.iter().filter(|_| roster.addresses.len() > 1);
+    let plan = wade_lab_faults::Plan {
+        hosts: plan.cast.all().map(host).collect(),
+        machines: several.map(|&ip| SocketAddr::new(ip, roster.port + 1)).collect(),
+    };
+    let lab = env::current_exe()?;
+    let relay = || {
+        let mut relay = Command::new(&lab);
+        relay.arg("relay");
+        relay
+    };
+    Ok(Network::start(machine, plan, roster.this, relay).await?)
+}
+
+/// One shard on each machine, with the open files that the rest of the lab leaves over.
+fn layout(cast: &Cast, roster: &Roster) -> Layout {
+    let mut shards = vec![BTreeMap::new(); roster.addresses.len()];
+    for part in cast.all().filter(|part| !part.role.is_real()) {
+        shards[part.machine].insert(part.name.clone(), part.listening_address().into());
+    }
+    let taken = REQUESTS_IN_FLIGHT
+        + peer::CONNECTIONS
+        + FILES_PER_NODE * cast.real_on(roster.this).count()
+        + 2 * shards[roster.this].len();
+    let connections = (OPEN_FILES.saturating_sub(taken) / 2).max(64);
+    Layout { shards, addresses: BTreeMap::new(), connections }
+}

@@ -1,0 +1,174 @@
+//! The load, and the settling after it. The machines compare notes four times a second, and all
+//! decide alike since each decides from everybody's notes.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tokio::{task::JoinSet, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
+use wade_lab_check::history::{Fault, Members, Stage, Time};
+use wade_lab_faults::HostId;
+use wade_lab_room::Traffic;
+
+use super::{
+    Lab, faults,
+    joiner::{self, Arrival, Step},
+    ledger::{Made, Maker},
+    load,
+    meter::Uploads,
+    observers::Sight,
+};
+use crate::{machines::Machines, plan::Role};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Lets every machine hear when the load starts before it does.
+const NOTICE: Duration = Duration::from_millis(500);
+/// For what follows the last event, such as a client's correction of the state.
+const AFTERMATH: Duration = Duration::from_secs(1);
+const FIRST_SYNC: Duration = Duration::from_secs(120);
+
+#[derive(Serialize, Deserialize)]
+struct Notes {
+    now: Time,
+    events: usize,
+    faults_ended: bool,
+    arrivals: Vec<(HostId, Arrival)>,
+}
+
+/// Returns the task that still waits for answers to the last requests.
+pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<AbortOnDropHandle<()>> {
+    follow_founders(lab).await?;
+    let scenario = &lab.plan.scenario;
+    let start = machines.exchange(lab.recorder.now()).await?.into_iter().max().unwrap_or_default();
+    let start = start + NOTICE;
+    let mut joins = JoinSet::new();
+    for join in &lab.plan.joins {
+        let Some(node) = lab.nodes.get(&join.joiner).cloned() else { continue };
+        let (lab, join) = (lab.clone(), join.clone());
+        lab.arrivals.expect(&join);
+        joins.spawn(async move { joiner::arrive(&lab, &node, &join, start + join.at).await });
+    }
+    let senders = AbortOnDropHandle::new(tokio::spawn(load::play(lab.clone(), start)));
+    let faults = AbortOnDropHandle::new(tokio::spawn(faults::play(lab.clone(), start)));
+    let mut uploads = Uploads::new(lab);
+    lab.sleep_until(start).await;
+    lab.enter(Stage::Load);
+    lab.stand_ins.set_traffic(scenario.load.of_stand_ins());
+
+    let task = lab.progress.task("Load", None);
+    loop {
+        sleep(TICK).await;
+        let ours = Notes {
+            now: lab.recorder.now(),
+            events: lab.ledger.made_count(),
+            faults_ended: faults.is_finished(),
+            arrivals: lab.arrivals.all(),
+        };
+        let notes = machines.exchange(ours).await?;
+        let arrivals: BTreeMap<_, _> = notes.iter().flat_map(|it| it.arrivals.clone()).collect();
+        let events: usize = notes.iter().map(|it| it.events).sum();
+        uploads.update(lab, &arrivals);
+        task.show(format!("{events} events{}", describe(&arrivals)));
+        if notes[0].now >= start + scenario.duration
+            && notes.iter().all(|it| it.faults_ended)
+            && arrivals.values().all(|it| it.step >= Step::Full)
+        {
+            break;
+        }
+    }
+    lab.load_over.cancel();
+    lab.stand_ins.set_traffic(Traffic::SILENCE);
+    lab.enter(Stage::Settle);
+    record_faults(lab, machines.exchange(faults.await?).await?);
+    Ok(senders)
+}
+
+/// Waits until every server has had every event, or the scenario's patience has run out.
+pub(super) async fn settle(
+    lab: &Lab,
+    machines: &mut Machines,
+    senders: AbortOnDropHandle<()>,
+) -> Result<()> {
+    let task = lab.progress.task("Settling", None);
+    let deadline = lab.recorder.now() + lab.plan.scenario.patience;
+    let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
+        let notes = machines.exchange((left(), lab.recorder.now() >= deadline)).await?;
+        let left: u64 = notes.iter().map(|&(left, _)| left).sum();
+        if left == 0 {
+            break machines.exchange(lab.ledger.made()).await;
+        }
+        if notes[0].1 {
+            if lab.leads() {
+                lab.progress.warn(format!("Patience ran out with {left} {what}."));
+            }
+            break machines.exchange(lab.ledger.made()).await;
+        }
+        task.show(format!("{left} {what}"));
+        sleep(TICK).await;
+    };
+    let made = wait_for("machines still sending", &|| (!senders.is_finished()).into()).await?;
+    drop(senders);
+
+    let owed = owed(lab, &made.concat());
+    let lacking = || owed.iter().map(|(host, owed)| lab.ledger.lacks(*host, owed)).sum();
+    wait_for("deliveries outstanding", &lacking).await?;
+    sleep(AFTERMATH).await;
+    Ok(())
+}
+
+/// No event may be made before every founder's client is watching.
+async fn follow_founders(lab: &Lab) -> Result<()> {
+    let founders = lab.nodes.values().filter(|node| node.part.role != Role::Joiner);
+    let clients: Vec<_> =
+        founders.map(|node| (node, lab.observers.follow(node, Members::Lazy))).collect();
+    for (node, mut sight) in clients {
+        let shown = tokio::time::timeout(FIRST_SYNC, sight.wait_for(|&it| it != Sight::Nothing));
+        let problem = || format!("{} does not show the imported room to its members", node.name());
+        anyhow::ensure!(shown.await.is_ok(), problem());
+    }
+    Ok(())
+}
+
+/// What each server on this machine should come to have.
+fn owed(lab: &Lab, made: &[Made]) -> Vec<(HostId, roaring::RoaringBitmap)> {
+    let arrivals: BTreeMap<_, _> = lab.arrivals.all().into_iter().collect();
+    let all = lab.ledger.set(made);
+    // Stand-ins share their own events without delivering them.
+    let from_real_servers = lab.ledger.set(made.iter().filter(|it| it.by == Maker::RealServer));
+    let here = lab.plan.cast.all().filter(|part| part.machine == lab.machine);
+    here.filter_map(|part| {
+        let owed = match (arrivals.get(&part.id), part.role) {
+            (Some(arrival), _) => {
+                let joined = arrival.joined?;
+                lab.ledger.set(made.iter().filter(|it| it.due >= joined))
+            }
+            (None, Role::Dead) => return None,
+            (None, Role::StandIn) => from_real_servers.clone(),
+            (None, _) => all.clone(),
+        };
+        Some((part.id, owed))
+    })
+    .collect()
+}
+
+fn record_faults(lab: &Lab, accounts: Vec<Vec<Option<Fault>>>) {
+    for number in (0..lab.plan.faults.len()).filter(|_| lab.leads()) {
+        let views = accounts.iter().filter_map(|account| account[number].clone());
+        views.reduce(faults::merge).into_iter().for_each(|fault| lab.recorder.record(fault));
+    }
+}
+
+fn describe(arrivals: &BTreeMap<HostId, Arrival>) -> String {
+    let steps = [
+        (Step::Cold, "cold"),
+        (Step::Joining, "joining"),
+        (Step::Joined, "about to speak"),
+        (Step::Spoke, "speaking with partial state"),
+        (Step::Full, "with full state"),
+        (Step::GaveUp, "given up"),
+    ];
+    let count = |step| arrivals.values().filter(|arrival| arrival.step == step).count();
+    let reached = steps.into_iter().filter(|&(step, _)| count(step) > 0);
+    reached.map(|(step, words)| format!(" · {} {words}", count(step))).collect()
+}

@@ -1,0 +1,249 @@
+//! A scenario file: what a run is made of. `docs/lab.md` explains each setting.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use ruma::RoomVersionId;
+use serde::Deserialize;
+use wade_lab_faults::{Limits, Link};
+use wade_lab_room::Traffic;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Scenario {
+    /// The file's name, without its extension.
+    #[serde(skip)]
+    pub(crate) name: String,
+    pub(crate) description: String,
+    pub(crate) seed: u64,
+    /// The load lasts this long, and then until every join and fault has ended.
+    #[serde(with = "humantime_serde")]
+    pub(crate) duration: Duration,
+    /// How long the servers may take to catch up once the load has stopped.
+    #[serde(with = "humantime_serde")]
+    pub(crate) patience: Duration,
+    pub(crate) room: RoomShape,
+    pub(crate) servers: Servers,
+    pub(crate) load: Load,
+    #[serde(default)]
+    pub(crate) joins: Vec<Wave>,
+    #[serde(default)]
+    pub(crate) faults: Vec<Faults>,
+}
+
+/// The Riverbend room, scaled to a number of servers.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RoomShape {
+    pub(crate) servers: usize,
+    pub(crate) version: Option<RoomVersionId>,
+    #[serde(default)]
+    pub(crate) graveyard: bool,
+    /// Messages for the residents to hold. Other founders hold only the recent ones.
+    pub(crate) history_messages: Option<usize>,
+}
+
+/// The real servers.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Servers {
+    /// How many of the room's servers are real, from the busiest down. Stand-ins play the rest.
+    pub(crate) founders: usize,
+    /// How many of the founders are joined through.
+    pub(crate) residents: usize,
+    pub(crate) size: Size,
+    /// Whether they take the busiest stand-in's word for other servers' keys.
+    #[serde(default)]
+    pub(crate) notary: bool,
+    /// Makes every fsync take this long, as if each server had a disk to itself.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) fsync: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Size {
+    /// The design's small server, on its link.
+    Small,
+    Unlimited,
+}
+
+/// Events a second, each kind arriving at random and Zipf over its servers.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Load {
+    pub(crate) founder_messages: f64,
+    pub(crate) founder_churn: f64,
+    pub(crate) stand_in_messages: f64,
+    pub(crate) stand_in_churn: f64,
+}
+
+/// Cold servers that join together: one alone, or a storm.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Wave {
+    pub(crate) joiners: usize,
+    #[serde(with = "humantime_serde")]
+    pub(crate) at: Duration,
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) within: Duration,
+    /// Without it, every joiner draws a time of its own.
+    pub(crate) clumps: Option<usize>,
+    #[serde(default)]
+    pub(crate) through: Way,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Way {
+    #[default]
+    Residents,
+    /// A plain peer, which can be made to misbehave.
+    BusiestStandIn,
+}
+
+/// Faults of one kind, at times and on servers that the seed decides.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Faults {
+    pub(crate) kind: Kind,
+    #[serde(default)]
+    pub(crate) on: Victims,
+    /// How many servers each one strikes at once.
+    #[serde(default = "one")]
+    pub(crate) servers: usize,
+    #[serde(default = "one")]
+    pub(crate) times: usize,
+    #[serde(with = "humantime_serde")]
+    pub(crate) at: Duration,
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) within: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) lasting: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Kind {
+    Kill,
+    Restart,
+    Pause,
+    PowerLoss,
+    FullDisk,
+    OldDisk,
+    EmptyDisk,
+    ClockSkew,
+    SlowLink,
+    Partition,
+    OneWayPartition,
+    NonTransitivePartition,
+    Firewall,
+    Stall,
+    StallResync,
+    Truncate,
+    OmitState,
+    OmitServers,
+    StaleState,
+    BadSignatures,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Victims {
+    /// Those that are not residents.
+    #[default]
+    Founders,
+    Residents,
+    Joiners,
+    StandIns,
+    /// Not drawn at random. The first is the one that a wave can join through.
+    BusiestStandIns,
+}
+
+impl Size {
+    pub(crate) fn limits(self) -> Limits {
+        match self {
+            Self::Small => Limits::SMALL,
+            Self::Unlimited => Limits::default(),
+        }
+    }
+
+    pub(crate) fn link(self) -> Link {
+        match self {
+            Self::Small => Link::SMALL,
+            Self::Unlimited => Link::PERFECT,
+        }
+    }
+}
+
+impl Load {
+    pub(crate) fn events_per_s(self) -> f64 {
+        self.founder_messages + self.founder_churn + self.of_stand_ins().per_s
+    }
+
+    pub(crate) fn of_stand_ins(self) -> Traffic {
+        match self.stand_in_messages + self.stand_in_churn {
+            0.0 => Traffic::SILENCE,
+            per_s => Traffic { per_s, churn_share: self.stand_in_churn / per_s },
+        }
+    }
+}
+
+fn one() -> usize {
+    1
+}
+
+impl Scenario {
+    pub(crate) fn load(path: &Path) -> Result<Self> {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        let read = || Self::parse(&name, &fs::read_to_string(path)?);
+        read().with_context(|| format!("cannot use the scenario {}", path.display()))
+    }
+
+    pub(crate) fn parse(name: &str, text: &str) -> Result<Self> {
+        let scenario = Self { name: name.to_owned(), ..toml::from_str(text)? };
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let Self { room, servers, load, joins, .. } = self;
+        ensure!(
+            servers.residents <= servers.founders && servers.founders <= room.servers,
+            "residents are among the founders, and founders among the room's servers"
+        );
+        ensure!(room.servers >= 2, "a room needs at least two servers");
+        let founders = [load.founder_messages, load.founder_churn];
+        let stand_ins = [load.stand_in_messages, load.stand_in_churn];
+        let mut rates = founders.into_iter().chain(stand_ins);
+        ensure!(rates.all(|rate| (0.0..=1e6).contains(&rate)), "a rate is out of range");
+        ensure!(
+            joins.iter().all(|wave| wave.joiners > 0 && wave.clumps != Some(0)),
+            "a wave of joins needs at least one joiner and one clump"
+        );
+
+        let joins_through = |way| joins.iter().any(|wave| wave.through == way);
+        let needs_stand_ins =
+            stand_ins != [0.0; 2] || servers.notary || joins_through(Way::BusiestStandIn);
+        for (who, needed, count) in [
+            ("residents", joins_through(Way::Residents), servers.residents),
+            ("founders", founders != [0.0; 2], servers.founders),
+            ("stand-ins", needs_stand_ins, room.servers - servers.founders),
+        ] {
+            ensure!(count > 0 || !needed, "it counts on {who}, and has none");
+        }
+        Ok(())
+    }
+
+    /// Changes the number of stand-ins, and their traffic with it.
+    pub(crate) fn scale_to(&mut self, servers: usize) {
+        let factor = servers as f64 / self.room.servers as f64;
+        self.room.servers = servers;
+        self.load.stand_in_messages *= factor;
+        self.load.stand_in_churn *= factor;
+    }
+
+    pub(crate) fn joiners(&self) -> usize {
+        self.joins.iter().map(|wave| wave.joiners).sum()
+    }
+}
