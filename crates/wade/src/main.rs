@@ -47,6 +47,7 @@ fn main() -> ExitCode {
 fn run(arguments: Arguments) -> Result<()> {
     let settings = Settings::load(arguments.config.as_deref())?;
     process::start_log(settings.log.clone());
+    process::return_large_allocations();
     let runtime = process::runtime()?;
     let outcome = match arguments.command {
         Command::Serve => runtime.block_on(serve::serve(settings)),

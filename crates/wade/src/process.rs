@@ -1,4 +1,4 @@
-//! What the server asks of the operating system: threads, open files, signals and a log.
+//! What the server asks of the operating system: threads, memory, open files, signals and a log.
 
 use std::{
     io::{self, IsTerminal},
@@ -26,6 +26,17 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .thread_keep_alive(Duration::from_secs(5))
         .enable_all()
         .build()
+}
+
+/// Makes glibc give large blocks back to the system as they are freed. Left alone it raises its
+/// threshold to the largest block it has seen, and keeps a password hash's 19 MiB in every arena.
+pub(crate) fn return_large_allocations() {
+    #[cfg(target_env = "gnu")]
+    #[expect(unsafe_code, reason = "glibc has no safe way to ask; see journal/031")]
+    // SAFETY: `mallopt` takes two integers, and this is called before any other thread exists.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
+    }
 }
 
 pub(crate) fn start_log(levels: Targets) {

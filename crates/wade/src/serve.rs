@@ -5,6 +5,8 @@ use axum::Router;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
+use wade_federation::Federation;
+use wade_net::Transport;
 
 use crate::{
     data_dir::DataDir,
@@ -48,17 +50,20 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 
 /// Builds the client API and the federation API, and starts the work behind them.
 async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
+    let Home { identity, store, folder } = home;
+    let settings::Federation { outgoing, conduct, .. } = settings.federation;
+    let transport = Transport::new(identity.clone(), outgoing)?;
+    let federation = Federation::start(identity.clone(), store.clone(), transport, conduct).await?;
+
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
-        registration: registration(&settings.registration, &home.folder)?,
+        registration: registration(&settings.registration, folder)?,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,
         rate_limits: settings.rate_limits,
     };
-    let client_api = wade_client::router(client_settings, home.store.clone());
-    let _ = (settings.federation.outgoing, settings.federation.notaries);
-    let federation_api = wade_http::Routes::new((), 0).into_router();
-    Ok((client_api, federation_api))
+    let client_api = wade_client::router(client_settings, store.clone());
+    Ok((client_api, federation.router()))
 }
 
 fn registration(settings: &settings::Registration, folder: &DataDir) -> Result<Registration> {

@@ -36,7 +36,7 @@ pub(crate) struct Federation {
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
     pub outgoing: wade_net::Settings,
-    pub notaries: Vec<OwnedServerName>,
+    pub conduct: wade_federation::Settings,
 }
 
 #[derive(Debug)]
@@ -87,13 +87,17 @@ impl Settings {
             storage_url.is_none(),
             "`storage.url` is not supported yet; leave it out to use SQLite in `data_dir`"
         );
+        let federation = federation
+            .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
+        if let Some(path) = federation.outgoing.extra_ca.iter().find(|path| !path.is_file()) {
+            bail!("wrong value for `federation.extra_ca`: there is no file {}", path.display());
+        }
         Ok(Self {
             server_name: server_name.context("the setting `server_name` is required")?,
             data_dir: source.resolve(data_dir),
             log: log.parse().context("wrong value for `log`")?,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
-            federation: federation
-                .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?,
+            federation,
             registration,
             default_room_version: room_version
                 .parse()
@@ -117,7 +121,10 @@ impl Federation {
             hosts: source.take("federation.hosts")?.unwrap_or_default(),
             name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
         };
-        let notaries = source.take("federation.notaries")?.unwrap_or_default();
+        let conduct = wade_federation::Settings {
+            notaries: source.take("federation.notaries")?.unwrap_or_default(),
+            well_known: source.take("federation.well_known")?,
+        };
         // This version speaks plain Matrix only, which is right under either value.
         source.take::<bool>("federation.extensions")?;
 
@@ -127,7 +134,7 @@ impl Federation {
             _ => return Ok(None),
         };
         let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, 8448).into());
-        Ok(Some(Self { listen, tls, outgoing, notaries }))
+        Ok(Some(Self { listen, tls, outgoing, conduct }))
     }
 }
 

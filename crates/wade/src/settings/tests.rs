@@ -72,6 +72,7 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nrooms.default_version = '9'", "`rooms.default_version`"),
         ("server_name = 'a'\nfederation.tls_key = 'k'", "`federation.tls_cert`"),
         ("server_name = 'a'\nfederation.allow_ips = ['lan']", "`lan`"),
+        ("server_name = 'a'\nfederation.extra_ca = ['ca.pem']", "ca.pem"),
         ("server_name = 'a'\n[client", "line 2"),
     ];
     for (file, named) in cases {
