@@ -6,18 +6,19 @@ mod interop;
 mod shell;
 
 use std::{
-    env,
+    env, fs,
     os::unix::process::CommandExt,
     process::{Command, ExitCode},
 };
 
 use anyhow::{Result, anyhow, bail};
 
-use crate::shell::{cargo, run, target_dir};
+use crate::shell::{cargo, command, run, target_dir};
 
 const USAGE: &str = "\
 usage: cargo xtask test              format, lints, and every test
        cargo xtask interop [FILTER]  only the tests against Synapse and real clients
+       cargo xtask scenario NAME     one of the lab's scenarios, with its report in target/lab/
        cargo demo [--exit]           join a generated room from a cold server";
 
 fn main() -> ExitCode {
@@ -25,6 +26,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, [])) if task == "test" => test(),
         Some((task, filters)) if task == "interop" => interop::test(filters),
+        Some((task, [name])) if task == "scenario" => scenario(name),
         Some((task, options)) if task == "demo" => demo(options),
         _ => Err(anyhow!("unknown task\n{USAGE}")),
     };
@@ -41,13 +43,26 @@ fn test() -> Result<()> {
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --locked --workspace --all-targets -- --deny warnings"))?;
     run(&mut cargo("test --locked --workspace"))?;
-    interop::test(&[])
+    interop::test(&[])?;
+    scenario("smoke")
+}
+
+fn scenario(name: &str) -> Result<()> {
+    let out = target_dir().join("lab").join(name);
+    if out.exists() {
+        fs::remove_dir_all(&out)?;
+    }
+    run(lab()?.arg("run").arg(format!("scenarios/{name}.toml")).arg("--out").arg(out))
+}
+
+/// Builds the lab and the server, optimized, since one of the promises is about time.
+fn lab() -> Result<Command> {
+    run(&mut cargo("build --locked --release"))?;
+    Ok(command(target_dir().join("release/wade-lab"), ""))
 }
 
 fn demo(options: &[String]) -> Result<()> {
-    run(&mut cargo("build --locked --release --bins"))?;
-    let mut lab = Command::new(target_dir().join("release/wade-lab"));
     // In our place, so that Ctrl-C reaches the lab alone and it can stop its servers.
-    let error = lab.arg("demo").args(options).exec();
+    let error = lab()?.arg("demo").args(options).exec();
     bail!("cannot run wade-lab: {error}")
 }
