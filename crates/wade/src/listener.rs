@@ -89,11 +89,11 @@ impl Connection {
     async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
         let serve = async {
             stream.set_nodelay(true)?;
-            match tls {
-                Some(tls) => {
-                    self.serve(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??).await
-                }
-                None => self.serve(stream).await,
+            let Some(tls) = tls else { return self.serve(stream).await };
+            let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream));
+            match self.stop.run_until_cancelled(handshake).await {
+                Some(stream) => self.serve(stream??).await,
+                None => Ok(()),
             }
         };
         if let Err(error) = serve.await {
