@@ -117,9 +117,11 @@ impl Pdu {
 }
 
 impl Unsigned {
-    pub(crate) fn sign(mut self, key: &Key) -> Bytes {
+    pub(crate) fn sign(&mut self, key: &Key) -> Bytes {
         let signature = BTreeMap::from([(key.id().to_string(), key.signature(&self.redacted))]);
         self.pdu.signatures.insert(self.pdu.sender.server_name().to_string(), signature);
-        Bytes::copy_from_slice(&self.pdu.encode())
+        let signed = Bytes::copy_from_slice(&self.pdu.encode());
+        self.pdu.signatures.clear();
+        signed
     }
 }

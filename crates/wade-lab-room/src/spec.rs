@@ -31,7 +31,7 @@ pub struct RoomSpec {
     pub history_messages: usize,
     /// The last of those, which were sent at the peak rate and which every server holds.
     pub recent_messages: usize,
-    /// The peak rate. Times `propagation_ms`, it gives about the number of heads.
+    /// The peak rate. With `propagation_ms` it decides how wide the graph gets.
     pub messages_per_s: f64,
     /// The mean time for an event to get from one server to another.
     pub propagation_ms: u32,
@@ -83,7 +83,7 @@ impl RoomSpec {
             history_messages: scaled(400_000) + recent_messages,
             recent_messages,
             messages_per_s: 300.0 * count as f64 / 2400.0,
-            propagation_ms: 100,
+            propagation_ms: 150,
             dead_share: 0.0,
             silent_share: 0.0,
             rotated_share: 0.0,

@@ -51,16 +51,19 @@ impl<'a> Script<'a> {
     ) -> Result<(Graph, Vec<Server>), E> {
         let Self { spec, mut servers, plot, start, rng } = self;
         let mut chronicle = Chronicle::new(spec, &servers, plot, form, start, rng);
-        loop {
-            let batch: Vec<_> = chronicle.by_ref().take(BATCH).collect();
-            if batch.is_empty() {
-                break;
-            }
-            let sign = |(rank, event): (Rank, Unsigned)| {
-                let key = servers[rank.0].key_at(event.pdu.origin_server_ts);
-                event.sign(key)
-            };
-            sink(batch.into_par_iter().map(sign).collect())?;
+        let mut next_batch = || chronicle.by_ref().take(BATCH).collect::<Vec<_>>();
+        // By reference, because freeing this thread's memory on others slows its allocator down.
+        let sign = |(rank, event): &mut (Rank, Unsigned)| {
+            event.sign(servers[rank.0].key_at(event.pdu.origin_server_ts))
+        };
+        let mut batch = next_batch();
+        while !batch.is_empty() {
+            let mut signed = Vec::new();
+            batch = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| batch.par_iter_mut().map(sign).collect_into_vec(&mut signed));
+                next_batch()
+            });
+            sink(signed)?;
         }
         let graph = chronicle.finish(&mut servers);
         Ok((graph, servers))

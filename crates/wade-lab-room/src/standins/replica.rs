@@ -102,7 +102,7 @@ impl Replica {
         let trial = Received::parse(Id::UNKNOWN, proposal.pdu.encode().into())?;
         self.authorize_within(&trial, &proposal.parents.ancestry)?;
 
-        let (event, unsigned) = self.graph.commit(proposal, now);
+        let (event, mut unsigned) = self.graph.commit(proposal, now);
         Ok(self.keep(event, unsigned.sign(&by.caller.key)))
     }
 
