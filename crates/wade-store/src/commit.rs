@@ -8,10 +8,7 @@ use std::sync::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{
-    Batch, Database, Error, Result, Transaction,
-    value::{column_type, params},
-};
+use crate::{Batch, Database, Error, Result, Transaction, value::column_type};
 
 pub(crate) const QUEUE_LIMIT: usize = 256;
 
@@ -46,7 +43,7 @@ impl Committer {
                     given += 1;
                     outcomes.push(apply_alone(transaction, batch, StreamPosition(given))?);
                 }
-                transaction.execute("UPDATE stream SET position = ?1", &params![given])
+                transaction.execute("UPDATE stream SET position = ?1", &[given.into()])
             });
             match committed {
                 Ok(()) => self.durable.store(given, Ordering::Release),

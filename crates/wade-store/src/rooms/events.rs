@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, Pdu, Slot};
 
-use super::{RoomNumber, index_of};
+use super::{RoomNumber, Standing, index_of};
 use crate::{
     Batch, Error, Result, Store, Value,
     value::{Packed, Row, params},
@@ -29,6 +29,13 @@ pub struct Summary {
     pub slot: Option<Slot>,
     pub membership: Option<Membership>,
     pub intact: bool,
+}
+
+#[derive(Debug)]
+pub struct Found {
+    pub index: EventIndex,
+    pub summary: Summary,
+    pub standing: Standing,
 }
 
 #[derive(Debug)]
@@ -62,17 +69,17 @@ impl Store {
         event(key, hash, summary, json)
     }
 
-    pub fn find_event(
-        &self,
-        room: RoomNumber,
-        hash: EventHash,
-    ) -> Result<Option<(EventIndex, Summary)>> {
-        let row = self.row(
-            "SELECT e.key, e.summary FROM event_ids i JOIN events e ON e.key = i.key
+    pub fn find_event(&self, room: RoomNumber, hash: EventHash) -> Result<Option<Found>> {
+        let row = self.row::<(_, _, Option<Packed<Standing>>)>(
+            "SELECT e.key, e.summary, s.standing
+             FROM event_ids i JOIN events e ON e.key = i.key LEFT JOIN standings s ON s.key = i.key
              WHERE i.prefix = ?1 AND i.key >= ?3 AND i.key < ?4 AND e.hash = ?2",
             params![prefix(hash), hash, room.keys().start, room.keys().end],
         )?;
-        Ok(row.map(|(key, Packed(summary))| (index_of(key), summary)))
+        Ok(row.map(|(key, Packed(summary), standing)| {
+            let standing = standing.map(|Packed(standing)| standing).unwrap_or_default();
+            Found { index: index_of(key), summary, standing }
+        }))
     }
 
     /// The rooms that may hold the event.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
 pub use self::{
-    events::{EventRecord, Summary},
+    events::{EventRecord, Found, Summary},
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},

@@ -1,9 +1,6 @@
 //! The versioned schema. A database's version is the number of scripts that it has run.
 
-use crate::{
-    Database, Error, Result,
-    value::{Row, params},
-};
+use crate::{Database, Error, Result, value::Row};
 
 /// Only ever added to: a released script has already run on somebody's disk.
 const SCRIPTS: &[&str] = &[
@@ -27,7 +24,7 @@ pub(crate) fn migrate(database: &impl Database) -> Result<()> {
     database.transaction(&mut |transaction| {
         (1..=known).zip(SCRIPTS).skip(found as usize).try_for_each(|(version, script)| {
             transaction.define(script)?;
-            transaction.execute("INSERT INTO migrations VALUES (?1)", &params![version])
+            transaction.execute("INSERT INTO migrations VALUES (?1)", &[version.into()])
         })
     })
 }

@@ -1,0 +1,71 @@
+//! Which servers are entitled to which stretches of a room's outbox.
+
+use std::ops::Range;
+
+use ruma::{OwnedServerName, ServerName};
+use wade_store::rooms::{OutboxIndex, Span};
+
+/// Other servers only. Cloning it costs nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Audience(imbl::OrdMap<OwnedServerName, Vec<Span>>);
+
+impl Audience {
+    /// Whether `server` is in the room. During partial state that is the resident's word, and
+    /// no server is struck off.
+    pub fn contains(&self, server: &ServerName) -> bool {
+        self.0.get(server).is_some_and(|spans| is_open(spans))
+    }
+
+    /// The servers for which [`Self::contains`] holds.
+    pub fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.0.iter().filter(|(_, spans)| is_open(spans)).map(|(server, _)| server)
+    }
+
+    /// Every server that has been entitled to anything, and so may still be owed something.
+    pub fn past_and_present(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.0.keys()
+    }
+
+    /// The first stretch of `unsent` to which `server` is entitled.
+    pub fn owed(
+        &self,
+        server: &ServerName,
+        unsent: Range<OutboxIndex>,
+    ) -> Option<Range<OutboxIndex>> {
+        let clip = |span: &Span| {
+            span.start.max(unsent.start)..span.end.unwrap_or(unsent.end).min(unsent.end)
+        };
+        self.0.get(server)?.iter().map(clip).find(|range| !range.is_empty())
+    }
+
+    /// Entitles a server that is not in the room to `span`, and gives all of its spans.
+    pub(crate) fn grant(&mut self, server: &ServerName, mut span: Span) -> &[Span] {
+        let spans = self.0.entry(server.to_owned()).or_default();
+        while let Some(last) = spans.pop_if(|last| last.end.is_none_or(|end| end >= span.start)) {
+            span.start = span.start.min(last.start);
+        }
+        spans.push(span);
+        spans
+    }
+
+    /// Ends a server's entitlement, and gives all of its spans.
+    pub(crate) fn close(&mut self, server: &ServerName, end: OutboxIndex) -> &[Span] {
+        let spans = self.0.entry(server.to_owned()).or_default();
+        if let Some(open) = spans.pop_if(|last| last.end.is_none())
+            && open.start < end
+        {
+            spans.push(Span { start: open.start, end: Some(end) });
+        }
+        spans
+    }
+}
+
+fn is_open(spans: &[Span]) -> bool {
+    spans.last().is_some_and(|span| span.end.is_none())
+}
+
+impl FromIterator<(OwnedServerName, Vec<Span>)> for Audience {
+    fn from_iter<I: IntoIterator<Item = (OwnedServerName, Vec<Span>)>>(servers: I) -> Self {
+        Self(servers.into_iter().collect())
+    }
+}

@@ -1,0 +1,145 @@
+//! What follows from a change of the current state: our users' memberships, and the audience.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedServerName, ServerName};
+use wade_graph::{
+    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, State,
+};
+use wade_store::rooms::{OutboxIndex, Span};
+
+use super::Engine;
+use crate::Result;
+
+impl Engine {
+    pub(super) fn announce(&mut self) -> Result<()> {
+        let (old, new) = (self.announced, self.state());
+        if old == new {
+            return Ok(());
+        }
+        self.announced = new;
+        self.local_members = new.known_on(&self.ledger, &self.identity.server_name)?.joined;
+        for change in old.known().diff(&self.ledger, new.known(), self.local_prefix())? {
+            self.record_membership(change, new)?;
+        }
+        // A join and the end of a resync replace the audience whole, which costs far less.
+        if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
+            self.adjust_audience(old.known(), new)?;
+        }
+        Ok(())
+    }
+
+    fn record_membership(&mut self, change: Change, state: RoomState) -> Result<()> {
+        let was_joined = change.old.is_some_and(|old| old.membership == Some(Membership::Join));
+        let is_merely_omitted = change.new.is_none() && state.is_partial() && !was_joined;
+        let Some(entry) = change.new.or(change.old).filter(|_| !is_merely_omitted) else {
+            return Ok(());
+        };
+        let event = self.ledger.event(entry.event)?;
+        let Some(user) = event.target() else { return Ok(()) };
+        let membership = change.new.and_then(|new| new.membership).unwrap_or(Membership::Leave);
+        let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
+        let (room, id) = (&self.ledger.archive.id, change.new.map(|_| event.id()));
+        self.ledger.batch.set_membership(user, room, membership, id, departure);
+        self.concerned.push(user.to_owned());
+        Ok(())
+    }
+
+    fn adjust_audience(&mut self, old: State, new: RoomState) -> Result<()> {
+        let mut changes = old.diff(&self.ledger, new.known(), Prefix::MEMBERS)?;
+        changes.dedup_by_key(|change| change.slot.server());
+        for change in changes {
+            let Some(entry) = change.new.or(change.old) else { continue };
+            let event = self.ledger.event(entry.event)?;
+            let Some(server) = event.target().map(|user| user.server_name()) else { continue };
+            let is_in = new.known_on(&self.ledger, server)?.joined > 0;
+            if is_in && !self.audience.contains(server) {
+                // During partial state it may have been here all along, unlisted.
+                let start = match &*self.partial {
+                    Some(partial) if self.history_is_shared()? => partial.outbox_start,
+                    _ => self.progress.outbox_end,
+                };
+                self.entitle(server, Span { start, end: None });
+            } else if !is_in && !new.is_partial() {
+                self.strike_off(server);
+            }
+        }
+        Ok(())
+    }
+
+    /// At the end of a resync: the servers that the resident did not list are owed everything
+    /// that our users have sent since the join.
+    pub(super) fn complete_audience(&mut self, at_join: State, start: OutboxIndex) -> Result<()> {
+        let (now, then) = (self.servers_in(self.progress.state)?, self.servers_in(at_join)?);
+        let (is_shared, end) = (self.history_is_shared()?, self.progress.outbox_end);
+        self.replace_audience(
+            now,
+            |server| if is_shared || then.contains(server) { start } else { end },
+        );
+        Ok(())
+    }
+
+    pub(super) fn replace_audience(
+        &mut self,
+        servers: BTreeSet<OwnedServerName>,
+        start: impl Fn(&ServerName) -> OutboxIndex,
+    ) {
+        let before = self.audience.clone();
+        before.servers().filter(|s| !servers.contains(*s)).for_each(|gone| self.strike_off(gone));
+        for new in servers.iter().filter(|server| !before.contains(server)) {
+            self.entitle(new, Span { start: start(new), end: None });
+        }
+    }
+
+    pub(super) fn servers_in(&self, state: State) -> Result<BTreeSet<OwnedServerName>> {
+        let mut servers = BTreeSet::new();
+        for member in state.a_member_per_server(&self.ledger)? {
+            let event = self.ledger.event(member.event)?;
+            servers.extend(event.target().map(|user| user.server_name().to_owned()));
+        }
+        Ok(servers)
+    }
+
+    /// Queues an event for everyone who is in the room just before it.
+    pub(super) fn push_out(&mut self, event: &Event) -> Result<()> {
+        let start = self.progress.outbox_end;
+        let end = OutboxIndex(start.0 + 1);
+        self.progress.outbox_end = end;
+        self.ledger.batch.add_to_outbox(self.ledger.archive.number, start, event.index);
+
+        // A server whose user's invite or knock we end must hear of it, though it is outside.
+        let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
+        let target = event.target().filter(|&target| is_removal && target != event.sender());
+        if let Some(server) = target.map(|target| target.server_name())
+            && !self.audience.contains(server)
+            && self.was_expected(event)?
+        {
+            self.entitle(server, Span { start, end: Some(end) });
+        }
+        Ok(())
+    }
+
+    fn was_expected(&self, removal: &Event) -> Result<bool> {
+        let cited = AuthEvents::load(&self.ledger, &removal.auth)?;
+        let previous = removal.slot().and_then(|slot| cited.in_slot(slot)?.membership());
+        Ok(matches!(previous, Some(Membership::Invite | Membership::Knock)))
+    }
+
+    fn entitle(&mut self, server: &ServerName, span: Span) {
+        if server != self.identity.server_name {
+            let spans = self.audience.grant(server, span);
+            self.ledger.batch.set_audience(self.ledger.archive.number, server, spans);
+        }
+    }
+
+    fn strike_off(&mut self, server: &ServerName) {
+        if self.audience.contains(server) {
+            let spans = self.audience.close(server, self.progress.outbox_end);
+            self.ledger.batch.set_audience(self.ledger.archive.number, server, spans);
+        }
+    }
+
+    fn history_is_shared(&self) -> Result<bool> {
+        Ok(HistoryVisibility::in_state(&self.ledger, self.state())? >= HistoryVisibility::Shared)
+    }
+}

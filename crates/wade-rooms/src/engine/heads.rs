@@ -1,0 +1,123 @@
+//! The heads: accepted events with no accepted descendant, soft-failed ones included (ruling 3).
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventHash, EventIndex, Graph, State};
+use wade_store::rooms::Footing;
+
+use super::{
+    judge::{Basis, World},
+    ledger::Ledger,
+};
+use crate::Result;
+
+/// The most parents that the specification allows.
+const MAX_PARENTS: usize = 20;
+/// As many as Synapse cites. More are cited only to merge states that differ.
+const USUAL_PARENTS: usize = 10;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Heads {
+    tips: BTreeMap<EventIndex, (State, Footing)>,
+    /// Citing these makes an event descend from every earlier event of our own users.
+    own: BTreeSet<EventIndex>,
+}
+
+/// The parents of accepted edges. If one is placed later, it is not a head.
+pub(super) type Behind = BTreeSet<EventHash>;
+
+/// The accepted events that an event directly follows, looking through rejected ones.
+#[derive(Default)]
+pub(super) struct Predecessors {
+    placed: Vec<EventIndex>,
+    pub(super) unplaced: Vec<EventHash>,
+}
+
+impl Predecessors {
+    /// `is_placed` may narrow the events that count as placed in `world`.
+    pub(super) fn of(
+        ledger: &mut Ledger,
+        world: World,
+        event: &Event,
+        is_placed: impl Fn(EventIndex) -> bool,
+    ) -> Result<Self> {
+        let mut found = Self::default();
+        let (mut unvisited, mut seen) = (event.prev_events().to_vec(), HashSet::new());
+        while let Some(id) = unvisited.pop() {
+            let held = ledger.find_standing(&id)?;
+            match held.filter(|(index, standing)| {
+                world.judgement(standing).is_some() && is_placed(*index)
+            }) {
+                Some((index, standing)) if seen.insert(index) => {
+                    found.placed.push(index);
+                    if world.rejects(&standing) {
+                        unvisited.extend_from_slice(ledger.event(index)?.prev_events());
+                    }
+                }
+                Some(_) => {}
+                None => found.unplaced.extend(EventHash::of(&id)),
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Who sent an event that becomes a head.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Author {
+    Ours,
+    Theirs,
+}
+
+impl Heads {
+    pub(super) fn indexes(&self) -> impl Iterator<Item = EventIndex> {
+        self.tips.keys().copied()
+    }
+
+    pub(super) fn states(&self) -> Vec<State> {
+        self.tips.values().map(|&(state, _)| state).collect()
+    }
+
+    /// Notes that an accepted event follows `predecessors`.
+    pub(super) fn supersede(&mut self, predecessors: &Predecessors) {
+        for index in &predecessors.placed {
+            self.tips.remove(index);
+        }
+    }
+
+    pub(super) fn add(
+        &mut self,
+        event: EventIndex,
+        after: Basis,
+        author: Author,
+        predecessors: &Predecessors,
+    ) {
+        self.tips.insert(event, (after.state, after.footing));
+        let follows_own = predecessors.placed.iter().any(|index| self.own.contains(index));
+        if author == Author::Ours || follows_own && after.footing == Footing::Join {
+            self.own.retain(|index| !predecessors.placed.contains(index));
+            self.own.insert(event);
+        }
+    }
+
+    /// The parents for a new event. It cites no guess: if nobody could tell us the state there,
+    /// the event would be lost with it (ruling 5).
+    pub(super) fn to_cite(&self) -> Vec<EventIndex> {
+        let firm = || self.tips.iter().filter(|(_, (_, footing))| *footing == Footing::Join);
+        let mut states = HashSet::new();
+        let distinct = firm().rev().filter(|(_, (state, _))| states.insert(*state));
+        let needed = self.own.iter().rev().chain(distinct.map(|(index, _)| index));
+        // The newest keep the conversation in order, and the oldest keep the heads few.
+        let useful = firm().rev().take(USUAL_PARENTS / 2).chain(firm()).map(|(index, _)| index);
+
+        let mut parents = Vec::new();
+        let limits = needed.map(|i| (i, MAX_PARENTS)).chain(useful.map(|i| (i, USUAL_PARENTS)));
+        for (index, limit) in limits {
+            if parents.len() < limit && !parents.contains(index) {
+                parents.push(*index);
+            }
+        }
+        parents
+    }
+}

@@ -1,0 +1,120 @@
+//! Storing an event once its auth chain is stored, and check 4: its own auth events allow it.
+
+use std::{collections::HashMap, sync::Arc};
+
+use ruma::{
+    OwnedEventId,
+    events::{StateEventType, TimelineEventType},
+};
+use serde::Deserialize;
+use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Slot, Unauthorized, Verified};
+
+use super::Engine;
+use crate::{Error, Result};
+
+/// Where an event's auth events are, or which of them are not held.
+pub(super) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
+
+impl Engine {
+    /// Holds as many of `events` as it can, and gives back the rest.
+    pub(crate) fn hold_all(&mut self, mut events: Vec<Verified>) -> Result<Vec<Verified>> {
+        events.retain(|event| event.room_id() == self.archive().id);
+        // With honest depths nothing has to wait. With others it costs a little more.
+        events.sort_by_key(|event| std::cmp::Reverse(event.depth()));
+        let mut waiting: HashMap<OwnedEventId, Vec<Verified>> = HashMap::new();
+        while let Some(event) = events.pop() {
+            if self.held_copy(&event)?.is_some() {
+                continue;
+            }
+            match self.authorizers(&event)? {
+                Ok(auth) => {
+                    let held = self.store_event(event, auth)?;
+                    events.extend(waiting.remove(held.id()).into_iter().flatten());
+                }
+                Err(mut lacking) => waiting.entry(lacking.swap_remove(0)).or_default().push(event),
+            }
+        }
+        Ok(waiting.into_values().flatten().collect())
+    }
+
+    /// Holds an event whose auth events must be held already.
+    pub(super) fn hold(&mut self, event: Verified) -> Result<Arc<Event>> {
+        if let Some(index) = self.held_copy(&event)? {
+            return self.ledger.event(index);
+        }
+        let auth = self.held_authorizers(&event)?;
+        self.store_event(event, auth)
+    }
+
+    /// The event's number if it is held. If this copy is the better one, it is kept instead.
+    pub(super) fn held_copy(&mut self, event: &Verified) -> Result<Option<EventIndex>> {
+        let Some((index, body)) = self.ledger.find_copy(event.id())? else { return Ok(None) };
+        if body == Body::Stripped && event.body() == Body::Intact {
+            self.ledger.restore(index, Pdu::clone(event))?;
+        }
+        Ok(Some(index))
+    }
+
+    pub(super) fn authorizers(&mut self, pdu: &Pdu) -> Result<Authorizers> {
+        let (mut held, mut lacking) = (Vec::new(), Vec::new());
+        for id in pdu.authorizers(self.version) {
+            match self.ledger.find(&id)? {
+                Some(index) => held.push(index),
+                None => lacking.push(id),
+            }
+        }
+        Ok(if lacking.is_empty() { Ok(held) } else { Err(lacking) })
+    }
+
+    pub(super) fn held_authorizers(&mut self, pdu: &Pdu) -> Result<Vec<EventIndex>> {
+        if pdu.room_id() != self.archive().id {
+            return Err(Error::invalid(format!("{} belongs to another room", pdu.id())));
+        }
+        self.authorizers(pdu)?.map_err(|mut lacking| Error::Lacks(lacking.swap_remove(0)))
+    }
+
+    /// An event that fails check 4 is stored all the same, since later events may name it.
+    pub(super) fn store_event(
+        &mut self,
+        event: Verified,
+        auth: Vec<EventIndex>,
+    ) -> Result<Arc<Event>> {
+        let soundness = self.check_cited(&event, &auth)?;
+        let body = event.body();
+        let event = self.ledger.add_event(event.into_pdu(), auth, body);
+        if let Err(why) = soundness {
+            tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
+            self.ledger.amend(event.index, |standing| standing.unsound = true)?;
+        }
+        self.pending.held(event.id());
+        Ok(event)
+    }
+
+    pub(super) fn check_cited(
+        &mut self,
+        pdu: &Pdu,
+        auth: &[EventIndex],
+    ) -> Result<Result<(), Unauthorized>> {
+        for &cited in auth {
+            if self.ledger.standing(cited)?.is_rejected() {
+                return Ok(Err(Unauthorized("it cites a rejected event".to_owned())));
+            }
+        }
+        if *pdu.kind() == TimelineEventType::RoomCreate && !self.is_our_create(pdu)? {
+            return Ok(Err(Unauthorized("it is not this room's create event".to_owned())));
+        }
+        Ok(AuthEvents::load(&self.ledger, auth)?.check_cited(self.version, pdu))
+    }
+
+    fn is_our_create(&self, pdu: &Pdu) -> Result<bool> {
+        #[derive(Deserialize)]
+        struct Content {
+            room_version: String,
+        }
+        let version = pdu.content_as::<Content>().map(|content| content.room_version.parse().ok());
+        let known = self.progress.state.get(&self.ledger, Slot::of(StateEventType::RoomCreate))?;
+        // Before version 11 a redaction strips the version, and then the resident's word stands.
+        Ok(version.is_none_or(|version| version == Some(self.version))
+            && known.is_none_or(|known| known.hash == pdu.hash()))
+    }
+}

@@ -1,0 +1,183 @@
+//! Taking events from peers, and moving each on as soon as what it waits for is there.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use ruma::{EventId, ServerName};
+use wade_graph::{Body, Event, Graph, Pdu, Verified};
+
+use super::{Engine, judge::Basis};
+use crate::{Error, Need, Result, Want};
+
+/// How many pending events are looked at between commits, so that a long cascade is no stall.
+const STEPS_PER_TURN: usize = 2000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// In a transaction. It is on disk when that is acknowledged.
+    Pushed,
+    /// In answer to a request. Only what is wanted, or comes to be wanted by the rest, is kept.
+    Fetched,
+}
+
+impl Engine {
+    pub(crate) fn receive(
+        &mut self,
+        mut events: Vec<Verified>,
+        origin: &ServerName,
+        arrival: Arrival,
+    ) -> Result<()> {
+        events.retain(|event| event.room_id() == self.archive().id);
+        match arrival {
+            Arrival::Pushed if !self.pending.has_room_for(origin) => Err(Error::Busy),
+            Arrival::Pushed => events.into_iter().try_for_each(|e| self.take_pushed(e, origin)),
+            Arrival::Fetched if self.pending.is_full() => Err(Error::Busy),
+            Arrival::Fetched => self.take_fetched(events, origin),
+        }
+    }
+
+    fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
+        if let Some(index) = self.held_copy(&event)? {
+            let is_placed = self.world().judgement(&self.ledger.standing(index)?).is_some();
+            // It is in the state that we joined with, or in history: placing it would make a
+            // head of something that is long past.
+            let is_past = event.depth() < self.progress.horizon;
+            if is_placed || is_past && self.pending.get(event.id()).is_none() {
+                return Ok(());
+            }
+        }
+        self.pending.add(event, origin, Need::Parent, Arrival::Pushed);
+        Ok(())
+    }
+
+    fn take_fetched(&mut self, mut events: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        // Each one makes its own parents and auth events wanted, so the newest go first.
+        events.sort_by_key(|event| Reverse(event.depth()));
+        let mut unwanted = usize::MAX;
+        while events.len() < unwanted {
+            unwanted = events.len();
+            for event in std::mem::take(&mut events) {
+                let Some(need) = self.pending.wants.get(event.id()).map(|want| want.need) else {
+                    events.push(event);
+                    continue;
+                };
+                let id = event.id().to_owned();
+                self.pending.add(event, origin, need, Arrival::Fetched);
+                self.advance(&id)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn advance_some(&mut self) -> Result<()> {
+        for _ in 0..STEPS_PER_TURN {
+            let Some(id) = self.pending.next_ready() else { break };
+            self.advance(&id)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a pending event as far as it can go, and says what it waits for.
+    fn advance(&mut self, id: &EventId) -> Result<()> {
+        let Some(waiting) = self.pending.get(id) else { return Ok(()) };
+        let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
+        let (need, arrival) = (waiting.need, waiting.arrival);
+
+        let held = self.hold_or_want(&copy, &origin)?;
+        match held {
+            Some(_) if need == Need::Auth => self.pending.remove(id),
+            Some(event) => self.place_or_want(&event, &origin, arrival)?,
+            // Asking for the parents meanwhile saves a round trip.
+            None if need == Need::Parent && !self.is_edge(&copy) => {
+                self.want_parents(&copy, &origin)?
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn hold_or_want(&mut self, copy: &Verified, origin: &ServerName) -> Result<Option<Arc<Event>>> {
+        if let Some(index) = self.held_copy(copy)? {
+            return self.ledger.event(index).map(Some);
+        }
+        match self.authorizers(copy)? {
+            Ok(auth) => self.store_event(copy.clone(), auth).map(Some),
+            Err(lacking) => {
+                lacking.iter().for_each(|id| self.pending.want(id, want(Need::Auth, copy, origin)));
+                Ok(None)
+            }
+        }
+    }
+
+    fn place_or_want(
+        &mut self,
+        event: &Event,
+        origin: &ServerName,
+        arrival: Arrival,
+    ) -> Result<()> {
+        let (world, standing) = (self.world(), self.ledger.standing(event.index)?);
+        if world.judgement(&standing).is_some() {
+            self.pending.remove(event.id());
+            return Ok(());
+        }
+        let derived = if self.is_join_parent(event) { None } else { self.derive(world, event)? };
+        if let Some(basis) = derived {
+            self.place(event, basis, arrival)?;
+        } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
+            self.place(event, Basis::firm(state), arrival)?;
+        } else if standing.unsound
+            && !self.pending.is_awaited(event.id())
+            && arrival == Arrival::Pushed
+        {
+            // Anyone can send these, so they are not worth a request until something cites them.
+            self.pending.remove(event.id());
+        } else if standing.told.is_some() || self.is_edge(event) && self.may_guess() {
+            self.place_by_guess(event, origin, arrival)?;
+        } else if self.is_edge(event) {
+            event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
+            self.pending.edges.insert(event.id().to_owned(), origin.to_owned());
+        } else {
+            self.want_parents(event, origin)?;
+        }
+        self.announce()
+    }
+
+    /// Whether we would sooner be told the state before it than follow its parents.
+    fn is_edge(&self, pdu: &Pdu) -> bool {
+        pdu.depth() < self.progress.horizon || self.is_join_parent(pdu)
+    }
+
+    pub(super) fn want_parents(&mut self, child: &Pdu, origin: &ServerName) -> Result<()> {
+        child.prev_events().iter().try_for_each(|parent| self.want_parent(parent, child, origin))
+    }
+
+    pub(super) fn want_parent(
+        &mut self,
+        parent: &EventId,
+        child: &Pdu,
+        origin: &ServerName,
+    ) -> Result<()> {
+        let is_on_its_way =
+            self.pending.get(parent).is_some() || self.pending.wants.contains_key(parent);
+        if !is_on_its_way && let Some((index, standing)) = self.ledger.find_standing(parent)? {
+            if self.world().judgement(&standing).is_some() {
+                return Ok(());
+            }
+            // An outlier needs only to be placed.
+            let held = self.held_as_received(index)?;
+            self.pending.add(held, origin, Need::Parent, Arrival::Fetched);
+        }
+        self.pending.want(parent, want(Need::Parent, child, origin));
+        Ok(())
+    }
+
+    /// A held event, in the form in which it can be pending.
+    pub(super) fn held_as_received(&mut self, index: wade_graph::EventIndex) -> Result<Verified> {
+        let pdu = self.ledger.event(index)?.pdu.clone();
+        let body = self.ledger.find_copy(pdu.id())?.map_or(Body::Stripped, |(_, body)| body);
+        Ok(Verified::from_storage(pdu, body))
+    }
+}
+
+fn want(need: Need, by: &Pdu, origin: &ServerName) -> Want {
+    Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned() }
+}

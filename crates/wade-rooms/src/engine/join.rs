@@ -1,0 +1,215 @@
+//! Joining with partial state, and learning the states that will end it.
+
+use std::collections::BTreeMap;
+
+use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
+use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
+
+use super::{
+    Engine,
+    heads::{Author, Heads},
+    intake::Arrival,
+    judge::{Basis, World},
+    settle::Settling,
+    speakers::Speakers,
+};
+use crate::{Error, Result, Resync};
+
+/// What a resident said of the members.
+#[derive(Clone, Debug)]
+pub enum Members {
+    Included,
+    Omitted { servers_in_room: Vec<OwnedServerName> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartialJoin {
+    pub(super) join: EventIndex,
+    pub(super) resident: OwnedServerName,
+    pub(super) outbox_start: OutboxIndex,
+    /// The state before the join, which stands in for the state at every edge.
+    guess: State,
+    /// The resident's state with our own users' changes: nothing that a third server could have
+    /// forged. Our users' events cite it (ruling 5).
+    pub(super) confirmed: State,
+    /// The edges that were placed by a guess and still await their state, with their origins.
+    pub(super) guessed: BTreeMap<EventIndex, OwnedServerName>,
+    pub(super) last_told: State,
+}
+
+impl Engine {
+    pub(crate) fn join(
+        &mut self,
+        join: Verified,
+        resident: OwnedServerName,
+        state: State,
+        members: Members,
+    ) -> Result<()> {
+        if self.local_members > 0 {
+            return self.receive(vec![join], &resident, Arrival::Pushed);
+        }
+        let auth = self.held_authorizers(&join)?;
+        self.check_cited(&join, &auth)??;
+        self.check_create(state)?;
+        let world = World::Provisional { join: EventIndex(u32::MAX) };
+        self.check_at(world, &join, &auth, state)??;
+        let join = self.hold(join)?;
+        if self.ledger.standing(join.index)?.place.is_some() {
+            return Err(Error::invalid("that join has been made before"));
+        }
+
+        self.begin_stay(&join, state)?;
+        let outbox_start = self.progress.outbox_end;
+        *self.partial = Some(PartialJoin {
+            join: join.index,
+            resident: resident.clone(),
+            outbox_start,
+            guess: state,
+            confirmed: state,
+            guessed: BTreeMap::new(),
+            last_told: State::EMPTY,
+        });
+        self.place(&join, Basis::firm(state), Arrival::Pushed)?;
+        let listed = match members {
+            Members::Included => {
+                self.tell(join.id(), state)?;
+                self.servers_in(state)?
+            }
+            Members::Omitted { servers_in_room } => servers_in_room.into_iter().collect(),
+        };
+        self.replace_audience(listed.into_iter().chain([resident]).collect(), |_| outbox_start);
+        self.resume_resync()?;
+        self.announce()
+    }
+
+    /// Starts a stretch of the log whose first event is `first`, and forgets the old heads.
+    pub(super) fn begin_stay(&mut self, first: &Event, state: State) -> Result<()> {
+        let stay = self.progress.log_end.stay() + 1;
+        self.progress.log_end = LogIndex::start_of(stay);
+        self.progress.horizon = first.depth();
+        self.progress.state = state;
+        *self.heads = Heads::default();
+        self.behind.clear();
+        self.pending.clear();
+        self.speakers = Speakers::none_yet();
+        self.open_gap(stay, first, state)
+    }
+
+    /// Asks for whatever a resync still needs, at the join and again after each restart.
+    pub(super) fn resume_resync(&mut self) -> Result<()> {
+        let Some(partial) = &*self.partial else { return Ok(()) };
+        let (join, resident) = (self.ledger.event(partial.join)?, partial.resident.clone());
+        for (&edge, origin) in &partial.guessed {
+            self.pending.edges.insert(self.ledger.event(edge)?.id().to_owned(), origin.clone());
+        }
+        self.settling = Some(Settling::from(LogIndex::start_of(self.progress.log_end.stay())));
+        self.resync = Some(Resync {
+            join: join.id().to_owned(),
+            join_parents: join.prev_events().to_vec(),
+            resident,
+        });
+        self.want_join_parents()
+    }
+
+    pub(super) fn want_join_parents(&mut self) -> Result<()> {
+        let Some(partial) = &*self.partial else { return Ok(()) };
+        let (join, resident) = (self.ledger.event(partial.join)?, partial.resident.clone());
+        if self.ledger.standing(join.index)?.told.is_some() {
+            return Ok(());
+        }
+        for parent in join.prev_events() {
+            // After a short absence we may know the state there already.
+            if self.ledger.find_standing(parent)?.is_none_or(|(_, s)| s.settled.is_none()) {
+                self.want_parent(parent, &join, &resident)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn tell(&mut self, id: &EventId, state: State) -> Result<()> {
+        let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
+        self.check_create(state)?;
+        self.ledger.amend(index, |standing| standing.told = standing.told.or(Some(state)))?;
+        self.pending.stop_waiting(&self.ledger.event(index)?.pdu);
+        self.pending.look_again(id);
+        if let Some(partial) = &mut *self.partial {
+            partial.last_told = state;
+        }
+        self.close_edge(index, id);
+        Ok(())
+    }
+
+    pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
+        let Some(index) = self.ledger.find(id)? else { return Ok(()) };
+        let is_guessed = self.partial.as_ref().is_some_and(|p| p.guessed.contains_key(&index));
+        // Once the join is settled, its parents are edges like any other.
+        if is_guessed && !(self.may_guess() && self.is_join_parent(&self.ledger.event(index)?.pdu))
+        {
+            self.close_edge(index, id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_edge(&mut self, index: EventIndex, id: &EventId) {
+        self.pending.edges.remove(id);
+        if let (Some(partial), Some(settling)) = (&mut *self.partial, &mut self.settling) {
+            partial.guessed.remove(&index);
+            settling.unblock();
+        }
+    }
+
+    /// Guessing ends once the join is settled, or a stream of new edges could keep the room
+    /// partial for ever.
+    pub(super) fn may_guess(&self) -> bool {
+        self.settling.as_ref().is_some_and(|settling| !settling.has_begun())
+    }
+
+    pub(super) fn place_by_guess(
+        &mut self,
+        event: &Event,
+        origin: &ServerName,
+        arrival: Arrival,
+    ) -> Result<()> {
+        let Some(partial) = &*self.partial else { return Ok(()) };
+        // The room cannot turn full without the join's parents, so citing them risks nothing.
+        let footing = if self.is_join_parent(event) { Footing::Join } else { Footing::Guess };
+        self.place(event, Basis { state: partial.guess, footing }, arrival)?;
+        if self.full_state_before(event)?.is_some() {
+            self.close_edge(event.index, event.id());
+        } else if let Some(partial) = &mut *self.partial {
+            partial.guessed.insert(event.index, origin.to_owned());
+            self.pending.edges.insert(event.id().to_owned(), origin.to_owned());
+        }
+        Ok(())
+    }
+
+    /// Notes what an accepted event of our own users changes.
+    pub(super) fn confirm(&mut self, event: &Event) -> Result<()> {
+        if self.partial.is_some()
+            && self.author(event) == Author::Ours
+            && let (Some(partial), Some(entry)) = (&mut *self.partial, event.entry())
+        {
+            partial.confirmed = partial.confirmed.with(&mut self.ledger, entry)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_join_parent(&self, pdu: &Pdu) -> bool {
+        self.resync.as_ref().is_some_and(|r| r.join_parents.iter().any(|id| id == pdu.id()))
+    }
+
+    pub(super) fn precedes_join(&self, event: &Event) -> bool {
+        self.is_join_parent(event) || self.partial.as_ref().is_some_and(|p| event.index < p.join)
+    }
+
+    /// A state without the room's create event is not a state of this room.
+    fn check_create(&self, state: State) -> Result<()> {
+        let create = |state: State| state.get(&self.ledger, Slot::of(StateEventType::RoomCreate));
+        match (create(state)?, create(self.progress.state)?) {
+            (Some(told), known) if known.is_none_or(|known| known == told) => Ok(()),
+            _ => Err(Error::invalid("that state lacks the room's create event")),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The room as its writer sees it: what is on disk, with what is about to be laid over it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    num::NonZeroU64,
+    sync::Arc,
+};
+
+use quick_cache::unsync::Cache;
+use ruma::EventId;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Body, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu};
+use wade_store::{
+    Batch, StreamPosition,
+    rooms::{LogIndex, LogRow, Standing},
+};
+
+use super::note::Note;
+use crate::{Error, Result, archive::Archive};
+
+/// How many recent events' numbers and standings are kept at hand. Parents are nearly always
+/// among them.
+const RECENT: usize = 4096;
+
+pub(super) struct Ledger {
+    pub(super) archive: Archive,
+    /// Writes that nothing reads back before the commit.
+    pub(super) batch: Batch,
+    counters: Note<Counters>,
+    draft: Uncommitted,
+    recent_ids: Cache<EventHash, (EventIndex, Body)>,
+    recent_standings: Cache<EventIndex, Standing>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Counters {
+    events: u32,
+    nodes: u64,
+}
+
+#[derive(Default)]
+struct Uncommitted {
+    ids: HashMap<EventHash, (EventIndex, Body)>,
+    events: HashMap<EventIndex, Arc<Event>>,
+    auth_edges: BTreeSet<(EventIndex, EventIndex)>,
+    nodes: BTreeMap<NodeId, Arc<Node>>,
+    standings: BTreeMap<EventIndex, Standing>,
+    log: BTreeMap<LogIndex, LogRow>,
+}
+
+impl Ledger {
+    pub(super) fn load(archive: Archive) -> Result<Self> {
+        Ok(Self {
+            counters: Note::load(&archive, "counters")?,
+            archive,
+            batch: Batch::default(),
+            draft: Uncommitted::default(),
+            recent_ids: Cache::new(RECENT),
+            recent_standings: Cache::new(RECENT),
+        })
+    }
+
+    pub(super) fn find(&mut self, id: &EventId) -> Result<Option<EventIndex>> {
+        Ok(self.find_copy(id)?.map(|(index, _)| index))
+    }
+
+    pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
+        let Some(hash) = EventHash::of(id) else { return Ok(None) };
+        if let Some(&known) = self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)) {
+            return Ok(Some(known));
+        }
+        let Some(found) = self.archive.find(id)? else { return Ok(None) };
+        let known = (found.index, if found.summary.intact { Body::Intact } else { Body::Stripped });
+        self.recent_ids.insert(hash, known);
+        self.recent_standings.insert(found.index, found.standing);
+        Ok(Some(known))
+    }
+
+    /// The event's number and standing, if it is held.
+    pub(super) fn find_standing(&mut self, id: &EventId) -> Result<Option<(EventIndex, Standing)>> {
+        self.find(id)?.map(|index| Ok((index, self.standing(index)?))).transpose()
+    }
+
+    pub(super) fn standing(&mut self, index: EventIndex) -> Result<Standing> {
+        let known = self.draft.standings.get(&index).or_else(|| self.recent_standings.get(&index));
+        if let Some(&standing) = known {
+            return Ok(standing);
+        }
+        let standing = self.archive.store.standing(self.archive.number, index)?;
+        self.recent_standings.insert(index, standing);
+        Ok(standing)
+    }
+
+    pub(super) fn amend(
+        &mut self,
+        index: EventIndex,
+        change: impl FnOnce(&mut Standing),
+    ) -> Result<()> {
+        let mut standing = self.standing(index)?;
+        change(&mut standing);
+        self.draft.standings.insert(index, standing);
+        Ok(())
+    }
+
+    pub(super) fn add_event(&mut self, pdu: Pdu, auth: Vec<EventIndex>, body: Body) -> Arc<Event> {
+        let (room, index) = (self.archive.number, EventIndex(self.counters.events));
+        self.counters.events += 1;
+        let event = Arc::new(Event { index, pdu, auth });
+        self.batch.add_event(room, &event, body);
+        if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
+        {
+            self.batch.add_redaction(room, target, index);
+        }
+        // Only state events are ever in an auth chain.
+        if event.state_key().is_some() {
+            self.draft.auth_edges.extend(event.auth.iter().map(|&cited| (cited, index)));
+        }
+        self.draft.ids.insert(event.hash(), (index, body));
+        self.draft.events.insert(index, event.clone());
+        self.recent_standings.insert(index, Standing::default());
+        event
+    }
+
+    /// Swaps a stripped copy for the intact `pdu`.
+    pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
+        let event = Arc::new(Event { index, pdu, auth: self.event(index)?.auth.clone() });
+        self.batch.restore_event(self.archive.number, &event);
+        if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
+        {
+            self.batch.add_redaction(self.archive.number, target, index);
+        }
+        self.draft.ids.insert(event.hash(), (index, Body::Intact));
+        self.draft.events.insert(index, event);
+        Ok(())
+    }
+
+    pub(super) fn log_row(&self, place: LogIndex) -> Result<Option<LogRow>> {
+        match self.draft.log.get(&place) {
+            Some(&row) => Ok(Some(row)),
+            None => Ok(self.archive.store.log_row(self.archive.number, place)?),
+        }
+    }
+
+    pub(super) fn set_log_row(&mut self, row: LogRow) {
+        self.draft.log.insert(row.place, row);
+    }
+
+    /// Returns once everything is on disk, with its position if there was anything.
+    pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
+        self.counters.save(&self.archive, &mut self.batch);
+        let (room, mut batch) = (self.archive.number, std::mem::take(&mut self.batch));
+        let draft = std::mem::take(&mut self.draft);
+        draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));
+        draft.nodes.iter().for_each(|(&id, node)| batch.add_state_node(room, id, node));
+        draft.standings.iter().for_each(|(&at, standing)| batch.set_standing(room, at, standing));
+        draft.log.values().for_each(|row| batch.set_log_row(room, row));
+        if batch.is_empty() {
+            return Ok(None);
+        }
+        let position = self.archive.store.commit_blocking(batch)?;
+
+        draft.ids.into_iter().for_each(|(hash, known)| self.recent_ids.insert(hash, known));
+        draft.standings.into_iter().for_each(|(at, new)| self.recent_standings.insert(at, new));
+        draft.events.into_values().for_each(|event| self.archive.remember_event(event));
+        draft.nodes.into_iter().for_each(|(id, node)| self.archive.remember_node(id, node));
+        Ok(Some(position))
+    }
+}
+
+impl Graph for Ledger {
+    type Error = Error;
+
+    fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
+        self.draft.events.get(&index).cloned().map_or_else(|| self.archive.event(index), Ok)
+    }
+
+    fn node(&self, id: NodeId) -> Result<Arc<Node>> {
+        self.draft.nodes.get(&id).cloned().map_or_else(|| self.archive.node(id), Ok)
+    }
+
+    fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {
+        let committed = self.archive.citers(cited, after)?;
+        if !committed.is_empty() {
+            return Ok(committed);
+        }
+        let later = (cited, EventIndex(after.0 + 1))..=(cited, EventIndex(u32::MAX));
+        Ok(self.draft.auth_edges.range(later).map(|&(_, citer)| citer).collect())
+    }
+}
+
+impl GraphMut for Ledger {
+    fn add_node(&mut self, node: Node) -> NodeId {
+        let id = NodeId(NonZeroU64::MIN.saturating_add(self.counters.nodes));
+        self.counters.nodes += 1;
+        self.draft.nodes.insert(id, Arc::new(node));
+        id
+    }
+}

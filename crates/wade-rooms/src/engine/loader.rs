@@ -1,0 +1,115 @@
+//! Building a room from events in a file. See [`crate::Import`].
+
+use std::sync::Arc;
+
+use wade_graph::{Edits, Event, State, Verified};
+use wade_store::rooms::{LogIndex, OutboxIndex, Verdict};
+
+use super::{
+    Engine,
+    heads::Heads,
+    intake::Arrival,
+    judge::{Basis, World},
+};
+use crate::Result;
+
+/// A longer chain of state events is worth placing even if no message follows it.
+const RUN_LIMIT: usize = 1000;
+
+/// State events between absent messages are only held, and added to the state together. Placing
+/// them would write a state for each, which nobody could ask for.
+pub(crate) struct Loader {
+    engine: Engine,
+    /// State events that each follow the one before, since the last absent parent.
+    run: Vec<Arc<Event>>,
+    /// The effect of the runs that led nowhere.
+    skipped: Edits,
+    rejected: u64,
+}
+
+impl Loader {
+    pub(crate) fn new(engine: Engine) -> Self {
+        Self { engine, run: Vec::new(), skipped: Edits::new(), rejected: 0 }
+    }
+
+    pub(crate) fn add(&mut self, event: Verified) -> Result<()> {
+        if self.engine.ledger.find(event.id())?.is_some() {
+            return Ok(());
+        }
+        let event = self.engine.hold(event)?;
+        let is_in_run = |id| self.run.iter().any(|earlier| earlier.id() == id);
+        let continues_run = event.prev_events().iter().any(is_in_run);
+        let is_chained =
+            matches!((event.prev_events(), self.run.last()), ([p], Some(l)) if p == l.id());
+
+        if !continues_run {
+            self.skip_run()?;
+            if self.skipped.is_empty() && self.is_rooted(&event)? {
+                return self.place(&event);
+            }
+        }
+        let may_be_skipped = event.state_key().is_some() && (is_chained || !continues_run);
+        self.run.push(event);
+        if !may_be_skipped || self.run.len() == RUN_LIMIT { self.place_run() } else { Ok(()) }
+    }
+
+    fn is_rooted(&mut self, event: &Event) -> Result<bool> {
+        Ok(!event.prev_events().is_empty() && self.engine.derive(World::Settled, event)?.is_some())
+    }
+
+    fn skip_run(&mut self) -> Result<()> {
+        for event in std::mem::take(&mut self.run) {
+            if self.engine.ledger.standing(event.index)?.is_rejected() {
+                self.rejected += 1;
+            } else {
+                self.skipped.extend(event.entry().map(|entry| (entry.slot, Some(entry))));
+            }
+        }
+        Ok(())
+    }
+
+    fn place_run(&mut self) -> Result<()> {
+        std::mem::take(&mut self.run).iter().try_for_each(|event| self.place(event))
+    }
+
+    fn place(&mut self, event: &Event) -> Result<()> {
+        let engine = &mut self.engine;
+        let derived = engine.derive(World::Settled, event)?.filter(|_| self.skipped.is_empty());
+        let is_first = engine.progress.log_end == LogIndex::MIN;
+        let basis = match derived.filter(|_| !is_first) {
+            Some(basis) => basis,
+            None => {
+                let so_far =
+                    engine.edit_state(engine.progress.state, std::mem::take(&mut self.skipped))?;
+                if is_first {
+                    engine.begin_stay(event, so_far)?;
+                }
+                engine.progress.state = so_far;
+                engine.progress.horizon = engine.progress.horizon.max(event.depth());
+                *engine.heads = Heads::default();
+                engine.behind.clear();
+                Basis::firm(so_far)
+            }
+        };
+        let judgement = engine.place(event, basis, Arrival::Pushed)?;
+        self.rejected += u64::from(judgement.verdict == Verdict::Rejected);
+        Ok(())
+    }
+
+    /// Writes out events and states, but nothing that would make the room appear.
+    pub(crate) fn commit(&mut self) -> Result<()> {
+        self.engine.ledger.commit().map(drop)
+    }
+
+    /// Makes the room appear, and gives its state and how many events were rejected.
+    pub(crate) fn finish(&mut self) -> Result<(State, u64)> {
+        self.place_run()?;
+        let engine = &mut self.engine;
+        let state = engine.progress.state;
+        engine.replace_audience(engine.servers_in(state)?, |_| OutboxIndex::default());
+        engine.announce()?;
+        engine.register();
+        engine.commit()?;
+        Ok((state, self.rejected))
+    }
+}

@@ -1,0 +1,165 @@
+//! Events that this server makes, and answers for delivering.
+
+use std::sync::Arc;
+
+use ruma::{
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
+    events::TimelineEventType,
+};
+use wade_graph::{
+    AuthEvents, Citations, Draft, Event, Graph, Identity, Lookup, RoomState, RoomVersion, Slot,
+    State, Verified,
+};
+use wade_store::rooms::ClientTransaction;
+
+use super::{Engine, intake::Arrival, judge::Basis};
+use crate::{Error, Result};
+
+pub(crate) fn create_event(
+    version: RoomVersion,
+    creator: &UserId,
+    mut content: CanonicalJsonObject,
+    now: MilliSecondsSinceUnixEpoch,
+    identity: &Identity,
+) -> Result<Verified> {
+    let rules = &version.rules().authorization;
+    content.insert("room_version".to_owned(), version.id().as_str().into());
+    content.remove("creator");
+    if !rules.use_room_create_sender {
+        content.insert("creator".to_owned(), creator.as_str().into());
+    }
+    let room_id =
+        (!rules.room_create_event_id_as_room_id).then(|| RoomId::new_v1(&identity.server_name));
+    let (sender, kind) = (creator.to_owned(), TimelineEventType::RoomCreate);
+    let draft = Draft { sender, kind, state_key: Some(String::new()), content };
+    let citations =
+        Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts: now };
+    Ok(draft.sign(version, room_id.as_deref(), &citations, identity)?)
+}
+
+impl Engine {
+    /// Fills an empty room with its first events.
+    pub(crate) fn found(
+        &mut self,
+        create: Verified,
+        drafts: &[Draft],
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<()> {
+        self.check_cited(&create, &[])??;
+        let create = self.hold(create)?;
+        self.begin_stay(&create, State::EMPTY)?;
+        self.place(&create, Basis::firm(State::EMPTY), Arrival::Pushed)?;
+        self.announce()?;
+        drafts.iter().try_for_each(|draft| self.send(draft, None, now).map(drop))
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        draft: &Draft,
+        transaction: Option<ClientTransaction>,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<OwnedEventId> {
+        let room = self.archive().number;
+        if let Some(transaction) = &transaction {
+            let made = match self.transactions.get(transaction) {
+                Some(&index) => Some(index),
+                None => self.archive().store.event_of_transaction(room, transaction)?,
+            };
+            if let Some(index) = made {
+                return Ok(self.ledger.event(index)?.id().to_owned());
+            }
+        }
+        let event = self.build(draft, now)?;
+        let event = self.admit(event)?;
+        if let Some(transaction) = transaction {
+            self.transactions.insert(transaction.clone(), event.index);
+            self.ledger.batch.add_transaction(room, event.index, transaction);
+        }
+        Ok(event.id().to_owned())
+    }
+
+    pub(crate) fn build(
+        &mut self,
+        draft: &Draft,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<Verified> {
+        if draft.kind == TimelineEventType::RoomCreate {
+            return Err(wade_graph::Unauthorized("a room is created only once".to_owned()).into());
+        }
+        let world = self.world();
+        let (mut parents, mut states) = (Vec::new(), Vec::new());
+        for index in self.heads.to_cite() {
+            states.extend(world.judgement(&self.ledger.standing(index)?).map(|(j, _)| j.after));
+            parents.push(self.ledger.event(index)?);
+        }
+        let before = self.resolve(states)?;
+        let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
+        let slots = draft.auth_slots(self.version)?;
+        let cited = self.auth_events_in(world.knowing(source), &slots)?;
+
+        let is_implied = |event: &Event| {
+            self.version.rules().authorization.room_create_event_id_as_room_id
+                && *event.kind() == TimelineEventType::RoomCreate
+        };
+        let citations = Citations {
+            prev_events: parents.iter().map(|parent| parent.id().to_owned()).collect(),
+            auth_events: cited
+                .iter()
+                .filter(|e| !is_implied(e))
+                .map(|e| e.id().to_owned())
+                .collect(),
+            depth: parents.iter().map(|parent| parent.depth()).max().unwrap_or(0) + 1,
+            origin_server_ts: now,
+        };
+        let event =
+            draft.sign(self.version, Some(&self.archive().id), &citations, &self.identity)?;
+
+        // The current state has the last word, even if it is provisional (ruling 5). If only the
+        // confirmed state objects, the user may well be right, and we cannot know yet.
+        let current = self.auth_events_in(self.state(), &slots);
+        current?.check(self.version, &event)?;
+        match cited.check_cited(self.version, &event) {
+            Err(_) if self.partial.is_some() => Err(Error::PartialState),
+            checked => Ok(checked.map(|()| event)?),
+        }
+    }
+
+    /// An event must not cite less than it should merely because we do not know of it.
+    fn auth_events_in(&self, state: RoomState, slots: &[Slot]) -> Result<AuthEvents> {
+        let event = |&slot| match state.lookup(&self.ledger, slot) {
+            Ok(Lookup::Found(entry)) => Some(self.ledger.event(entry.event)),
+            Ok(Lookup::Absent) => None,
+            Ok(Lookup::Unknown) => Some(Err(Error::PartialState)),
+            Err(error) => Some(Err(error)),
+        };
+        slots.iter().filter_map(event).collect()
+    }
+
+    /// Accepts an event at once and queues it for delivery, or refuses it and changes nothing.
+    pub(crate) fn admit(&mut self, event: Verified) -> Result<Arc<Event>> {
+        let world = self.world();
+        if let Some((index, standing)) = self.ledger.find_standing(event.id())?
+            && world.judgement(&standing).is_some()
+            && !world.rejects(&standing)
+        {
+            return self.ledger.event(index);
+        }
+        if self.partial.is_some() && event.sender().server_name() != self.identity.server_name {
+            return Err(Error::PartialState);
+        }
+        let auth = self.held_authorizers(&event)?;
+        let Some(basis) = self.derive(world, &event)? else {
+            return Err(Error::invalid("the event follows events that this server does not have"));
+        };
+        self.check_cited(&event, &auth)??;
+        self.check_at(world, &event, &auth, basis.state)??;
+        if basis.state != self.progress.state {
+            self.check_at(world, &event, &auth, self.progress.state)??;
+        }
+        let event = self.hold(event)?;
+        self.place(&event, basis, Arrival::Pushed)?;
+        self.push_out(&event)?;
+        self.announce()?;
+        Ok(event)
+    }
+}

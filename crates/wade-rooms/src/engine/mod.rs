@@ -1,0 +1,202 @@
+//! The logic of one room. It has no clock, socket or task: it is called, and then told to commit.
+//!
+//! Follow a peer's event through [`intake`], [`hold`], [`judge`] and [`place`]. Our own users'
+//! start in [`local`]. A stay begins in [`join`] and turns full in [`settle`].
+
+mod announce;
+mod heads;
+mod history;
+mod hold;
+mod intake;
+mod join;
+mod judge;
+mod ledger;
+mod loader;
+mod local;
+mod note;
+mod pending;
+mod place;
+mod settle;
+mod speakers;
+
+use std::{collections::HashMap, sync::Arc};
+
+use ruma::OwnedUserId;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Edits, EventIndex, Identity, Prefix, RoomState, RoomVersion, State};
+use wade_store::{
+    StreamPosition,
+    rooms::{ClientTransaction, LogIndex, Mark, OutboxIndex},
+};
+
+use self::{
+    heads::{Behind, Heads},
+    join::PartialJoin,
+    judge::World,
+    ledger::Ledger,
+    note::Note,
+    pending::Pending,
+    settle::Settling,
+    speakers::Speakers,
+};
+pub(crate) use self::{history::gap_note, loader::Loader, local::create_event};
+pub use self::{
+    history::{Backfilled, Gap},
+    intake::Arrival,
+    join::Members,
+};
+use crate::{Audience, Result, Resync, Status, archive::Archive};
+
+pub(crate) struct Engine {
+    version: RoomVersion,
+    identity: Arc<Identity>,
+    ledger: Ledger,
+
+    progress: Note<Progress>,
+    heads: Note<Heads>,
+    behind: Note<Behind>,
+    /// `Some` exactly while the state is partial.
+    partial: Note<Option<PartialJoin>>,
+    gaps: HashMap<u32, Note<Gap>>,
+    audience: Audience,
+    pending: Pending,
+
+    /// What can be worked out again after a restart.
+    settling: Option<Settling>,
+    resync: Option<Resync>,
+    speakers: Speakers,
+    resolutions: HashMap<Vec<State>, State>,
+    local_members: u32,
+
+    /// The last mark that was committed, and the state that memberships and audience reflect.
+    marked: (StreamPosition, Mark),
+    announced: RoomState,
+    /// What this commit brings.
+    concerned: Vec<OwnedUserId>,
+    transactions: HashMap<ClientTransaction, EventIndex>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    /// The resolution of the heads' states.
+    state: State,
+    log_end: LogIndex,
+    outbox_end: OutboxIndex,
+    horizon: u64,
+}
+
+impl Engine {
+    /// Picks up where the last commit left off. A room with no commits yet is empty.
+    pub(crate) fn load(archive: Archive, identity: Arc<Identity>) -> Result<Self> {
+        let (store, room) = (&archive.store, archive.number);
+        let progress: Note<Progress> = Note::load(&archive, "progress")?;
+        let partial: Note<Option<PartialJoin>> = Note::load(&archive, "partial join")?;
+        let state = World::of(&partial).knowing(progress.state);
+        let mark = Mark { log_end: progress.log_end, state };
+        let marked = store.mark(room, StreamPosition(u64::MAX))?;
+        let mut engine = Self {
+            version: archive.version,
+            heads: Note::load(&archive, "heads")?,
+            behind: Note::load(&archive, "behind")?,
+            gaps: HashMap::new(),
+            audience: store.audience(room)?.into_iter().collect(),
+            pending: store.pending(room)?.into_iter().collect(),
+            settling: None,
+            resync: None,
+            speakers: Speakers::forgotten(),
+            resolutions: HashMap::new(),
+            local_members: state.known_on(&archive, &identity.server_name)?.joined,
+            marked: marked.unwrap_or((StreamPosition::default(), mark)),
+            announced: state,
+            concerned: Vec::new(),
+            transactions: HashMap::new(),
+            progress,
+            partial,
+            identity,
+            ledger: Ledger::load(archive)?,
+        };
+        engine.resume_resync()?;
+        Ok(engine)
+    }
+
+    /// Lists a new room among the server's.
+    pub(crate) fn register(&mut self) {
+        let Archive { number, id, version, .. } = &self.ledger.archive;
+        self.ledger.batch.add_room(*number, id, *version);
+    }
+
+    pub(crate) fn archive(&self) -> &Archive {
+        &self.ledger.archive
+    }
+
+    pub(crate) fn identity(&self) -> &Arc<Identity> {
+        &self.identity
+    }
+
+    /// Whether there is more to do without any new input.
+    pub(crate) fn has_work(&self) -> bool {
+        self.pending.has_ready() || self.settling.as_ref().is_some_and(Settling::can_go_on)
+    }
+
+    pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
+        state.edited(&mut self.ledger, edits)
+    }
+
+    /// Returns once everything is on disk, with the users whose memberships changed.
+    pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
+        let mark = self.mark();
+        let is_news = mark != self.marked.1;
+        let Ledger { archive, batch, .. } = &mut self.ledger;
+        if is_news {
+            batch.add_mark(archive.number, mark);
+        }
+        self.progress.save(archive, batch);
+        self.heads.save(archive, batch);
+        self.behind.save(archive, batch);
+        self.partial.save(archive, batch);
+        self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
+        self.pending.save(archive.number, batch);
+
+        if let Some(position) = self.ledger.commit()?.filter(|_| is_news) {
+            self.marked = (position, mark);
+        }
+        self.transactions.clear();
+        Ok(std::mem::take(&mut self.concerned))
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let reference_state = self.partial.as_ref().map(|partial| partial.last_told);
+        Status {
+            position: self.marked.0,
+            state: self.state(),
+            log_end: self.progress.log_end,
+            local_members: self.local_members,
+            heads: self.heads.indexes().collect(),
+            horizon: self.progress.horizon,
+            outbox_end: self.progress.outbox_end,
+            audience: self.audience.clone(),
+            wants: self.pending.wants.clone(),
+            edges: self.pending.edges.clone(),
+            pending: self.pending.len(),
+            resync: self.resync.clone(),
+            reference_state: reference_state.unwrap_or(self.progress.state),
+        }
+    }
+
+    /// The world in which new events are judged.
+    fn world(&self) -> World {
+        World::of(&self.partial)
+    }
+
+    fn state(&self) -> RoomState {
+        self.world().knowing(self.progress.state)
+    }
+
+    fn mark(&self) -> Mark {
+        Mark { log_end: self.progress.log_end, state: self.state() }
+    }
+
+    fn local_prefix(&self) -> Prefix {
+        Prefix::server(&self.identity.server_name)
+    }
+}

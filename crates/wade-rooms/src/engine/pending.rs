@@ -1,0 +1,204 @@
+//! The events that wait for others, and what they wait for.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+
+use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
+use wade_graph::{Body, EventHash, Pdu, Verified};
+use wade_store::{
+    Batch,
+    rooms::{PendingRecord, RoomNumber},
+};
+
+use super::intake::Arrival;
+use crate::{Need, Want};
+
+/// With this many of its own pending, a server is told to wait.
+const PER_ORIGIN: usize = 20_000;
+/// With this many pending in all, so is every server that has more than a transaction's worth.
+const IN_ALL: usize = 200_000;
+const TRANSACTION: usize = 50;
+
+#[derive(Default)]
+pub(super) struct Pending {
+    events: HashMap<OwnedEventId, Waiting>,
+    by_origin: HashMap<OwnedServerName, usize>,
+    /// Who is to be looked at again when an event is held or placed.
+    waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
+    ready: VecDeque<OwnedEventId>,
+    /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
+    unsaved: Vec<OwnedEventId>,
+    obsolete: Vec<EventHash>,
+
+    pub(super) wants: imbl::OrdMap<OwnedEventId, Want>,
+    pub(super) edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+}
+
+pub(super) struct Waiting {
+    pub(super) event: std::sync::Arc<Verified>,
+    pub(super) origin: OwnedServerName,
+    pub(super) need: Need,
+    pub(super) arrival: Arrival,
+    is_ready: bool,
+    is_saved: bool,
+}
+
+impl Pending {
+    pub(super) fn len(&self) -> usize {
+        self.events.len()
+    }
+
+    pub(super) fn has_room_for(&self, origin: &ServerName) -> bool {
+        let limit = if self.len() < IN_ALL { PER_ORIGIN } else { TRANSACTION };
+        self.by_origin.get(origin).is_none_or(|&count| count < limit)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.len() >= IN_ALL
+    }
+
+    pub(super) fn get(&self, id: &EventId) -> Option<&Waiting> {
+        self.events.get(id)
+    }
+
+    pub(super) fn is_awaited(&self, id: &EventId) -> bool {
+        self.waiters.contains_key(id)
+    }
+
+    /// Adds an event, or improves on the copy that is waiting, and has it looked at.
+    pub(super) fn add(
+        &mut self,
+        event: Verified,
+        origin: &ServerName,
+        need: Need,
+        arrival: Arrival,
+    ) {
+        let id = event.id().to_owned();
+        let event = std::sync::Arc::new(event);
+        let waiting = self.events.entry(id.clone()).or_insert_with(|| {
+            *self.by_origin.entry(origin.to_owned()).or_default() += 1;
+            let (event, origin) = (event.clone(), origin.to_owned());
+            Waiting { event, origin, need, arrival, is_ready: false, is_saved: false }
+        });
+        if event.body() == Body::Intact {
+            waiting.event = event;
+        }
+        waiting.need = waiting.need.max(need);
+        if arrival == Arrival::Pushed {
+            waiting.arrival = arrival;
+            self.unsaved.push(id.clone());
+        }
+        self.wants.remove(&id);
+        self.look_again(&id);
+    }
+
+    pub(super) fn remove(&mut self, id: &EventId) {
+        let Some(waiting) = self.events.remove(id) else { return };
+        match self.by_origin.get_mut(&waiting.origin) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.by_origin.remove(&waiting.origin)),
+        }
+        self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
+        self.edges.remove(id);
+        self.stop_waiting(&waiting.event);
+    }
+
+    pub(super) fn clear(&mut self) {
+        let saved = self.events.values().filter(|waiting| waiting.is_saved);
+        let obsolete = saved.map(|w| w.event.hash()).chain(self.obsolete.drain(..)).collect();
+        *self = Self { obsolete, ..Self::default() };
+    }
+
+    /// Has `waiter` looked at again when `awaited` gets further.
+    pub(super) fn wait(&mut self, waiter: &EventId, awaited: &EventId) {
+        self.waiters.entry(awaited.to_owned()).or_default().insert(waiter.to_owned());
+    }
+
+    /// As [`Self::wait`], and sees to it that `awaited`, which is not held, does get further.
+    pub(super) fn want(&mut self, awaited: &EventId, want: Want) {
+        self.wait(&want.wanted_by, awaited);
+        if let Some(waiting) = self.events.get_mut(awaited) {
+            if waiting.need < want.need {
+                waiting.need = want.need;
+                self.look_again(awaited);
+            }
+        } else if self.wants.get(awaited).is_none_or(|known| known.need < want.need) {
+            self.wants.insert(awaited.to_owned(), want);
+        }
+    }
+
+    pub(super) fn stop_waiting(&mut self, waiter: &Pdu) {
+        for awaited in waiter.prev_events().iter().chain(waiter.auth_events()) {
+            let Some(waiters) = self.waiters.get_mut(awaited) else { continue };
+            waiters.remove(waiter.id());
+            if waiters.is_empty() {
+                self.waiters.remove(awaited);
+                self.wants.remove(awaited);
+            }
+        }
+    }
+
+    pub(super) fn held(&mut self, id: &EventId) {
+        self.wants.remove(id);
+        self.look_again(id);
+        self.wake_waiters(id);
+    }
+
+    pub(super) fn placed(&mut self, id: &EventId) {
+        self.remove(id);
+        self.wake_waiters(id);
+    }
+
+    fn wake_waiters(&mut self, id: &EventId) {
+        self.waiters.remove(id).iter().flatten().for_each(|waiter| self.look_again(waiter));
+    }
+
+    pub(super) fn look_again(&mut self, id: &EventId) {
+        if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
+            waiting.is_ready = true;
+            self.ready.push_back(id.to_owned());
+        }
+    }
+
+    pub(super) fn look_at_all(&mut self) {
+        let mut all: Vec<_> =
+            self.events.iter().map(|(id, w)| (w.event.depth(), id.clone())).collect();
+        all.sort_unstable();
+        all.iter().for_each(|(_, id)| self.look_again(id));
+    }
+
+    pub(super) fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub(super) fn next_ready(&mut self) -> Option<OwnedEventId> {
+        let id = self.ready.pop_front()?;
+        if let Some(waiting) = self.events.get_mut(&id) {
+            waiting.is_ready = false;
+        }
+        Some(id)
+    }
+
+    pub(super) fn save(&mut self, room: RoomNumber, batch: &mut Batch) {
+        self.obsolete.drain(..).for_each(|hash| batch.remove_pending(room, hash));
+        for id in self.unsaved.drain(..) {
+            if let Some(waiting) = self.events.get_mut(&id) {
+                waiting.is_saved = true;
+                batch.set_pending(room, &waiting.event, &waiting.origin);
+            }
+        }
+    }
+}
+
+impl FromIterator<PendingRecord> for Pending {
+    fn from_iter<I: IntoIterator<Item = PendingRecord>>(records: I) -> Self {
+        let mut records = Vec::from_iter(records);
+        records.sort_by_key(|record| record.event.depth());
+        let mut pending = Self::default();
+        for PendingRecord { event, origin } in records {
+            pending.add(event, &origin, Need::Parent, Arrival::Pushed);
+        }
+        pending.unsaved.clear();
+        pending.events.values_mut().for_each(|waiting| waiting.is_saved = true);
+        pending
+    }
+}

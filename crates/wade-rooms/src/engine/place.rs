@@ -1,0 +1,109 @@
+//! Giving an event its place: a judgement, a row in the log, and perhaps a say in the state.
+
+use wade_graph::{Event, EventIndex};
+use wade_store::rooms::{Display, Judgement, LogRow, Verdict};
+
+use super::{
+    Engine,
+    heads::{Author, Predecessors},
+    intake::Arrival,
+    judge::{Basis, World},
+    speakers::Turn,
+};
+use crate::Result;
+
+impl Engine {
+    pub(super) fn place(
+        &mut self,
+        event: &Event,
+        basis: Basis,
+        arrival: Arrival,
+    ) -> Result<Judgement> {
+        let world = self.world();
+        let judgement = self.judge(world, event, basis)?;
+        let display = match judgement.verdict {
+            Verdict::Accepted if !self.soft_fails(event, judgement)? => {
+                self.display(event, arrival)
+            }
+            _ => Display::Hidden,
+        };
+        if self.append(event.index, display)? == Display::Live {
+            self.speakers.shown(event);
+        }
+        if judgement.verdict == Verdict::Accepted {
+            self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;
+            self.confirm(event)?;
+        }
+        self.pending.placed(event.id());
+        Ok(judgement)
+    }
+
+    /// Check 6. Under partial state it is skipped, since a false ban would hide events for good.
+    fn soft_fails(&mut self, event: &Event, judgement: Judgement) -> Result<bool> {
+        let current = self.progress.state;
+        Ok(self.world() == World::Settled
+            && current != judgement.before
+            && self.check_at(World::Settled, event, &event.auth, current)?.is_err())
+    }
+
+    /// An event that follows its parents is in order. The rest is about those that may not.
+    fn display(&self, event: &Event, arrival: Arrival) -> Display {
+        let is_old = event.depth() < self.progress.horizon;
+        let is_behind = self.behind.contains(&event.hash());
+        match self.speakers.turn(event) {
+            // Backfill will show it where it belongs.
+            _ if self.precedes_join(event) => Display::Hidden,
+            Turn::Overtaken => Display::Quiet,
+            _ if is_behind || is_old && arrival == Arrival::Fetched => Display::Quiet,
+            Turn::Unknown if is_old => Display::Quiet,
+            Turn::InOrder | Turn::Unknown => Display::Live,
+        }
+    }
+
+    /// Adds a row to the log, and says how it is shown: no event is shown twice (ruling 6).
+    fn append(&mut self, event: EventIndex, display: Display) -> Result<Display> {
+        let earlier = self.row_of(event)?;
+        let display = match earlier.map(|row| row.display) {
+            None => display,
+            Some(Display::Hidden) => display.min(Display::Quiet),
+            Some(Display::Quiet | Display::Live) => Display::Hidden,
+        };
+        let place = self.progress.log_end;
+        self.progress.log_end = place.next();
+        self.ledger.set_log_row(LogRow { place, event, display, state: self.state() });
+        if earlier.is_none_or(|row| row.display == Display::Hidden) {
+            self.ledger.amend(event, |standing| standing.place = Some(place))?;
+        }
+        Ok(display)
+    }
+
+    /// The row that decides whether the event is shown.
+    pub(super) fn row_of(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
+        let place = self.ledger.standing(event)?.place;
+        Ok(place.map(|place| self.ledger.log_row(place)).transpose()?.flatten())
+    }
+
+    fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
+        let world = self.world();
+        let predecessors = Predecessors::of(&mut self.ledger, world, event, |_| true)?;
+        if !predecessors.unplaced.is_empty() {
+            self.behind.extend(&predecessors.unplaced);
+        }
+        self.heads.supersede(&predecessors);
+        if !self.behind.contains(&event.hash()) {
+            let author = self.author(event);
+            self.heads.add(event.index, after, author, &predecessors);
+        }
+        self.progress.state = self.resolve(self.heads.states())?;
+        Ok(())
+    }
+
+    pub(super) fn author(&self, event: &Event) -> Author {
+        let is_ours = event.sender().server_name() == self.identity.server_name;
+        if is_ours && event.depth() >= self.progress.horizon {
+            Author::Ours
+        } else {
+            Author::Theirs
+        }
+    }
+}

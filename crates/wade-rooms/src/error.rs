@@ -1,0 +1,35 @@
+//! Why a room did not do what was asked. Each case calls for a different response.
+
+use ruma::OwnedEventId;
+use wade_graph::{Malformed, Unauthorized};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Unauthorized(#[from] Unauthorized),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// The request makes no sense for this room.
+    #[error("{0}")]
+    Invalid(String),
+    /// Not a refusal: ask again once the room has full state.
+    #[error("this needs the room's full state, which has not arrived yet")]
+    PartialState,
+    /// Not a refusal: ask again once the room has that event.
+    #[error("the room does not have {0}")]
+    Lacks(OwnedEventId),
+    /// Too many of this server's events are pending already. None of these was taken.
+    #[error("too many events are waiting for others")]
+    Busy,
+    /// Nothing is acknowledged.
+    #[error(transparent)]
+    Store(#[from] wade_store::Error),
+}
+
+impl Error {
+    pub(crate) fn invalid(why: impl ToString) -> Self {
+        Self::Invalid(why.to_string())
+    }
+}

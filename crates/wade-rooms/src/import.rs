@@ -1,0 +1,111 @@
+//! Loading a room's events from the operator's file.
+
+use std::sync::Arc;
+
+use ruma::{OwnedRoomId, events::TimelineEventType};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use wade_graph::{Identity, Prefix, RoomVersion, Unverified};
+use wade_store::{Batch, Store};
+
+use crate::{
+    Error, Result,
+    archive::Archive,
+    engine::{Engine, Loader},
+};
+
+const EVENTS_PER_COMMIT: u64 = 10_000;
+
+/// An import into a stopped server. It blocks.
+///
+/// The create event comes first, and every event after its auth events. An event whose parents
+/// are all in the file takes its state from them; any other is taken to follow everything before
+/// it, which is how a room is loaded without its old messages. Formats, content hashes and the
+/// authorization rules are checked. Signatures are not: the keys may be long gone, and the
+/// operator vouches for the file.
+pub struct Import {
+    loader: Loader,
+    archive: Archive,
+    events: u64,
+}
+
+#[derive(Debug)]
+pub struct Imported {
+    pub room_id: OwnedRoomId,
+    pub events: u64,
+    pub rejected: u64,
+    pub joined_members: u32,
+}
+
+impl Import {
+    /// Loads `events`, one JSON object each. The room appears only if all of them could be read.
+    /// An error comes with the number of the event that caused it, counting from one.
+    pub fn run(
+        store: Store,
+        identity: Arc<Identity>,
+        mut events: impl Iterator<Item = Result<String>>,
+    ) -> Result<Imported, (u64, Error)> {
+        let first = events.next().unwrap_or_else(|| Err(Error::invalid("there are no events")));
+        let begun = first.and_then(|json| Ok((Self::begin(store, identity, &json)?, json)));
+        let (mut import, first) = begun.map_err(|error| (1, error))?;
+
+        let outcome = [Ok(first)].into_iter().chain(events).try_for_each(|json| {
+            import.events += 1;
+            import.add(&json?)
+        });
+        outcome.and_then(|()| import.finish()).map_err(|error| {
+            let mut batch = Batch::default();
+            batch.erase_unannounced_room(import.archive.number);
+            // If this fails too, what is left belongs to no room and harms none.
+            let _ = import.archive.store.commit_blocking(batch);
+            (import.events, error)
+        })
+    }
+
+    fn begin(store: Store, identity: Arc<Identity>, create: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Create {
+            #[serde(rename = "type")]
+            kind: TimelineEventType,
+            content: Content,
+        }
+        #[derive(Deserialize)]
+        struct Content {
+            room_version: Option<String>,
+        }
+        let Create { kind, content } = serde_json::from_str(create).map_err(Error::invalid)?;
+        if kind != TimelineEventType::RoomCreate {
+            return Err(Error::invalid("the first event must be the room's m.room.create"));
+        }
+        let version = content.room_version.as_deref().unwrap_or("1").parse();
+        let version = version.map_err(Error::invalid)?;
+        let id = parse(version, create)?.room_id().to_owned();
+        if store.rooms()?.iter().any(|room| room.id == id) {
+            return Err(Error::invalid(format!("this server already knows {id}")));
+        }
+        let number = store.unused_room_number()?;
+        let archive = Archive { number, id, version, store, caches: Arc::default() };
+        let loader = Loader::new(Engine::load(archive.clone(), identity)?);
+        Ok(Self { loader, archive, events: 0 })
+    }
+
+    fn add(&mut self, json: &str) -> Result<()> {
+        self.loader.add(parse(self.archive.version, json)?.vouch())?;
+        if self.events.is_multiple_of(EVENTS_PER_COMMIT) {
+            self.loader.commit()?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<Imported> {
+        let (state, rejected) = self.loader.finish()?;
+        let joined_members = state.tally(&self.archive, Prefix::MEMBERS)?.joined;
+        let room_id = self.archive.id.clone();
+        Ok(Imported { room_id, events: self.events, rejected, joined_members })
+    }
+}
+
+fn parse(version: RoomVersion, json: &str) -> Result<Unverified> {
+    let json: &RawValue = serde_json::from_str(json).map_err(Error::invalid)?;
+    Ok(Unverified::parse(version, json)?)
+}

@@ -1,0 +1,48 @@
+//! Rooms: one writer for each, and the views that readers use.
+//!
+//! This crate decides what a room holds, what its state is and what clients are shown. It never
+//! knows HTTP or a peer's address: it says what it lacks, and is given events and states.
+//!
+//! - [`Rooms`] finds, creates and imports rooms.
+//! - A [`Room`] takes changes. Each returns once it is on disk, and changes that arrive together
+//!   share a commit.
+//! - Its [`Status`] is what the last commit left: the state, what is to be delivered, and what
+//!   must be fetched.
+//! - A [`View`] reads what is on disk, and never waits for the writer.
+//!
+//! # How far an event has come
+//!
+//! 1. *Pending*: verified, but waiting for auth events or parents.
+//! 2. *Held*: stored with its whole auth chain. If it goes no further it is an outlier.
+//! 3. *Placed*: judged against the state before it, and given a row in the room's log. During
+//!    partial state that judgement is *provisional*; under full state it is *settled*.
+//!
+//! An event's state comes from its parents, except at an *edge*: an event from before our join,
+//! whose parents we do not follow. There a peer must tell us the state.
+
+mod archive;
+mod audience;
+mod engine;
+mod error;
+mod import;
+mod news;
+mod room;
+mod rooms;
+mod status;
+mod view;
+mod writer;
+
+pub use wade_store::rooms::{
+    ClientTransaction, Display, LogIndex, Mark, MembershipRecord, OutboxIndex, Outside,
+};
+
+pub use self::{
+    audience::Audience,
+    engine::{Arrival, Backfilled, Gap, Members},
+    error::{Error, Result},
+    import::{Import, Imported},
+    room::{JoinAnswer, Room, Telling},
+    rooms::Rooms,
+    status::{Need, Resync, Status, Want},
+    view::{LogEntry, Shown, View},
+};

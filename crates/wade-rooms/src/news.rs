@@ -1,0 +1,71 @@
+//! Waking only those whom a commit concerns.
+
+use std::collections::{HashMap, HashSet};
+
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
+use tokio::sync::{Notify, watch};
+use wade_store::StreamPosition;
+
+use crate::Status;
+
+#[derive(Default)]
+pub(crate) struct News {
+    /// When each local user's memberships last changed.
+    users: Mutex<HashMap<OwnedUserId, watch::Sender<StreamPosition>>>,
+    pub(crate) deliveries: Attention,
+    pub(crate) fetches: Attention,
+}
+
+impl News {
+    /// Tells those who wait that a room's status is no longer `before`.
+    pub(crate) fn report(
+        &self,
+        room: &RoomId,
+        before: Option<&Status>,
+        now: &Status,
+        concerned: &[OwnedUserId],
+    ) {
+        concerned.iter().for_each(|user| self.membership_changed(user, now.position));
+        // A change of state may have changed the audience or the ACL.
+        if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
+            self.deliveries.draw(room);
+        }
+        if !now.wants.is_empty() || !now.edges.is_empty() || now.resync.is_some() {
+            self.fetches.draw(room);
+        }
+    }
+
+    pub(crate) fn membership_changed(&self, user: &UserId, position: StreamPosition) {
+        self.of(user).send_modify(|last| *last = position.max(*last));
+    }
+
+    pub(crate) fn of(&self, user: &UserId) -> watch::Sender<StreamPosition> {
+        self.users.lock().entry(user.to_owned()).or_default().clone()
+    }
+}
+
+/// The rooms that one worker should look at. A room is listed once however often it asks, so
+/// this is bounded, and nothing is lost when the worker lags.
+#[derive(Default)]
+pub(crate) struct Attention {
+    rooms: Mutex<HashSet<OwnedRoomId>>,
+    added: Notify,
+}
+
+impl Attention {
+    pub(crate) fn draw(&self, room: &RoomId) {
+        self.rooms.lock().insert(room.to_owned());
+        self.added.notify_one();
+    }
+
+    pub(crate) async fn take(&self) -> HashSet<OwnedRoomId> {
+        loop {
+            let rooms = std::mem::take(&mut *self.rooms.lock());
+            if !rooms.is_empty() {
+                return rooms;
+            }
+            self.added.notified().await;
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! The handle through which a room is changed and read.
+
+use std::sync::Arc;
+
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
+use tokio::sync::watch;
+use wade_graph::{Draft, Edits, Event, EventHash, FullState, RoomVersion, State, Verified};
+use wade_store::rooms::ClientTransaction;
+
+use crate::{
+    Arrival, Backfilled, Error, Members, Result, Status, View,
+    archive::Archive,
+    engine::Engine,
+    news::News,
+    writer::{Queue, Writer},
+};
+
+/// How many entries of a large state are written in one turn, so that live events pass between.
+const ENTRIES_PER_TURN: usize = 16_384;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Room {
+    archive: Arc<Archive>,
+    writer: Queue,
+    status: watch::Receiver<Status>,
+}
+
+/// A resident's answer to `send_join`, whose events have been given to [`Room::hold`].
+pub struct JoinAnswer {
+    pub join: Verified,
+    pub resident: OwnedServerName,
+    /// The state before the join.
+    pub state: Vec<EventHash>,
+    pub members: Members,
+}
+
+/// What came of telling a room a state.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Telling {
+    Told,
+    /// Nothing changed, because the room must hold these events first.
+    Lacks(Vec<EventHash>),
+    /// As `Lacks`, but so many that the whole state is better fetched.
+    LacksMany,
+}
+
+impl Room {
+    pub(crate) fn start(engine: Engine, news: Arc<News>) -> Self {
+        let archive = Arc::new(engine.archive().clone());
+        let (writer, status) = Writer::spawn(engine, news);
+        Self { archive, writer, status }
+    }
+
+    pub fn id(&self) -> &RoomId {
+        &self.archive.id
+    }
+
+    pub fn version(&self) -> RoomVersion {
+        self.archive.version
+    }
+
+    pub fn status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    /// Follows the status, which is renewed after every commit.
+    pub fn watch(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
+    /// Waits for full state, without a deadline.
+    pub async fn full_state(&self) -> FullState {
+        loop {
+            if let Some(state) = self.until(|status| !status.state.is_partial()).await.state.full()
+            {
+                return state;
+            }
+        }
+    }
+
+    /// Waits for a status of which `holds` is true.
+    pub async fn until(&self, holds: impl FnMut(&Status) -> bool) -> Status {
+        let status = self.watch().wait_for(holds).await.map(|status| status.clone());
+        match status {
+            Ok(status) => status,
+            // The writer ends only with the runtime.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// A view for a thread that may block.
+    pub fn view(&self) -> View {
+        View::new(self.archive.clone(), self.status())
+    }
+
+    /// Runs `read` away from the async threads.
+    pub async fn read<T: Send + 'static, E: From<wade_store::Error> + Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, E> {
+        let view = self.view();
+        self.archive.store.read(move |_| read(&view)).await
+    }
+
+    pub(crate) fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    /// Makes, saves and queues for delivery an event of one of our own users. A transaction that
+    /// has been seen before gives the event that it made then.
+    pub async fn send(
+        &self,
+        draft: Draft,
+        transaction: Option<ClientTransaction>,
+    ) -> Result<OwnedEventId> {
+        let now = MilliSecondsSinceUnixEpoch::now;
+        self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
+    }
+
+    /// Makes an authorized event and does not save it: a template for a peer, or an invite that
+    /// the invited server must sign first. It carries our signature, whoever the sender is.
+    pub async fn build(&self, draft: Draft) -> Result<Verified> {
+        self.writer
+            .call(move |engine| engine.build(&draft, MilliSecondsSinceUnixEpoch::now()))
+            .await
+    }
+
+    /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
+    /// changes nothing. Admitting it again is harmless.
+    pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
+        self.writer.call(move |engine| engine.admit(event)).await
+    }
+
+    /// Takes events from a peer. Those that must wait for others show up in [`Status::wants`].
+    /// A rejected event is not an error.
+    pub async fn receive(
+        &self,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+        arrival: Arrival,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.receive(events, &origin, arrival)).await
+    }
+
+    /// Stores events as outliers, in any order, and gives back those whose auth events are
+    /// neither held nor among them. Live events wait meanwhile, so give about a thousand at most.
+    pub async fn hold(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
+        self.writer.call(move |engine| engine.hold_all(events)).await
+    }
+
+    /// Begins a stay in the room. If one of our users is in it already, the join is instead
+    /// received like any event, and may still be pending when this returns.
+    pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
+        let JoinAnswer { join, resident, state, members } = answer;
+        let state = match self.make_state(State::EMPTY, state).await? {
+            Ok(state) => state,
+            Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
+        };
+        self.writer.call(move |engine| engine.join(join, resident, state, members)).await
+    }
+
+    /// Takes a peer's word for the state before `event`, which must be held: an edge, or an event
+    /// whose parent nobody serves. Events in that state that are rejected are left out.
+    pub async fn tell(&self, event: &EventId, state: Vec<EventHash>) -> Result<Telling> {
+        let (event, reference) = (event.to_owned(), self.status.borrow().reference_state);
+        match self.make_state(reference, state).await? {
+            Ok(state) => self.writer.call(move |engine| engine.tell(&event, state)).await?,
+            Err(lacking) => return Ok(lacking),
+        }
+        Ok(Telling::Told)
+    }
+
+    /// Lets the room turn full without an edge whose state nobody will tell. The edge and its
+    /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
+    pub async fn set_aside(&self, edge: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.set_aside(&edge)).await
+    }
+
+    /// Extends a stay's history with those of the held `events` that continue it.
+    pub async fn backfill(&self, stay: u32, events: Vec<OwnedEventId>) -> Result<Backfilled> {
+        self.writer.call(move |engine| engine.backfill(stay, &events)).await
+    }
+
+    /// The state that consists of `events`, sharing all it can with `reference`.
+    async fn make_state(
+        &self,
+        reference: State,
+        events: Vec<EventHash>,
+    ) -> Result<Result<State, Telling>> {
+        let mut edits = match self.read(move |view| view.edits_towards(reference, events)).await? {
+            Ok(edits) => edits.into_iter(),
+            Err(lacking) => return Ok(Err(lacking)),
+        };
+        let mut state = reference;
+        while edits.len() > 0 {
+            let some: Edits = edits.by_ref().take(ENTRIES_PER_TURN).collect();
+            state = self.writer.call(move |engine| engine.edit_state(state, some)).await?;
+        }
+        Ok(Ok(state))
+    }
+}

@@ -1,0 +1,213 @@
+//! All the rooms of this server.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures_util::{FutureExt, future::select_all};
+use parking_lot::RwLock;
+use ruma::{
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
+    UserId, events::AnyStrippedStateEvent, serde::Raw,
+};
+use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
+use wade_store::{
+    Batch, Store, StreamPosition,
+    rooms::{Outside, RoomNumber, RoomRecord},
+};
+
+use crate::{
+    Error, Result, Room,
+    archive::{Archive, Caches},
+    engine::{Engine, create_event},
+    news::{Attention, News},
+};
+
+/// Cheap to clone. Which rooms a user has to do with is [`Store::memberships`].
+#[derive(Clone)]
+pub struct Rooms(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    identity: Arc<Identity>,
+    caches: Arc<Caches>,
+    news: Arc<News>,
+    /// More than one for an ID only if a resident lied about the version.
+    by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
+    by_number: RwLock<HashMap<RoomNumber, Room>>,
+    /// Held while a room is added, so that two never take one number or one ID.
+    adding: parking_lot::Mutex<()>,
+}
+
+impl Rooms {
+    /// Loads every room, which costs time in proportion to its servers and pending events.
+    pub async fn open(store: Store, identity: Arc<Identity>) -> Result<Self> {
+        let rooms = Self(Arc::new(Shared {
+            store,
+            identity,
+            caches: Arc::default(),
+            news: Arc::default(),
+            by_id: RwLock::default(),
+            by_number: RwLock::default(),
+            adding: parking_lot::Mutex::default(),
+        }));
+        let load = |rooms: &Shared| {
+            rooms.store.rooms()?.into_iter().try_for_each(|RoomRecord { number, id, version }| {
+                let archive = rooms.archive(number, id, version);
+                rooms.start(Engine::load(archive, rooms.identity.clone())?, &[]);
+                Ok(())
+            })
+        };
+        rooms.blocking(load).await?;
+        Ok(rooms)
+    }
+
+    /// A room that was created, imported or joined here, even if all our users have left it.
+    pub fn get(&self, id: &RoomId) -> Option<Room> {
+        self.0.by_id.read().get(id)?.iter().find(|room| is_established(room)).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Room> {
+        self.0.by_number.read().values().filter(|room| is_established(room)).cloned().collect()
+    }
+
+    /// The rooms that may hold `event`: nearly always one or none.
+    pub async fn with_event(&self, event: &EventId) -> Result<Vec<Room>> {
+        let Some(hash) = EventHash::of(event) else { return Ok(Vec::new()) };
+        let numbers = self.0.store.read(move |store| store.rooms_with_event(hash)).await?;
+        let rooms = self.0.by_number.read();
+        Ok(numbers
+            .iter()
+            .filter_map(|n| rooms.get(n))
+            .filter(|r| is_established(r))
+            .cloned()
+            .collect())
+    }
+
+    /// Creates a room, with `drafts` after the create event, or fails and leaves no trace.
+    /// `room_version` and `creator` are added to `content` as the version requires.
+    pub async fn create(
+        &self,
+        version: RoomVersion,
+        creator: OwnedUserId,
+        content: CanonicalJsonObject,
+        drafts: Vec<Draft>,
+    ) -> Result<Room> {
+        self.blocking(move |rooms| {
+            let _adding = rooms.adding.lock();
+            let mut now = MilliSecondsSinceUnixEpoch::now();
+            // From version 12, equal create events within a millisecond would be one room.
+            let create = loop {
+                let create =
+                    create_event(version, &creator, content.clone(), now, &rooms.identity)?;
+                if !rooms.by_id.read().contains_key(create.room_id()) {
+                    break create;
+                }
+                now.0 += ruma::uint!(1);
+            };
+            let mut engine = rooms.add(create.room_id(), version)?;
+            engine.found(create, &drafts, now)?;
+            let concerned = engine.commit()?;
+            Ok(rooms.start(engine, &concerned))
+        })
+        .await
+    }
+
+    /// The room to [hold](Room::hold) a resident's answer in and to [join](Room::join). Until
+    /// that succeeds, nobody else can find it.
+    pub async fn prepare(&self, id: &RoomId, version: RoomVersion) -> Result<Room> {
+        if self.get(id).is_some_and(|room| room.version() != version) {
+            return Err(Error::invalid(format!("the room is not of version {}", version.id())));
+        }
+        let id = id.to_owned();
+        self.blocking(move |rooms| {
+            let _adding = rooms.adding.lock();
+            let attempts = rooms.by_id.read().get(&id).cloned().unwrap_or_default();
+            if let Some(room) = attempts.into_iter().find(|room| room.version() == version) {
+                return Ok(room);
+            }
+            let mut engine = rooms.add(&id, version)?;
+            engine.commit()?;
+            Ok(rooms.start(engine, &[]))
+        })
+        .await
+    }
+
+    /// Records a member event about one of our users that does not come through the room's
+    /// graph: an invite, a knock, or the end of either. It cannot end a join.
+    pub async fn record_outside(
+        &self,
+        pdu: &Pdu,
+        stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
+    ) -> Result<()> {
+        let membership = pdu.membership().filter(|&membership| membership != Membership::Join);
+        let user = pdu.target().filter(|user| user.server_name() == self.0.identity.server_name);
+        let (Some(membership), Some(user)) = (membership, user) else {
+            return Err(Error::invalid("that is not an invite, knock or leave of a user here"));
+        };
+        let outside = Outside { pdu: pdu.json().to_owned(), stripped_state };
+        let mut batch = Batch::default();
+        batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
+        // On a thread of its own, so that the user is woken even if the caller goes away.
+        let user = user.to_owned();
+        self.blocking(move |rooms| {
+            rooms.news.membership_changed(&user, rooms.store.commit_blocking(batch)?);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until, after `since`, one of `rooms` or one of `user`'s memberships has changed.
+    pub async fn changed(&self, user: &UserId, rooms: &[Room], since: StreamPosition) {
+        let mut memberships = self.0.news.of(user).subscribe();
+        let own = memberships.wait_for(|&position| position > since).map(drop).boxed();
+        let rooms = rooms.iter().map(|room| room.until(|status| status.position > since));
+        select_all(rooms.map(|changed| changed.map(drop).boxed()).chain([own])).await;
+    }
+
+    /// Waits for rooms whose outbox or audience may have changed. For one caller only.
+    /// Every room is reported once at the start.
+    pub async fn awaiting_delivery(&self) -> Vec<Room> {
+        self.attend(&self.0.news.deliveries).await
+    }
+
+    /// Waits for rooms that have wants, edges or partial state. For one caller only.
+    pub async fn awaiting_fetches(&self) -> Vec<Room> {
+        self.attend(&self.0.news.fetches).await
+    }
+
+    async fn attend(&self, attention: &Attention) -> Vec<Room> {
+        attention.take().await.iter().filter_map(|id| self.get(id)).collect()
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let shared = self.0.clone();
+        self.0.store.read(move |_| work(&shared)).await
+    }
+}
+
+impl Shared {
+    fn archive(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> Archive {
+        Archive { number, id, version, store: self.store.clone(), caches: self.caches.clone() }
+    }
+
+    fn add(&self, id: &RoomId, version: RoomVersion) -> Result<Engine> {
+        let archive = self.archive(self.store.unused_room_number()?, id.to_owned(), version);
+        let mut engine = Engine::load(archive, self.identity.clone())?;
+        engine.register();
+        Ok(engine)
+    }
+
+    fn start(&self, engine: Engine, concerned: &[OwnedUserId]) -> Room {
+        let room = Room::start(engine, self.news.clone());
+        self.by_number.write().insert(room.archive().number, room.clone());
+        self.by_id.write().entry(room.id().to_owned()).or_default().push(room.clone());
+        self.news.report(room.id(), None, &room.status(), concerned);
+        room
+    }
+}
+
+fn is_established(room: &Room) -> bool {
+    room.watch().borrow().is_established()
+}

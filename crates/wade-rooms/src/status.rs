@@ -1,0 +1,78 @@
+//! What a room's last commit left, for everyone who waits on the room.
+
+use ruma::{OwnedEventId, OwnedServerName};
+use wade_graph::{EventIndex, RoomState, State};
+use wade_store::{
+    StreamPosition,
+    rooms::{LogIndex, OutboxIndex},
+};
+
+use crate::Audience;
+
+/// Cloning it costs time in proportion to the heads and nothing else.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// The last commit that changed what clients see.
+    pub position: StreamPosition,
+    pub state: RoomState,
+    pub log_end: LogIndex,
+    /// How many of our own users are joined.
+    pub local_members: u32,
+    /// Accepted events with no accepted descendant, oldest first.
+    pub heads: Vec<EventIndex>,
+    /// The parents of events with a lower `depth` than this are not followed.
+    pub horizon: u64,
+
+    pub outbox_end: OutboxIndex,
+    pub audience: Audience,
+
+    /// Events to fetch and give to [`crate::Room::receive`].
+    pub wants: imbl::OrdMap<OwnedEventId, Want>,
+    /// Events before which a peer must [tell](crate::Room::tell) us the state, each with the
+    /// server that it came from.
+    pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    /// How many events wait for others.
+    pub pending: usize,
+    /// `Some` exactly while the state is partial.
+    pub resync: Option<Resync>,
+
+    /// A full state that is likely to be close to whatever a peer tells us next.
+    pub(crate) reference_state: State,
+}
+
+impl Status {
+    /// Whether the room was ever created, imported or joined here.
+    pub fn is_established(&self) -> bool {
+        self.log_end != LogIndex::MIN
+    }
+
+    /// Whether the room takes events from peers. A kick during partial state may be false, so
+    /// that does not stop it (ruling 5).
+    pub fn is_live(&self) -> bool {
+        self.local_members > 0 || self.resync.is_some()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    pub need: Need,
+    /// One of the events that wait for it.
+    pub wanted_by: OwnedEventId,
+    /// The server that gave us `wanted_by`, which ought to have it.
+    pub origin: OwnedServerName,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// As an auth event. It is not placed, so its own parents will not be wanted.
+    Auth,
+    Parent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Resync {
+    pub join: OwnedEventId,
+    /// Each is first wanted and then an edge. Telling the state at `join` itself does as well.
+    pub join_parents: Vec<OwnedEventId>,
+    pub resident: OwnedServerName,
+}

@@ -1,0 +1,81 @@
+//! Whole states and auth chains, for giving to peers and for taking from them.
+
+use roaring::RoaringBitmap;
+use wade_graph::{Edits, Entry, EventHash, EventIndex, Prefix, State};
+
+use crate::{Result, Telling, View};
+
+const BULK: usize = 1024;
+/// Beyond this many, one `/state` costs less than asking for each event.
+const FEW: usize = 500;
+
+impl View {
+    /// Everything that `events` cite as auth events, directly or not, in ascending order.
+    pub fn auth_chain(
+        &self,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<impl Iterator<Item = EventIndex>> {
+        let mut unvisited: RoaringBitmap = events.into_iter().map(|index| index.0).collect();
+        let (mut visited, mut chain) = (RoaringBitmap::new(), RoaringBitmap::new());
+        while !unvisited.is_empty() {
+            let some: RoaringBitmap = unvisited.iter().rev().take(BULK).collect();
+            unvisited -= &some;
+            visited |= &some;
+            let indexes: Vec<_> = some.iter().map(EventIndex).collect();
+            let summaries = self.archive.store.summaries(self.archive.number, &indexes)?;
+            for cited in summaries.into_iter().flat_map(|(_, summary)| summary.auth) {
+                if chain.insert(cited.0) && !visited.contains(cited.0) {
+                    unvisited.insert(cited.0);
+                }
+            }
+        }
+        Ok(chain.into_iter().map(EventIndex))
+    }
+
+    /// The hashes of any number of distinct events, in no particular order.
+    pub fn hashes(&self, events: impl IntoIterator<Item = EventIndex>) -> Result<Vec<EventHash>> {
+        let mut hashes = Vec::new();
+        for some in Vec::from_iter(events).chunks(BULK) {
+            let summaries = self.archive.store.summaries(self.archive.number, some)?;
+            hashes.extend(summaries.into_iter().map(|(hash, _)| hash));
+        }
+        Ok(hashes)
+    }
+
+    /// How to turn `reference` into the state that consists of `events`. Only the events that
+    /// it does not have already are looked up.
+    pub(crate) fn edits_towards(
+        &self,
+        reference: State,
+        mut events: Vec<EventHash>,
+    ) -> Result<Result<Edits, Telling>> {
+        events.sort_unstable();
+        events.dedup();
+        let mut edits = Edits::new();
+        let mut is_present = vec![false; events.len()];
+        for entry in reference.entries(self, Prefix::ALL) {
+            let entry = entry?;
+            match events.binary_search(&entry.hash) {
+                Ok(at) => is_present[at] = true,
+                Err(_) => drop(edits.insert(entry.slot, None)),
+            }
+        }
+
+        let mut lacking = Vec::new();
+        for (hash, _) in events.into_iter().zip(is_present).filter(|(_, is_present)| !is_present) {
+            match self.archive.store.find_event(self.archive.number, hash)? {
+                None if lacking.len() == FEW => return Ok(Err(Telling::LacksMany)),
+                None => lacking.push(hash),
+                Some(found) if found.standing.is_rejected() => {
+                    tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
+                }
+                Some(found) => {
+                    let (event, membership) = (found.index, found.summary.membership);
+                    let entry = |slot| (slot, Some(Entry { slot, event, hash, membership }));
+                    edits.extend(found.summary.slot.map(entry));
+                }
+            }
+        }
+        Ok(if lacking.is_empty() { Ok(edits) } else { Err(Telling::Lacks(lacking)) })
+    }
+}

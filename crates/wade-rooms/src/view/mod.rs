@@ -1,0 +1,139 @@
+//! Reading a room. Everything here blocks, and sees only what is on disk.
+
+mod chains;
+mod redaction;
+mod visibility;
+
+use std::{ops::Range, sync::Arc};
+
+use ruma::{EventId, OwnedEventId, api::Direction};
+use wade_graph::{Event, EventIndex, Graph, Node, NodeId, RoomState, RoomVersion};
+use wade_store::{
+    StreamPosition,
+    rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
+};
+
+pub use self::redaction::Shown;
+use crate::{Error, Gap, Result, Status, archive::Archive, engine::gap_note};
+
+/// It is a [`Graph`], so any state of the room can be read through it.
+#[derive(Clone)]
+pub struct View {
+    archive: Arc<Archive>,
+    status: Status,
+}
+
+/// An event that clients are shown.
+#[derive(Clone, Debug)]
+pub struct LogEntry {
+    pub place: LogIndex,
+    /// As it was sent: [`View::shown`] applies redactions.
+    pub event: Arc<Event>,
+    /// The room's current state just before this entry. For a backfilled event, only history
+    /// visibility and our own users' memberships are those of its time.
+    pub state: RoomState,
+}
+
+impl LogEntry {
+    pub fn is_backfilled(&self) -> bool {
+        self.place < LogIndex::start_of(self.place.stay())
+    }
+}
+
+impl View {
+    pub(crate) fn new(archive: Arc<Archive>, status: Status) -> Self {
+        Self { archive, status }
+    }
+
+    pub fn version(&self) -> RoomVersion {
+        self.archive.version
+    }
+
+    /// The status when the view was taken. What is on disk may be ahead of it.
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
+    /// How far the room had come at `position`. `None` if it was not here yet.
+    pub fn mark(&self, position: StreamPosition) -> Result<Option<Mark>> {
+        Ok(self.archive.store.mark(self.archive.number, position)?.map(|(_, mark)| mark))
+    }
+
+    /// The events that a correction took back after `since` and up to `until`.
+    pub fn withdrawn(
+        &self,
+        since: StreamPosition,
+        until: StreamPosition,
+    ) -> Result<Vec<OwnedEventId>> {
+        Ok(self.archive.store.withdrawals(self.archive.number, since, until)?)
+    }
+
+    /// Up to `limit` entries from one end of `range`: [`Display::Live`] ones for a sync, and
+    /// with [`Display::Quiet`] all that `/messages` has.
+    pub fn log(
+        &self,
+        range: Range<LogIndex>,
+        direction: Direction,
+        display: Display,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>> {
+        let rows = self.archive.store.log(self.archive.number, range, direction, display, limit)?;
+        rows.into_iter().map(|row| self.entry(row)).collect()
+    }
+
+    /// `None` for an event that clients are not shown: an outlier, or one that is rejected,
+    /// soft-failed or withdrawn.
+    pub fn log_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
+        let Some(place) = self.standing(event)?.place else { return Ok(None) };
+        Ok(self.log(place..place.next(), Direction::Forward, Display::Quiet, 1)?.pop())
+    }
+
+    fn entry(&self, row: LogRow) -> Result<LogEntry> {
+        Ok(LogEntry { place: row.place, event: self.event(row.event)?, state: row.state })
+    }
+
+    /// The history before a stay that is still to be fetched, if any is.
+    pub fn gap(&self, stay: u32) -> Result<Option<Gap>> {
+        let gap = self.archive.store.room_note::<Gap>(self.archive.number, &gap_note(stay))?;
+        Ok(gap.filter(|gap| !gap.frontier.is_empty()))
+    }
+
+    /// A held event, whatever its standing.
+    pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
+        self.archive.find(id)?.map(|found| self.event(found.index)).transpose()
+    }
+
+    /// Whether an intact copy is held, so that another need not be verified.
+    pub fn holds(&self, id: &EventId) -> Result<bool> {
+        Ok(self.archive.find(id)?.is_some_and(|found| found.summary.intact))
+    }
+
+    pub fn standing(&self, event: EventIndex) -> Result<Standing> {
+        Ok(self.archive.store.standing(self.archive.number, event)?)
+    }
+
+    pub fn transaction_of(&self, event: EventIndex) -> Result<Option<ClientTransaction>> {
+        Ok(self.archive.store.transaction_of_event(self.archive.number, event)?)
+    }
+
+    pub fn outbox(&self, range: Range<OutboxIndex>) -> Result<Vec<Arc<Event>>> {
+        let indexes = self.archive.store.outbox(self.archive.number, range)?;
+        indexes.into_iter().map(|index| self.event(index)).collect()
+    }
+}
+
+impl Graph for View {
+    type Error = Error;
+
+    fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
+        self.archive.event(index)
+    }
+
+    fn node(&self, id: NodeId) -> Result<Arc<Node>> {
+        self.archive.node(id)
+    }
+
+    fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {
+        self.archive.citers(cited, after)
+    }
+}

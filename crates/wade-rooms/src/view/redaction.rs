@@ -1,0 +1,75 @@
+//! Redactions, applied when an event is read: so the order in which a redaction and its target
+//! arrive does not matter, and withdrawing a redaction undoes it.
+
+use std::sync::Arc;
+
+use ruma::events::TimelineEventType;
+use wade_graph::{AuthEvents, Event, EventIndex, Graph};
+
+use crate::{Result, View};
+
+const BULK: usize = 512;
+
+/// An event in the form in which it may leave the server.
+#[derive(Clone, Debug)]
+pub struct Shown {
+    /// Already stripped if it is redacted.
+    pub event: Arc<Event>,
+    pub redacted_because: Option<Arc<Event>>,
+}
+
+impl View {
+    pub fn shown(&self, event: Arc<Event>) -> Result<Shown> {
+        let Some(redaction) = self.redaction_of(&event)? else {
+            return Ok(Shown { event, redacted_because: None });
+        };
+        // A redaction's reason can be redacted too.
+        let is_redacted = self.redaction_of(&redaction)?.is_some();
+        let redaction = if is_redacted { self.stripped(&redaction) } else { redaction };
+        Ok(Shown { event: self.stripped(&event), redacted_because: Some(redaction) })
+    }
+
+    /// Visits any number of distinct events, in no particular order, in bounded memory and
+    /// without pushing anything out of the caches. Ascending indexes are the fastest.
+    pub fn visit_shown<E: From<crate::Error>>(
+        &self,
+        indexes: impl IntoIterator<Item = EventIndex>,
+        mut visit: impl FnMut(Shown) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut indexes = indexes.into_iter().peekable();
+        while indexes.peek().is_some() {
+            let some: Vec<_> = indexes.by_ref().take(BULK).collect();
+            let records = self.archive.store.events(self.archive.number, &some);
+            for record in records.map_err(crate::Error::from)? {
+                let event = Arc::new(record.event);
+                visit(match record.is_targeted {
+                    true => self.shown(event)?,
+                    false => Shown { event, redacted_because: None },
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn stripped(&self, event: &Event) -> Arc<Event> {
+        let pdu = event.redacted(self.version());
+        Arc::new(Event { index: event.index, pdu, auth: event.auth.clone() })
+    }
+
+    fn redaction_of(&self, target: &Event) -> Result<Option<Arc<Event>>> {
+        // As in Synapse: before version 11 it would lose the room's version.
+        if *target.kind() == TimelineEventType::RoomCreate {
+            return Ok(None);
+        }
+        for index in self.archive.store.redactions(self.archive.number, target.hash())? {
+            let redaction = self.event(index)?;
+            let is_entitled = redaction.sender().server_name() == target.sender().server_name()
+                || AuthEvents::load(self, &redaction.auth)?
+                    .may_redact(self.version(), redaction.sender());
+            if is_entitled && self.log_entry(index)?.is_some() {
+                return Ok(Some(redaction));
+            }
+        }
+        Ok(None)
+    }
+}

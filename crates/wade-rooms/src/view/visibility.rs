@@ -1,0 +1,81 @@
+//! History visibility: which users and servers may see an event.
+
+use ruma::{ServerName, UserId, events::TimelineEventType};
+use wade_graph::{Event, HistoryVisibility, Membership, RoomState};
+use wade_store::rooms::LogIndex;
+
+use crate::{LogEntry, Result, View};
+
+impl View {
+    /// Where the log ended when one of our users was last joined: [`LogIndex::MAX`] if they still
+    /// are, and [`LogIndex::MIN`] if they never were.
+    pub fn joined_until(&self, user: &UserId) -> Result<LogIndex> {
+        Ok(match self.archive.store.membership(user, &self.archive.id)? {
+            Some(record) if record.membership == Membership::Join => LogIndex::MAX,
+            record => record.and_then(|r| r.departure).map_or(LogIndex::MIN, |mark| mark.log_end),
+        })
+    }
+
+    /// `joined_until` is what [`Self::joined_until`] gives for `user`.
+    pub fn user_may_see(
+        &self,
+        user: &UserId,
+        joined_until: LogIndex,
+        entry: &LogEntry,
+    ) -> Result<bool> {
+        let event = &entry.event;
+        let state = match self.standing(event.index)?.state_before() {
+            Some(state @ RoomState::Full(_)) => state,
+            Some(provisional) if !entry.is_backfilled() => provisional,
+            _ => entry.state,
+        };
+        let visibility = self.visibility_at(event, state)?;
+        if visibility >= HistoryVisibility::Shared && entry.place < joined_until {
+            return Ok(true);
+        }
+        let before = state.known_membership(self, user)?;
+        let is_about_user = event.target() == Some(user);
+        // Users see how they came and went, whichever side of the event they were in the room on.
+        let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
+        Ok(visibility.shows_to(before)
+            || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
+    }
+
+    /// Whether a server in the room may have the event's content, or only its redacted form.
+    pub fn server_may_see(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        if event.sender().server_name() == server
+            || event.target().is_some_and(|user| user.server_name() == server)
+        {
+            return Ok(true);
+        }
+        let standing = self.standing(event.index)?;
+        let backfilled = self.log_entry(event.index)?.filter(LogEntry::is_backfilled);
+        let state = match (standing.state_before(), backfilled) {
+            (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
+            // We do not know who else was in the room then.
+            (_, Some(entry)) => {
+                return Ok(self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared);
+            }
+            // An outlier is in some state or auth chain, which `/state` gives to every member.
+            (None, None) => return Ok(event.state_key().is_some()),
+        };
+        let (visibility, members) =
+            (self.visibility_at(event, state)?, state.known_on(self, server)?);
+        // A partial state may omit the server's members. If we pushed the event to it, it may see it.
+        let is_presumed_in = state.is_partial()
+            && self.status.audience.contains(server)
+            && self.archive.store.transaction_of_event(self.archive.number, event.index)?.is_some();
+        Ok(visibility >= HistoryVisibility::Shared
+            || members.joined > 0
+            || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))
+            || is_presumed_in)
+    }
+
+    /// A change of visibility is itself visible under the more open of its two sides.
+    fn visibility_at(&self, event: &Event, before: RoomState) -> Result<HistoryVisibility> {
+        let old = HistoryVisibility::in_state(self, before)?;
+        let is_change = *event.kind() == TimelineEventType::RoomHistoryVisibility
+            && event.state_key() == Some("");
+        Ok(if is_change { old.max(HistoryVisibility::set_by(event)) } else { old })
+    }
+}
