@@ -5,6 +5,7 @@
 
 mod data_dir;
 mod home;
+mod import;
 mod listener;
 mod process;
 mod serve;
@@ -32,6 +33,12 @@ struct Arguments {
 enum Command {
     /// Run the server in the foreground, until SIGTERM.
     Serve,
+    /// Load a room into a stopped server.
+    Import {
+        /// The room's signed events, one a line, each after its auth events.
+        #[arg(value_name = "ROOM.jsonl")]
+        events: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -51,6 +58,7 @@ fn run(arguments: Arguments) -> Result<()> {
     let runtime = process::runtime()?;
     let outcome = match arguments.command {
         Command::Serve => runtime.block_on(serve::serve(settings)),
+        Command::Import { events } => runtime.block_on(import::import(settings, &events)),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
     runtime.shutdown_timeout(Duration::from_secs(1));
