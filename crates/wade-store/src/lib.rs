@@ -7,6 +7,7 @@
 //! This crate knows what the records are, and never what they mean for a room or a user.
 
 pub mod accounts;
+pub mod aliases;
 mod batch;
 mod commit;
 mod database;

@@ -9,6 +9,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("accounts.sql"),
     include_str!("rooms.sql"),
     include_str!("federation.sql"),
+    include_str!("aliases.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

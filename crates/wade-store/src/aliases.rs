@@ -1,0 +1,33 @@
+//! The room aliases on this server.
+
+use ruma::{OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomAliasId, RoomId, UserId};
+
+use crate::{Batch, Result, Store, value::params};
+
+#[derive(Clone, Debug)]
+pub struct Alias {
+    pub room_id: OwnedRoomId,
+    pub creator: OwnedUserId,
+}
+
+impl Store {
+    pub fn alias(&self, alias: &RoomAliasId) -> Result<Option<Alias>> {
+        let sql = "SELECT room_id, creator FROM aliases WHERE alias = ?1";
+        Ok(self.row(sql, params![alias])?.map(|(room_id, creator)| Alias { room_id, creator }))
+    }
+
+    pub fn aliases_of(&self, room: &RoomId) -> Result<Vec<OwnedRoomAliasId>> {
+        self.values("SELECT alias FROM aliases WHERE room_id = ?1 ORDER BY alias", params![room])
+    }
+}
+
+impl Batch {
+    /// The batch ends in a conflict if the alias is taken.
+    pub fn add_alias(&mut self, alias: &RoomAliasId, room: &RoomId, creator: &UserId) {
+        self.push("INSERT INTO aliases VALUES (?1, ?2, ?3)", params![alias, room, creator]);
+    }
+
+    pub fn remove_alias(&mut self, alias: &RoomAliasId) {
+        self.push("DELETE FROM aliases WHERE alias = ?1", params![alias]);
+    }
+}
