@@ -6,5 +6,6 @@
 
 mod accounts;
 mod harness;
+mod importing;
 mod interop;
 mod operating;
