@@ -95,7 +95,8 @@ impl Settings {
         Ok(Self {
             server_name: server_name.context("the setting `server_name` is required")?,
             data_dir: source.resolve(data_dir),
-            log: log.parse().context("wrong value for `log`")?,
+            // ruma narrates every authorization, so it stays quiet unless asked for by name.
+            log: format!("ruma=error,{log}").parse().context("wrong value for `log`")?,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
             federation,
             registration,
