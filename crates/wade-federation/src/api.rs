@@ -5,11 +5,19 @@ use std::sync::Arc;
 use axum::extract::FromRef;
 use wade_graph::Identity;
 use wade_http::Routes;
+use wade_rooms::Rooms;
+use wade_store::Store;
 
 use crate::{
     KeyRing,
     about::{self, Delegation},
+    delivery::Delivery,
     keys,
+    serve::{
+        Streams, events, invite,
+        membership::{self, Resident},
+        query, state,
+    },
 };
 
 /// A full transaction of the largest events and EDUs, with room to spare.
@@ -33,8 +41,32 @@ macro_rules! parts {
 
 parts! {
     delegation: Delegation,
+    delivery: Delivery,
     identity: Arc<Identity>,
     keys: KeyRing,
+    rooms: Rooms,
+    store: Store,
+    streams: Streams,
+}
+
+/// A handler that uses several parts asks for a tuple of them.
+impl<A: FromRef<Api>, B: FromRef<Api>> FromRef<Api> for (A, B) {
+    fn from_ref(api: &Api) -> Self {
+        (A::from_ref(api), B::from_ref(api))
+    }
+}
+
+impl<A: FromRef<Api>, B: FromRef<Api>, C: FromRef<Api>> FromRef<Api> for (A, B, C) {
+    fn from_ref(api: &Api) -> Self {
+        (A::from_ref(api), B::from_ref(api), C::from_ref(api))
+    }
+}
+
+impl FromRef<Api> for Resident {
+    fn from_ref(api: &Api) -> Self {
+        let (identity, keys, rooms) = FromRef::from_ref(api);
+        Self { identity, keys, rooms }
+    }
 }
 
 impl Api {
@@ -45,5 +77,20 @@ impl Api {
             .serve(keys::own_keys)
             .serve(keys::query_one)
             .serve(keys::query_many)
+            .serve(events::event)
+            .serve(events::missing_events)
+            .serve(events::backfill)
+            .serve(invite::invite)
+            .serve(membership::make_join)
+            .serve(membership::send_join)
+            .serve(membership::make_leave)
+            .serve(membership::send_leave)
+            .serve(membership::make_knock)
+            .serve(membership::send_knock)
+            .serve(query::directory)
+            .serve(query::profile)
+            .serve(state::state)
+            .serve(state::state_ids)
+            .serve(state::event_auth)
     }
 }

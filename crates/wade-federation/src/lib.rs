@@ -6,8 +6,10 @@
 
 mod about;
 mod api;
+mod delivery;
 mod keys;
 mod peer;
+mod serve;
 
 use std::sync::Arc;
 
@@ -15,13 +17,11 @@ use axum::Router;
 use ruma::OwnedServerName;
 use wade_graph::Identity;
 use wade_net::Transport;
+use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::{about::Delegation, api::Api};
-pub use self::{
-    keys::{KeyRing, Need, Unproven},
-    peer::Peer,
-};
+pub use self::keys::{KeyRing, Need, Unproven};
+use self::{about::Delegation, api::Api, delivery::Delivery, peer::Peer, serve::Streams};
 
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].
 #[derive(Clone, Debug, Default)]
@@ -43,11 +43,17 @@ impl Federation {
     pub async fn start(
         identity: Arc<Identity>,
         store: Store,
+        rooms: Rooms,
         transport: Transport,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let keys = KeyRing::open(identity.clone(), store, transport, settings.notaries).await?;
-        Ok(Self { api: Api { identity, keys, delegation: Delegation(settings.well_known) } })
+        let Settings { notaries, well_known } = settings;
+        let keys =
+            KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries).await?;
+        let us = identity.server_name.clone();
+        let delivery = Delivery::start(us, store.clone(), rooms.clone(), transport).await?;
+        let (delegation, streams) = (Delegation(well_known), Streams::new());
+        Ok(Self { api: Api { delegation, delivery, identity, keys, rooms, store, streams } })
     }
 
     /// What the federation listener serves.

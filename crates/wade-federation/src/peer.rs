@@ -13,7 +13,7 @@ const MAX_INLINE_BYTES: usize = 128 * 1024;
 
 /// A server that signed the request, with a key that we have from it or from a notary.
 #[derive(Clone, Debug)]
-pub struct Peer(pub OwnedServerName);
+pub(crate) struct Peer(pub(crate) OwnedServerName);
 
 impl Satisfies<ServerSignatures> for Peer {}
 
@@ -40,6 +40,7 @@ impl Caller<Api> for Peer {
                 }));
             }
         }
+        api.delivery.heard_from(&claim.origin);
         Ok(Self(claim.origin))
     }
 }

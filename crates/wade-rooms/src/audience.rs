@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use imbl::ordmap::DiffItem;
 use ruma::{OwnedServerName, ServerName};
 use wade_store::rooms::{OutboxIndex, Span};
 
@@ -21,9 +22,16 @@ impl Audience {
         self.0.iter().filter(|(_, spans)| is_open(spans)).map(|(server, _)| server)
     }
 
-    /// Every server that has been entitled to anything, and so may still be owed something.
-    pub fn past_and_present(&self) -> impl Iterator<Item = &OwnedServerName> {
-        self.0.keys()
+    /// The servers whose entitlement is not what it was in `earlier`, in time proportional to them.
+    pub fn changed_since<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = &'a OwnedServerName> {
+        earlier.0.diff(&self.0).map(|change| match change {
+            DiffItem::Add(server, _)
+            | DiffItem::Update { new: (server, _), .. }
+            | DiffItem::Remove(server, _) => server,
+        })
     }
 
     /// The first stretch of `unsent` to which `server` is entitled.

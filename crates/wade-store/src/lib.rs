@@ -11,6 +11,7 @@ pub mod aliases;
 mod batch;
 mod commit;
 mod database;
+mod delivery;
 mod error;
 mod keys;
 pub mod rooms;

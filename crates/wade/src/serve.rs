@@ -7,6 +7,7 @@ use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
 use wade_federation::Federation;
 use wade_net::Transport;
+use wade_rooms::Rooms;
 
 use crate::{
     data_dir::DataDir,
@@ -53,7 +54,9 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let Home { identity, store, folder } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let transport = Transport::new(identity.clone(), outgoing)?;
-    let federation = Federation::start(identity.clone(), store.clone(), transport, conduct).await?;
+    let rooms = Rooms::open(store.clone(), identity.clone()).await?;
+    let federation =
+        Federation::start(identity.clone(), store.clone(), rooms, transport, conduct).await?;
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,

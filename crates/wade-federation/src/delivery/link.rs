@@ -1,0 +1,145 @@
+//! One peer's transactions: one at a time, each repeated until it is taken.
+
+use std::{
+    mem,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use ruma::OwnedRoomId;
+use wade_rooms::OutboxIndex;
+
+/// The specification's limit for a transaction.
+const MAX_PDUS: u32 = 50;
+
+/// Until a peer has answered, so that the many that never will hold little of our memory.
+const FIRST_PDUS: u32 = 8;
+
+const SHORTEST_REST: Duration = Duration::from_millis(500);
+const LONGEST_REST: Duration = Duration::from_hours(1);
+
+/// A peer rests for this fraction of the time for which it has been failing, so an outage is
+/// prolonged by that fraction at most.
+const REST_DIVISOR: u32 = 8;
+
+/// For this long after an answer, the connection is likely to be open still.
+const STAYS_WARM: Duration = Duration::from_mins(1);
+
+/// The stretches of rooms' outboxes that make up one transaction.
+pub(super) type Parcel = Vec<(OwnedRoomId, Range<OutboxIndex>)>;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Outcome {
+    Taken,
+    Failed {
+        retry_after: Option<Duration>,
+    },
+    /// The peer is there, and will never take this body: it finds it too large or malformed.
+    Indigestible,
+}
+
+/// What starting a transaction is likely to cost, and how likely it is to be of use.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    Warm,
+    Cold,
+    Failing,
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    phase: Phase,
+    /// In flight, or failed and to be repeated unchanged.
+    parcel: Parcel,
+    /// How many PDUs the next parcel may have, if we have learned anything of that.
+    capacity: Option<u32>,
+    answered: Option<Instant>,
+    failing_since: Option<Instant>,
+    /// Whether the peer has made a request of us since our last attempt began.
+    is_alive: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Queued,
+    Sending,
+    /// A sign of life ends the rest at `at_least`.
+    Resting {
+        until: Instant,
+        at_least: Instant,
+    },
+}
+
+/// What became of a parcel that is not to be repeated, or when to repeat it.
+#[derive(Default)]
+pub(super) struct Ending {
+    pub(super) done: Parcel,
+    pub(super) returned: Parcel,
+    pub(super) rests_until: Option<Instant>,
+}
+
+impl Link {
+    /// The queue to join, unless the peer is in one already, busy or resting.
+    pub(super) fn queue_up(&mut self, now: Instant) -> Option<Queue> {
+        match self.phase {
+            Phase::Idle => {}
+            Phase::Resting { until, .. } if until <= now => {}
+            _ => return None,
+        }
+        self.phase = Phase::Queued;
+        Some(match (self.failing_since, self.answered) {
+            (Some(_), _) if !self.is_alive => Queue::Failing,
+            (None, Some(answered)) if now < answered + STAYS_WARM => Queue::Warm,
+            _ => Queue::Cold,
+        })
+    }
+
+    /// The parcel to send: the one that failed, or what `pack` makes of up to so many PDUs.
+    pub(super) fn start(&mut self, pack: impl FnOnce(u32) -> Parcel) -> Option<Parcel> {
+        if self.parcel.is_empty() {
+            self.parcel = pack(self.capacity.unwrap_or(FIRST_PDUS));
+        }
+        self.is_alive = false;
+        self.phase = if self.parcel.is_empty() { Phase::Idle } else { Phase::Sending };
+        Some(self.parcel.clone()).filter(|parcel| !parcel.is_empty())
+    }
+
+    pub(super) fn end(&mut self, now: Instant, outcome: Outcome) -> Ending {
+        if let Outcome::Failed { retry_after } = outcome {
+            return Ending { rests_until: Some(self.rest(now, retry_after)), ..Ending::default() };
+        }
+        (self.phase, self.answered, self.failing_since) = (Phase::Idle, Some(now), None);
+        let parcel = mem::take(&mut self.parcel);
+        let size: u32 = parcel.iter().map(|(_, range)| range.end.0 - range.start.0).sum();
+        if matches!(outcome, Outcome::Indigestible) && size > 1 {
+            self.capacity = Some(size / 2);
+            return Ending { returned: parcel, ..Ending::default() };
+        }
+        // An event that is indigestible even alone is passed over, lest it block all the others.
+        self.capacity = Some(self.capacity.map_or(MAX_PDUS, |pdus| (pdus * 2).min(MAX_PDUS)));
+        Ending { done: parcel, ..Ending::default() }
+    }
+
+    /// The new end of the peer's rest, if this brings it forward.
+    pub(super) fn showed_life(&mut self) -> Option<Instant> {
+        self.is_alive = true;
+        match &mut self.phase {
+            Phase::Resting { until, at_least } if *at_least < *until => {
+                *until = *at_least;
+                Some(*until)
+            }
+            _ => None,
+        }
+    }
+
+    fn rest(&mut self, now: Instant, retry_after: Option<Duration>) -> Instant {
+        let failing_for = now - *self.failing_since.get_or_insert(now);
+        let at_least = now + retry_after.unwrap_or_default().clamp(SHORTEST_REST, LONGEST_REST);
+        let earned = if self.is_alive { Duration::ZERO } else { failing_for / REST_DIVISOR };
+        let until = at_least.max(now + earned.min(LONGEST_REST));
+        self.phase = Phase::Resting { until, at_least };
+        until
+    }
+}

@@ -1,0 +1,195 @@
+//! Whom to send what, and when: delivery's logic, without a clock, a socket or a disk.
+
+use std::{
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedRoomId, OwnedServerName};
+use wade_rooms::{Audience, OutboxIndex};
+
+use super::{
+    link::{Link, Outcome, Parcel, Queue},
+    pace::Paced,
+};
+
+pub(super) enum Input {
+    /// A room's outbox ends at `end`, and `audience` is entitled to it.
+    Room { room: OwnedRoomId, end: OutboxIndex, audience: Audience },
+    /// The transaction that was in flight to a peer has ended.
+    Ended(OwnedServerName, Outcome),
+    /// A peer made an authenticated request of us.
+    Alive(OwnedServerName),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Effect {
+    /// Send one transaction, and report with [`Input::Ended`].
+    Send(OwnedServerName, Parcel),
+    /// A cursor has moved. Saving it late or not at all costs only a repeat.
+    Save(Cursor),
+}
+
+/// The peer has taken all of the room's outbox before the index that it is entitled to.
+pub(super) type Cursor = (OwnedRoomId, OwnedServerName, OutboxIndex);
+
+/// Transactions start at a steady rate rather than in a fixed number of slots, so a peer that
+/// hangs holds nothing that another needs.
+#[derive(Clone, Copy)]
+pub(super) struct Intervals {
+    pub(super) warm: Duration,
+    pub(super) cold: Duration,
+    pub(super) failing: Duration,
+}
+
+pub(super) struct Machine {
+    outboxes: HashMap<OwnedRoomId, Outbox>,
+    peers: HashMap<OwnedServerName, Peer>,
+    /// Indexed by [`Queue`].
+    queues: [Paced<OwnedServerName>; 3],
+    resting: BTreeSet<(Instant, OwnedServerName)>,
+    saves: VecDeque<Cursor>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    end: OutboxIndex,
+    audience: Audience,
+    cursors: HashMap<OwnedServerName, OutboxIndex>,
+    /// The members that are owed nothing. A new event concerns only these, since the rest will
+    /// find it when their turn comes.
+    caught_up: HashSet<OwnedServerName>,
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Link,
+    /// Rooms in which it may be owed something, each once, the longest waiting first.
+    due: VecDeque<OwnedRoomId>,
+}
+
+impl Machine {
+    pub(super) fn new(cursors: Vec<Cursor>, intervals: Intervals, now: Instant) -> Self {
+        let mut outboxes = HashMap::<_, Outbox>::new();
+        for (room, peer, index) in cursors {
+            outboxes.entry(room).or_default().cursors.insert(peer, index);
+        }
+        let Intervals { warm, cold, failing } = intervals;
+        Self {
+            outboxes,
+            peers: HashMap::new(),
+            queues: [warm, cold, failing].map(|interval| Paced::new(interval, now)),
+            resting: BTreeSet::new(),
+            saves: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn handle(&mut self, now: Instant, input: Input) {
+        match input {
+            Input::Room { room, end, audience } => self.room_changed(now, room, end, audience),
+            Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
+            Input::Alive(name) => {
+                let Some(peer) = self.peers.get_mut(&name) else { return };
+                if let Some(sooner) = peer.link.showed_life() {
+                    self.resting.insert((sooner, name));
+                }
+            }
+        }
+    }
+
+    /// The next thing to do. After `None`, there is nothing until an input or [`Self::wake_at`].
+    pub(super) fn poll(&mut self, now: Instant) -> Option<Effect> {
+        if let Some(cursor) = self.saves.pop_front() {
+            return Some(Effect::Save(cursor));
+        }
+        while self.resting.first().is_some_and(|(until, _)| *until <= now) {
+            let (_, name) = self.resting.pop_first()?;
+            self.enqueue(now, name);
+        }
+        while let Some(name) = self.queues.iter_mut().find_map(|queue| queue.pop(now)) {
+            if let Some(parcel) = self.start(&name) {
+                return Some(Effect::Send(name, parcel));
+            }
+        }
+        None
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Instant> {
+        let rest_ends = self.resting.first().map(|(until, _)| *until);
+        self.queues.iter().filter_map(Paced::wake_at).chain(rest_ends).min()
+    }
+
+    fn room_changed(&mut self, now: Instant, room: OwnedRoomId, end: OutboxIndex, new: Audience) {
+        let outbox = self.outboxes.entry(room.clone()).or_default();
+        let mut concerned: Vec<_> = new.changed_since(&outbox.audience).cloned().collect();
+        if end != outbox.end {
+            concerned.extend(outbox.caught_up.drain());
+        }
+        (outbox.end, outbox.audience) = (end, new);
+        concerned.into_iter().for_each(|name| self.review(now, &room, name));
+    }
+
+    /// Files a peer as either caught up in `room` or due.
+    fn review(&mut self, now: Instant, room: &OwnedRoomId, name: OwnedServerName) {
+        let Some(outbox) = self.outboxes.get_mut(room) else { return };
+        if outbox.owed(&name).is_some() {
+            let due = &mut self.peers.entry(name.clone()).or_default().due;
+            if !due.contains(room) {
+                due.push_back(room.clone());
+            }
+            self.enqueue(now, name);
+        } else if outbox.audience.contains(&name) {
+            outbox.caught_up.insert(name);
+        }
+    }
+
+    fn enqueue(&mut self, now: Instant, name: OwnedServerName) {
+        let queue: Option<Queue> = self.peers.get_mut(&name).and_then(|p| p.link.queue_up(now));
+        if let Some(queue) = queue {
+            self.queues[queue as usize].push(name);
+        }
+    }
+
+    fn start(&mut self, name: &OwnedServerName) -> Option<Parcel> {
+        let Peer { link, due } = self.peers.get_mut(name)?;
+        link.start(|mut room_left| {
+            let mut parcel = Parcel::new();
+            while room_left > 0
+                && let Some(room) = due.pop_front()
+            {
+                let Some(outbox) = self.outboxes.get_mut(&room) else { continue };
+                let Some(Range { start, end }) = outbox.owed(name) else {
+                    outbox.caught_up.insert(name.clone());
+                    continue;
+                };
+                let count = (end.0 - start.0).min(room_left);
+                room_left -= count;
+                parcel.push((room, start..OutboxIndex(start.0 + count)));
+            }
+            parcel
+        })
+    }
+
+    fn ended(&mut self, now: Instant, name: OwnedServerName, outcome: Outcome) {
+        let Some(peer) = self.peers.get_mut(&name) else { return };
+        let ending = peer.link.end(now, outcome);
+        let is_due = !peer.due.is_empty();
+        self.resting.extend(ending.rests_until.map(|until| (until, name.clone())));
+        for (room, range) in ending.done {
+            self.outboxes.entry(room.clone()).or_default().cursors.insert(name.clone(), range.end);
+            self.review(now, &room, name.clone());
+            self.saves.push_back((room, name.clone(), range.end));
+        }
+        ending.returned.into_iter().for_each(|(room, _)| self.review(now, &room, name.clone()));
+        if is_due {
+            self.enqueue(now, name);
+        }
+    }
+}
+
+impl Outbox {
+    fn owed(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        self.audience.owed(peer, self.cursors.get(peer).copied().unwrap_or_default()..self.end)
+    }
+}

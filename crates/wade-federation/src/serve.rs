@@ -1,0 +1,18 @@
+//! What peers may ask about rooms and users.
+//!
+//! A room is read only through the [`gate`], which applies its ACL and knows who is entitled.
+//! During partial state we give single events and auth chains, which peers need in order to accept
+//! what our users send, and refuse whatever would pass our state off as complete.
+
+mod bulk;
+pub(crate) mod events;
+mod gate;
+pub(crate) mod invite;
+pub(crate) mod membership;
+mod offer;
+pub(crate) mod query;
+mod restricted;
+pub(crate) mod state;
+mod welcome;
+
+pub(crate) use self::bulk::Streams;

@@ -1,0 +1,82 @@
+//! Writing lists of events that may be too long to hold in memory.
+
+use std::{
+    collections::HashMap,
+    io::{self, Write},
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedServerName, ServerName};
+use tokio::sync::Semaphore;
+use wade_graph::EventIndex;
+use wade_http::{JsonStream, MatrixError};
+use wade_rooms::View;
+
+/// Each takes a thread. They share the uplink, so more would only make all of them late.
+const MAX_STREAMS: usize = 16;
+const MAX_STREAMS_PER_SERVER: usize = 2;
+
+/// Takes long answers in turns, so that one slow reader cannot keep the others waiting.
+#[derive(Clone)]
+pub(crate) struct Streams {
+    turns: Arc<Semaphore>,
+    by_server: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
+}
+
+/// Either the room could not be read or the peer stopped reading.
+pub(super) type Interrupted = Box<dyn std::error::Error + Send + Sync>;
+
+impl Streams {
+    pub(crate) fn new() -> Self {
+        Self { turns: Semaphore::new(MAX_STREAMS).into(), by_server: Arc::default() }
+    }
+
+    /// Waits for a turn, and then has `write` produce the answer.
+    pub(super) async fn answer(
+        &self,
+        server: &ServerName,
+        write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
+    ) -> wade_http::Result<JsonStream> {
+        let own = self.turns_of(server).acquire_owned().await.map_err(MatrixError::internal)?;
+        let shared = self.turns.clone().acquire_owned().await.map_err(MatrixError::internal)?;
+        Ok(stream(move |out| {
+            let _turn = (own, shared);
+            write(out)
+        }))
+    }
+
+    fn turns_of(&self, server: &ServerName) -> Arc<Semaphore> {
+        let mut by_server = self.by_server.lock();
+        by_server.retain(|_, turns| turns.strong_count() > 0);
+        by_server.get(server).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let turns = Arc::new(Semaphore::new(MAX_STREAMS_PER_SERVER));
+            by_server.insert(server.to_owned(), Arc::downgrade(&turns));
+            turns
+        })
+    }
+}
+
+/// Has `write` produce an answer without waiting for a turn.
+pub(super) fn stream(
+    write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
+) -> JsonStream {
+    JsonStream::spawn(|out| write(out).map_err(io::Error::other))
+}
+
+/// Writes the JSON member `"name":[PDU,...]`.
+pub(super) fn write_events(
+    out: &mut dyn Write,
+    name: &str,
+    view: &View,
+    events: impl IntoIterator<Item = EventIndex>,
+) -> Result<(), Interrupted> {
+    let mut separator = "";
+    write!(out, r#""{name}":["#)?;
+    view.visit_shown(events, |shown| -> Result<(), Interrupted> {
+        write!(out, "{separator}{}", shown.event.json())?;
+        separator = ",";
+        Ok(())
+    })?;
+    Ok(write!(out, "]")?)
+}

@@ -1,0 +1,93 @@
+//! Which servers may do what with a room, and how a refusal reads.
+
+use http::StatusCode;
+use ruma::{RoomId, ServerName};
+use wade_graph::ServerAcl;
+use wade_http::MatrixError;
+use wade_rooms::{Error, Room, Rooms, View};
+
+/// Unstable, but the only one that Synapse sends and expects.
+const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+
+/// Whatever stops a request, on its way to being a [`MatrixError`].
+pub(super) struct Denial(MatrixError);
+
+pub(super) type Result<T, E = Denial> = std::result::Result<T, E>;
+
+impl From<Denial> for MatrixError {
+    fn from(denial: Denial) -> Self {
+        denial.0
+    }
+}
+
+impl From<MatrixError> for Denial {
+    fn from(error: MatrixError) -> Self {
+        Self(error)
+    }
+}
+
+impl From<wade_store::Error> for Denial {
+    fn from(error: wade_store::Error) -> Self {
+        Self(MatrixError::internal(error))
+    }
+}
+
+impl From<Error> for Denial {
+    fn from(error: Error) -> Self {
+        Self(match error {
+            Error::Unauthorized(_) | Error::Lacks(_) => MatrixError::forbidden(error),
+            Error::Malformed(_) | Error::Invalid(_) => MatrixError::bad_json(error),
+            Error::PartialState => MatrixError::new(StatusCode::FORBIDDEN, PARTIAL_STATE, error),
+            Error::Busy => MatrixError::limit_exceeded(std::time::Duration::from_secs(1)),
+            Error::Store(error) => MatrixError::internal(error),
+        })
+    }
+}
+
+/// Runs `read` for a server that is in the room.
+pub(super) async fn read_as_member<T: Send + 'static>(
+    rooms: &Rooms,
+    room: &RoomId,
+    server: &ServerName,
+    read: impl FnOnce(&View, &ServerName) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    // The same answer as for a room that we do have, so that strangers cannot probe for rooms.
+    let (room, server) = (rooms.get(room).ok_or_else(not_a_member)?, server.to_owned());
+    room.read(move |view| {
+        if !view.status().audience.contains(&server) {
+            let is_unsure = view.status().state.is_partial();
+            return Err(if is_unsure { Error::PartialState.into() } else { not_a_member() });
+        }
+        check_acl(view, &server)?;
+        read(view, &server)
+    })
+    .await
+}
+
+fn not_a_member() -> Denial {
+    MatrixError::forbidden("Your server is not in the room").into()
+}
+
+/// A room that `server` may enter or leave through us. The 404 sends it to its next resident.
+pub(super) async fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
+    let room = rooms.get(room).filter(|room| room.status().local_members > 0);
+    let room = room.ok_or_else(|| MatrixError::not_found("This server is not in the room"))?;
+    if room.status().state.is_partial() {
+        return Err(MatrixError::not_found("This server is still joining the room").into());
+    }
+    apply_acl(&room, server).await?;
+    Ok(room)
+}
+
+pub(super) async fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
+    let server = server.to_owned();
+    room.read(move |view| check_acl(view, &server)).await
+}
+
+fn check_acl(view: &View, server: &ServerName) -> Result<()> {
+    if ServerAcl::in_state(view, view.status().state)?.allows(server) {
+        Ok(())
+    } else {
+        Err(MatrixError::forbidden("Your server is banned from the room").into())
+    }
+}

@@ -1,0 +1,171 @@
+//! Being the resident through which another server's user joins, leaves or knocks.
+
+use std::sync::Arc;
+
+use ruma::{
+    CanonicalJsonObject, RoomId, RoomVersionId, ServerName, UserId,
+    api::{
+        error::ErrorCode,
+        federation::membership::{
+            RawStrippedState, create_join_event::v2 as send_join,
+            create_knock_event::v1 as send_knock, create_leave_event::v2 as send_leave,
+            prepare_join_event::v1 as make_join, prepare_knock_event::v1 as make_knock,
+            prepare_leave_event::v1 as make_leave,
+        },
+    },
+};
+use serde_json::value::{RawValue, to_raw_value};
+use wade_graph::{Draft, Event, Identity, Membership};
+use wade_http::{JsonStream, MatrixError};
+use wade_rooms::{Room, Rooms};
+
+use super::{
+    Streams,
+    gate::{Result, as_resident},
+    offer::Offer,
+    restricted::{self, AUTHORISER, Entitlement},
+    welcome::{self, Welcome},
+};
+use crate::{KeyRing, Peer};
+
+/// What it takes to let another server's user in or out.
+#[derive(Clone)]
+pub(crate) struct Resident {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) keys: KeyRing,
+    pub(crate) rooms: Rooms,
+}
+
+pub(crate) async fn make_join(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: make_join::Request,
+) -> wade_http::Result<make_join::Response> {
+    let user = &request.user_id;
+    let room = resident.room_for(&origin, &request.room_id, user).await?;
+    check_version(&room, &request.ver)?;
+    let mut content = CanonicalJsonObject::new();
+    if restricted::entitlement(&resident.rooms, &room, user).await? == Entitlement::OnOurWord {
+        let authoriser = restricted::authoriser(&room, &resident.identity.server_name).await?;
+        content.insert(AUTHORISER.to_owned(), authoriser.as_str().into());
+    }
+    let template = resident.template(&room, user, Membership::Join, content).await?;
+    let mut response = make_join::Response::new(template);
+    response.room_version = Some(room.version().id());
+    Ok(response)
+}
+
+pub(crate) async fn make_leave(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: make_leave::Request,
+) -> wade_http::Result<make_leave::Response> {
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    let template = resident.template(&room, &request.user_id, Membership::Leave, [].into()).await?;
+    Ok(make_leave::Response::new(Some(room.version().id()), template))
+}
+
+pub(crate) async fn make_knock(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: make_knock::Request,
+) -> wade_http::Result<make_knock::Response> {
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    check_version(&room, &request.ver)?;
+    let template = resident.template(&room, &request.user_id, Membership::Knock, [].into()).await?;
+    Ok(make_knock::Response::new(room.version().id(), template))
+}
+
+pub(crate) async fn send_join(
+    (resident, streams): (Resident, Streams),
+    Peer(origin): Peer,
+    request: send_join::Request,
+) -> wade_http::Result<JsonStream> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
+    let (room, join) = resident.admit(offer, &request.pdu).await?;
+    let welcome = Welcome::prepare(&room, join).await?;
+    if request.omit_members {
+        Ok(welcome.without_members(resident.identity.server_name.clone()))
+    } else {
+        welcome.in_full(&streams).await
+    }
+}
+
+pub(crate) async fn send_leave(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: send_leave::Request,
+) -> wade_http::Result<send_leave::Response> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Leave };
+    resident.admit(offer, &request.pdu).await?;
+    Ok(send_leave::Response::new())
+}
+
+pub(crate) async fn send_knock(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: send_knock::Request,
+) -> wade_http::Result<send_knock::Response> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Knock };
+    let (room, _) = resident.admit(offer, &request.pdu).await?;
+    let preview = room.read(welcome::preview).await?;
+    Ok(send_knock::Response::new(preview.into_iter().map(RawStrippedState::Pdu).collect()))
+}
+
+impl Resident {
+    async fn room_for(&self, origin: &ServerName, room: &RoomId, user: &UserId) -> Result<Room> {
+        if user.server_name() != origin {
+            return Err(MatrixError::forbidden("That user is not on your server").into());
+        }
+        as_resident(&self.rooms, room, origin).await
+    }
+
+    async fn template(
+        &self,
+        room: &Room,
+        user: &UserId,
+        membership: Membership,
+        content: CanonicalJsonObject,
+    ) -> Result<Box<RawValue>> {
+        let mut event =
+            room.build(Draft::membership(user, user, membership, content)).await?.to_object();
+        // Our signature would authorize a restricted join that was never shown to us.
+        event.remove("signatures");
+        event.remove("hashes");
+        event.insert("origin".to_owned(), self.identity.server_name.as_str().into());
+        Ok(to_raw_value(&event).map_err(MatrixError::internal)?)
+    }
+
+    /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
+    async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
+        let room = as_resident(&self.rooms, offer.room, offer.origin).await?;
+        let is_join = offer.membership == Membership::Join;
+        let mut event = offer.parse(room.version(), json)?;
+        if event.target != event.sender {
+            return Err(MatrixError::bad_json("The event is not about its sender").into());
+        }
+        if let Some(authoriser) = event.content.get(AUTHORISER).filter(|_| is_join) {
+            let authoriser = authoriser.as_str().and_then(|user| <&UserId>::try_from(user).ok());
+            if authoriser.is_none_or(|user| user.server_name() != self.identity.server_name) {
+                return Err(MatrixError::invalid_param("The join's authoriser is not here").into());
+            }
+            restricted::entitlement(&self.rooms, &room, &event.sender).await?;
+            event = event.countersign(&self.identity)?;
+        }
+        let event = room.admit(event.verify(&self.keys).await?).await?;
+        Ok((room, event))
+    }
+}
+
+fn check_version(room: &Room, supported: &[RoomVersionId]) -> Result<()> {
+    let version = room.version().id();
+    if supported.contains(&version) {
+        return Ok(());
+    }
+    let why = "Your server does not support the room's version";
+    let error = MatrixError::bad_request(ErrorCode::IncompatibleRoomVersion, why);
+    Err(error.with_field("room_version", version.as_str()).into())
+}

@@ -1,0 +1,114 @@
+//! Whole states and auth chains.
+
+use std::{io::Write, sync::Arc};
+
+use ruma::{
+    EventId, OwnedEventId, RoomId, ServerName,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth,
+        event::{get_room_state::v1 as state, get_room_state_ids::v1 as state_ids},
+    },
+};
+use wade_graph::{Event, EventHash, EventIndex, FullState, Prefix};
+use wade_http::{JsonStream, MatrixError};
+use wade_rooms::{Error, Rooms, View};
+
+use super::{
+    Streams,
+    bulk::{Interrupted, stream, write_events},
+    gate::{Result, read_as_member},
+};
+use crate::Peer;
+
+pub(crate) async fn state(
+    (rooms, streams): (Rooms, Streams),
+    Peer(origin): Peer,
+    request: state::Request,
+) -> wade_http::Result<JsonStream> {
+    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let write = move |out: &mut dyn Write| {
+        let events = events_of(&view, state)?;
+        write!(out, "{{")?;
+        write_events(out, "auth_chain", &view, view.auth_chain(events.iter().copied())?)?;
+        write!(out, ",")?;
+        write_events(out, "pdus", &view, events)?;
+        Ok(write!(out, "}}")?)
+    };
+    streams.answer(&origin, write).await
+}
+
+pub(crate) async fn state_ids(
+    (rooms, streams): (Rooms, Streams),
+    Peer(origin): Peer,
+    request: state_ids::Request,
+) -> wade_http::Result<JsonStream> {
+    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let write = move |out: &mut dyn Write| {
+        let mut events = Vec::new();
+        write!(out, r#"{{"pdu_ids":["#)?;
+        let entries = state.entries(&view, Prefix::ALL);
+        write_ids(out, entries.map(|entry| Ok(entry.inspect(|e| events.push(e.event))?.hash)))?;
+        write!(out, r#"],"auth_chain_ids":["#)?;
+        write_ids(out, view.hashes(view.auth_chain(events)?)?.into_iter().map(Ok))?;
+        Ok(write!(out, "]}}")?)
+    };
+    streams.answer(&origin, write).await
+}
+
+pub(crate) async fn event_auth(
+    rooms: Rooms,
+    Peer(origin): Peer,
+    request: event_auth::Request,
+) -> wade_http::Result<JsonStream> {
+    let find = move |view: &View, _: &_| Ok((view.clone(), held(view, &request.event_id)?.index));
+    let (view, event) = read_as_member(&rooms, &request.room_id, &origin, find).await?;
+    // It takes no turn: a peer asks while a live event waits, and a chain is far from a whole state.
+    Ok(stream(move |out| {
+        write!(out, "{{")?;
+        write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
+        Ok(write!(out, "}}")?)
+    }))
+}
+
+async fn state_for(
+    rooms: &Rooms,
+    room: &RoomId,
+    origin: &ServerName,
+    event: OwnedEventId,
+) -> Result<(View, FullState)> {
+    let read = move |view: &View, _: &_| {
+        Ok((view.clone(), state_before(view, held(view, &event)?.index)?))
+    };
+    read_as_member(rooms, room, origin, read).await
+}
+
+pub(super) fn held(view: &View, id: &EventId) -> Result<Arc<Event>> {
+    Ok(view.find(id)?.ok_or_else(|| MatrixError::not_found("No such event is held here"))?)
+}
+
+pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> {
+    // A state that a peer told us is passed on only once the room has checked it.
+    if view.status().state.is_partial() {
+        return Err(Error::PartialState.into());
+    }
+    let state = view.standing(event)?.state_before().and_then(|state| state.full());
+    Ok(state.ok_or_else(|| MatrixError::not_found("The state at that event is not known here"))?)
+}
+
+/// In ascending order, which is the fastest to read and puts auth events first.
+pub(super) fn events_of(view: &View, state: FullState) -> wade_rooms::Result<Vec<EventIndex>> {
+    let events = state.entries(view, Prefix::ALL).map(|entry| Ok(entry?.event));
+    let mut events = events.collect::<wade_rooms::Result<Vec<_>>>()?;
+    events.sort_unstable();
+    Ok(events)
+}
+
+fn write_ids(
+    out: &mut dyn Write,
+    hashes: impl Iterator<Item = wade_rooms::Result<EventHash>>,
+) -> Result<(), Interrupted> {
+    for (position, hash) in hashes.enumerate() {
+        write!(out, r#"{}"{}""#, if position > 0 { "," } else { "" }, hash?.event_id())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! What a server is told of a room when its user has joined or knocked.
+
+use std::{collections::BTreeSet, io::Write, sync::Arc};
+
+use ruma::{OwnedServerName, events::StateEventType};
+use serde_json::value::RawValue;
+use wade_graph::{Event, EventIndex, FullState, Membership, Prefix, Slot};
+use wade_http::JsonStream;
+use wade_rooms::{Room, View};
+
+use super::{
+    Streams,
+    bulk::{Interrupted, stream, write_events},
+    gate::Result,
+    state::{events_of, state_before},
+};
+
+/// How many members a client names a room after, when it has no name.
+const HEROES: usize = 5;
+
+/// How far to look for them among members who may mostly have left.
+const HERO_CANDIDATES: usize = 1000;
+
+/// The state that tells someone outside a room what it is.
+const PREVIEW: [StateEventType; 7] = [
+    StateEventType::RoomCreate,
+    StateEventType::RoomJoinRules,
+    StateEventType::RoomName,
+    StateEventType::RoomAvatar,
+    StateEventType::RoomTopic,
+    StateEventType::RoomCanonicalAlias,
+    StateEventType::RoomEncryption,
+];
+
+pub(super) fn preview(view: &View) -> Result<Vec<Box<RawValue>>> {
+    let mut events = Vec::new();
+    for kind in PREVIEW {
+        if let Some(event) = view.status().state.event(view, kind)? {
+            events.push(view.shown(event)?.event.json().to_owned());
+        }
+    }
+    Ok(events)
+}
+
+/// The answer to `send_join`.
+pub(super) struct Welcome {
+    view: View,
+    join: Arc<Event>,
+    before: FullState,
+}
+
+impl Welcome {
+    pub(super) async fn prepare(room: &Room, join: Arc<Event>) -> Result<Self> {
+        room.read(|view| {
+            Ok(Self { view: view.clone(), before: state_before(view, join.index)?, join })
+        })
+        .await
+    }
+
+    pub(super) async fn in_full(self, streams: &Streams) -> wade_http::Result<JsonStream> {
+        let joiner = self.join.sender().server_name().to_owned();
+        let write = move |out: &mut dyn Write| {
+            let state = events_of(&self.view, self.before)?;
+            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            write!(out, r#"{{"members_omitted":false,"#)?;
+            self.finish(out, chain, state.iter().copied())
+        };
+        streams.answer(&joiner, write).await
+    }
+
+    /// Its size follows the servers and the moderators, not the members, so it takes no turn.
+    pub(super) fn without_members(self, us: OwnedServerName) -> JsonStream {
+        stream(move |out| {
+            let state = self.essentials()?;
+            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            write!(out, r#"{{"members_omitted":true,"servers_in_room":"#)?;
+            serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
+            write!(out, ",")?;
+            self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
+        })
+    }
+
+    fn finish(
+        &self,
+        out: &mut dyn Write,
+        auth_chain: impl Iterator<Item = EventIndex>,
+        state: impl Iterator<Item = EventIndex>,
+    ) -> Result<(), Interrupted> {
+        write!(out, r#""event":{},"#, self.join.json())?;
+        write_events(out, "auth_chain", &self.view, auth_chain)?;
+        write!(out, ",")?;
+        write_events(out, "state", &self.view, state)?;
+        Ok(write!(out, "}}")?)
+    }
+
+    /// The audience is at hand, where the state before the join would cost a read for each server.
+    /// It differs only by changes concurrent with the join, which the joiner is better off knowing.
+    fn servers_before<'a>(
+        &'a self,
+        us: &'a OwnedServerName,
+    ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
+        let joiner = self.join.sender().server_name();
+        let was_in = self.before.0.tally(&self.view, Prefix::server(joiner))?.joined > 0;
+        let others = self.view.status().audience.servers().filter(|&s| was_in || s != joiner);
+        Ok(others.chain([us]).collect())
+    }
+
+    /// Everything but the members, and those members that the joiner cannot do without.
+    fn essentials(&self) -> wade_rooms::Result<BTreeSet<EventIndex>> {
+        let (view, state) = (&self.view, self.before.0);
+        let mut events = BTreeSet::new();
+        for entry in state.entries(view, Prefix::NOT_MEMBERS) {
+            events.insert(entry?.event);
+        }
+        for slot in self.join.auth_slots(view.version())? {
+            events.extend(state.get(view, slot)?.map(|entry| entry.event));
+        }
+        let has = |kind| state.get(view, Slot::of(kind)).map(|entry| entry.is_some());
+        if !has(StateEventType::RoomName)? && !has(StateEventType::RoomCanonicalAlias)? {
+            events.extend(self.heroes()?);
+        }
+        Ok(events)
+    }
+
+    fn heroes(&self) -> wade_rooms::Result<Vec<EventIndex>> {
+        let mut heroes = Vec::new();
+        for entry in self.before.entries(&self.view, Prefix::MEMBERS).take(HERO_CANDIDATES) {
+            let entry = entry?;
+            let is_present =
+                matches!(entry.membership, Some(Membership::Join | Membership::Invite));
+            if is_present && Some(entry.slot) != self.join.slot() && heroes.len() < HEROES {
+                heroes.push(entry.event);
+            }
+        }
+        Ok(heroes)
+    }
+}
