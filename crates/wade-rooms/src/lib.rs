@@ -29,6 +29,8 @@ mod news;
 mod room;
 mod rooms;
 mod status;
+#[cfg(test)]
+mod tests;
 mod view;
 mod writer;
 

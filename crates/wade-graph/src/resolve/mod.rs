@@ -1,11 +1,11 @@
 //! State resolution, versions 2 and 2.1, in time proportional to how the states differ.
+//!
+//! `wade-rooms` tests it on random graphs against ruma's resolution of whole states.
 
 mod conflict;
 mod difference;
 mod order;
 mod replay;
-#[cfg(test)]
-mod tests;
 
 use std::collections::HashSet;
 

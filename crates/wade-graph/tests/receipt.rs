@@ -1,0 +1,115 @@
+//! The checks on a received event that need no room.
+
+#![allow(clippy::unwrap_used)]
+
+use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name, owned_user_id, room_id, uint};
+use serde_json::{Value, json, value::to_raw_value};
+use wade_graph::*;
+
+fn identity(seed: u8) -> Identity {
+    Identity::from_seed(owned_server_name!("hub"), "a".to_owned(), &[seed; 32])
+}
+
+fn signed(
+    version: RoomVersion,
+    kind: &str,
+    state_key: Option<&str>,
+    content: Value,
+) -> Result<Value, Malformed> {
+    let (sender, content) = (owned_user_id!("@ada:hub"), serde_json::from_value(content).unwrap());
+    let draft = Draft { sender, kind: kind.into(), state_key: state_key.map(Into::into), content };
+    let origin_server_ts = MilliSecondsSinceUnixEpoch(uint!(1));
+    let citations =
+        Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };
+    let event = draft.sign(version, Some(room_id!("!room:hub")), &citations, &identity(1))?;
+    Ok(serde_json::from_str(event.json().get()).unwrap())
+}
+
+fn message(body: &str) -> Value {
+    signed(RoomVersion::V11, "m.room.message", None, json!({"body": body})).unwrap()
+}
+
+fn parse(event: &Value) -> Result<Unverified, Malformed> {
+    Unverified::parse(RoomVersion::V11, &to_raw_value(event).unwrap())
+}
+
+fn verify(event: Unverified, key: Option<VerifyKey>) -> Result<Verified, SignatureError> {
+    event.verify(|_, _| key).map_err(|(_, error)| error)
+}
+
+#[test]
+fn ruma_agrees_on_the_id_and_signature_of_what_we_sign() {
+    for version in RoomVersion::ALL {
+        let event = signed(version, "m.room.message", None, json!({"body": "é\n"})).unwrap();
+        let ours = Unverified::parse(version, &to_raw_value(&event).unwrap()).unwrap();
+        let object = serde_json::from_value(event).unwrap();
+        let hash = ruma::signatures::reference_hash(&object, version.rules()).unwrap();
+        assert_eq!(ours.id().as_str(), format!("${hash}"));
+
+        let key = ruma::serde::Base64::new(identity(1).verify_key().as_bytes().to_vec());
+        let keys = [("hub".to_owned(), [("ed25519:a".to_owned(), key)].into())].into();
+        let verified = ruma::signatures::verify_event(&keys, &object, version.rules());
+        assert_eq!(verified.unwrap(), ruma::signatures::Verified::All);
+    }
+}
+
+#[test]
+fn an_unknown_key_is_not_a_bad_signature() {
+    let event = || parse(&message("hello")).unwrap();
+    assert!(verify(event(), Some(identity(1).verify_key())).is_ok());
+    assert!(matches!(verify(event(), None), Err(SignatureError::UnknownKey { .. })));
+    assert!(matches!(verify(event(), Some(identity(2).verify_key())), Err(SignatureError::Bad(_))));
+
+    let mut unsigned = message("hello");
+    unsigned["signatures"] = json!({});
+    assert!(matches!(verify(parse(&unsigned).unwrap(), None), Err(SignatureError::Bad(_))));
+}
+
+#[test]
+fn altered_content_leaves_a_stripped_copy_with_the_same_id() {
+    let mut altered = message("hello");
+    altered["content"]["body"] = json!("goodbye");
+    let copy = verify(parse(&altered).unwrap(), Some(identity(1).verify_key())).unwrap();
+    assert_eq!(copy.id(), parse(&message("hello")).unwrap().id());
+    assert_eq!((copy.body(), copy.content().get()), (Body::Stripped, "{}"));
+}
+
+#[test]
+fn an_invite_cannot_shed_its_signature_by_posing_as_a_third_party_invite() {
+    let content = json!({"membership": "invite"});
+    let mut forged = signed(RoomVersion::V10, "m.room.member", Some("@bo:far"), content).unwrap();
+    // Redaction in version 10 strips this, which would leave an ordinary invite.
+    forged["content"]["third_party_invite"] = json!({});
+    forged["signatures"] = json!({});
+    let forged = Unverified::parse(RoomVersion::V10, &to_raw_value(&forged).unwrap()).unwrap();
+    assert!(verify(forged, Some(identity(1).verify_key())).is_err());
+}
+
+#[test]
+fn the_size_limit_is_the_specifications_to_the_byte() {
+    let room = MAX_PDU_BYTES - message("").to_string().len();
+    assert!(parse(&message(&"x".repeat(room))).is_ok());
+    let over =
+        signed(RoomVersion::V11, "m.room.message", None, json!({"body": "x".repeat(room + 1)}));
+    assert_eq!(over, Err(Malformed::TooLarge));
+}
+
+#[test]
+fn what_is_not_an_event_is_malformed() {
+    for (field, value) in [
+        ("content", json!({"fraction": 1.5})),
+        ("content", json!({"huge": 1_u64 << 53})),
+        ("content", json!("text")),
+        ("depth", json!(-1)),
+        ("event_id", json!("$stated")),
+        ("hashes", json!({})),
+        ("prev_events", json!(vec!["$parent"; 21])),
+        ("sender", json!("nobody")),
+        ("state_key", json!(null)),
+        ("type", json!("x".repeat(256))),
+    ] {
+        let mut event = message("hello");
+        event[field] = value;
+        assert!(parse(&event).is_err(), "{event}");
+    }
+}

@@ -1,0 +1,30 @@
+//! The engine against a model of the room that keeps whole states and resolves them with ruma.
+
+mod arrival;
+mod model;
+mod oracle;
+mod partial;
+mod random;
+mod server;
+mod stories;
+
+/// Runs `test` on `usual` seeds, or on as many as `WADE_SEEDS` says, spread over the cores.
+fn for_seeds(usual: u64, test: impl Fn(&wade_store::Store, u64) + Sync) {
+    let seeds = std::env::var("WADE_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap());
+    let threads = std::thread::available_parallelism().unwrap().get();
+    std::thread::scope(|scope| {
+        for first in 0..threads as u64 {
+            let test = &test;
+            scope.spawn(move || {
+                for seeds in Vec::from_iter((first..seeds).step_by(threads)).chunks(100) {
+                    let folder = tempfile::tempdir().unwrap();
+                    let store = wade_store::Store::open_in(folder.path()).unwrap();
+                    for &seed in seeds {
+                        let run = std::panic::AssertUnwindSafe(|| test(&store, seed));
+                        assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
+                    }
+                }
+            });
+        }
+    });
+}

@@ -1,0 +1,145 @@
+//! The room as the rest of the federation has it: any graph, with the truth about each event.
+
+use std::collections::{HashMap, HashSet};
+
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, ServerName, UInt,
+};
+use serde_json::{Value, json};
+use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Verified};
+
+use super::oracle::{Judged, Oracle, WholeState};
+
+pub(super) const FOUNDER: &str = "@founder:hub";
+
+pub(super) fn identity(server: &ServerName) -> Identity {
+    Identity::from_seed(server.to_owned(), "test".to_owned(), &[7; 32])
+}
+
+pub(super) fn draft(sender: &str, kind: &str, state_key: Option<&str>, content: Value) -> Draft {
+    let (sender, content) = (sender.try_into().unwrap(), serde_json::from_value(content).unwrap());
+    Draft { sender, kind: kind.into(), state_key: state_key.map(Into::into), content }
+}
+
+pub(super) fn member(sender: &str, target: &str, membership: &str) -> Draft {
+    draft(sender, "m.room.member", Some(target), json!({"membership": membership}))
+}
+
+pub(super) fn message(sender: &str, body: &str) -> Draft {
+    draft(sender, "m.room.message", None, json!({"body": body}))
+}
+
+pub(super) fn topic(sender: &str, topic: &str) -> Draft {
+    draft(sender, "m.room.topic", Some(""), json!({"topic": topic}))
+}
+
+pub(super) struct Model {
+    pub(super) oracle: Oracle,
+    pub(super) room_id: Option<OwnedRoomId>,
+    /// Parents come before their children.
+    pub(super) order: Vec<OwnedEventId>,
+    pub(super) clock: u32,
+    identities: HashMap<OwnedUserId, Identity>,
+}
+
+impl Model {
+    /// A public room with shared history. `number` tells it from others in the same store.
+    pub(super) fn new(version: RoomVersion, number: u64) -> Self {
+        let oracle = Oracle { version, events: HashMap::new() };
+        let room_id =
+            format!("!{number}:hub").try_into().ok().filter(|_| version != RoomVersion::V12);
+        let mut model =
+            Self { oracle, room_id, order: vec![], clock: 0, identities: HashMap::new() };
+        let content = json!({"room_version": version.id(), "creator": FOUNDER, "number": number});
+        let create = model.add(draft(FOUNDER, "m.room.create", Some(""), content));
+        model.room_id = Some(model[&create].event.room_id().to_owned());
+        model.add(member(FOUNDER, FOUNDER, "join"));
+        model.add(model.levels(FOUNDER, json!({})));
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "public"})));
+        model
+    }
+
+    /// Power levels with these `users`, and the founder on top.
+    pub(super) fn levels(&self, sender: &str, mut users: Value) -> Draft {
+        if self.oracle.version != RoomVersion::V12 {
+            users[FOUNDER] = json!(100);
+        }
+        let content = json!({"users": users, "events": {"m.room.name": 0}});
+        draft(sender, "m.room.power_levels", Some(""), content)
+    }
+
+    /// Accepted events with no accepted descendant.
+    pub(super) fn heads(&self) -> Vec<OwnedEventId> {
+        let mut behind = HashSet::new();
+        let mut heads = Vec::new();
+        for id in self.order.iter().rev() {
+            let is_behind = behind.contains(id);
+            if self[id].accepted && !is_behind {
+                heads.push(id.clone());
+            }
+            if self[id].accepted || is_behind {
+                behind.extend(self[id].event.prev_events());
+            }
+        }
+        heads
+    }
+
+    pub(super) fn current(&self) -> WholeState {
+        self.oracle.resolve_after(&self.heads())
+    }
+
+    /// Adds an event on top of everything.
+    pub(super) fn add(&mut self, draft: Draft) -> OwnedEventId {
+        self.add_after(draft, &self.heads(), &[])
+    }
+
+    /// Adds an event that cites `preferred` as auth events in place of what its state has.
+    pub(super) fn add_after(
+        &mut self,
+        draft: Draft,
+        parents: &[OwnedEventId],
+        preferred: &[OwnedEventId],
+    ) -> OwnedEventId {
+        let version = self.oracle.version;
+        let mut source = self.oracle.resolve_after(parents);
+        source.extend(self.oracle.state_of(preferred.iter().cloned()));
+        source.retain(|(kind, _), _| {
+            version != RoomVersion::V12 || kind.to_string() != "m.room.create"
+        });
+        let slots = draft.auth_slots(version).unwrap();
+        source.retain(|(kind, key), _| slots.contains(&Slot::new(&kind.to_string(), key)));
+        let mut auth_events: Vec<_> = source.into_values().collect();
+        auth_events.sort();
+
+        self.clock += 10;
+        let citations = Citations {
+            prev_events: parents.to_vec(),
+            auth_events,
+            depth: parents.iter().map(|id| self[id].event.depth()).max().unwrap_or(0) + 1,
+            origin_server_ts: MilliSecondsSinceUnixEpoch(UInt::from(self.clock)),
+        };
+        let signer = self.identities.entry(draft.sender.clone());
+        let signer = signer.or_insert_with(|| identity(draft.sender.server_name()));
+        let event = draft.sign(version, self.room_id.as_deref(), &citations, signer).unwrap();
+        self.adopt(event)
+    }
+
+    /// Adds an event that a real engine made.
+    pub(super) fn adopt(&mut self, event: Verified) -> OwnedEventId {
+        let id = event.id().to_owned();
+        if !self.oracle.events.contains_key(&id) {
+            let before = self.oracle.resolve_after(event.prev_events());
+            self.oracle.judge(event, before);
+            self.order.push(id.clone());
+        }
+        id
+    }
+}
+
+impl<Id: std::borrow::Borrow<EventId> + ?Sized> std::ops::Index<&Id> for Model {
+    type Output = Judged;
+
+    fn index(&self, id: &Id) -> &Judged {
+        &self.oracle.events[id.borrow()]
+    }
+}

@@ -1,0 +1,85 @@
+//! `converge` and `order` across a partial join, on random graphs.
+
+use std::collections::HashSet;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_store::StreamPosition;
+
+use super::{
+    for_seeds,
+    model::{FOUNDER, Model, draft, member, message},
+    random,
+    server::Server,
+};
+use crate::Display;
+
+const ADA: &str = "@ada:newcomer";
+
+#[test]
+fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
+    for_seeds(300, |store, seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut model = random::room(rng, seed);
+        let Some(join) = ragged_join(&mut model, rng) else { return };
+        let mut server = Server::new(store, "newcomer", &model);
+        server.join(&model, &join);
+
+        let joined_at = model.order.len();
+        let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
+        for step in 0..80 {
+            let status = server.engine.status();
+            match rng.random_range(0..12) {
+                0..5 => in_flight.push(random::grow(&mut model, rng, joined_at)),
+                5..8 if !in_flight.is_empty() => {
+                    server
+                        .push(&model, &in_flight.swap_remove(rng.random_range(0..in_flight.len())));
+                }
+                8 => server.fetch_all(&model),
+                9 => own.extend(server.send(&mut model, message(ADA, &step.to_string())).ok()),
+                10 if step > 30 && !status.edges.is_empty() => {
+                    server.tell(&model, Vec::from_iter(status.edges.keys()).choose(rng).unwrap());
+                }
+                11 if rng.random_bool(0.3) => server.restart(),
+                _ => {}
+            }
+            let new = server.shown(Display::Live).into_iter().filter(|id| !synced.contains(id));
+            synced.extend(Vec::from_iter(new));
+        }
+        in_flight.iter().for_each(|id| server.push(&model, id));
+        // Something must cite the heads from before the join, or we would never hear of them.
+        let last = model.add(message(FOUNDER, "the end"));
+        server.push(&model, &last);
+        server.resync(&model);
+        if !model[&last].accepted {
+            return;
+        }
+        server.assert_agrees(&model);
+
+        let shown = server.shown(Display::Quiet);
+        assert_eq!(shown.len(), HashSet::<_>::from_iter(&shown).len(), "an event is shown twice");
+        assert!(shown.iter().all(|id| model[id].accepted));
+        let withdrawn = server.view().withdrawn(StreamPosition(0), store.position()).unwrap();
+        assert!(synced.iter().all(|id| shown.contains(id) != withdrawn.contains(id)));
+        // Nobody bans Ada, so nothing that she was told is saved may be lost.
+        assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
+    });
+}
+
+/// Whether Ada's join counts in the state before her event: it can lose to a new join rule.
+fn is_in(model: &Model, id: &OwnedEventId) -> bool {
+    model[id].before.contains_key(&("m.room.member".into(), ADA.to_owned()))
+}
+
+/// A join that cites only some of the heads, if the room lets Ada in.
+fn ragged_join(model: &mut Model, rng: &mut StdRng) -> Option<OwnedEventId> {
+    let heads = model.heads();
+    let count = rng.random_range(1..=heads.len());
+    let mut parents: Vec<_> = heads.sample(rng, count).cloned().collect();
+    if rng.random_bool(0.5) {
+        let open = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "public"}));
+        parents = vec![model.add_after(open, &parents, &[])];
+    }
+    Some(model.add_after(member(ADA, ADA, "join"), &parents, &[])).filter(|id| model[id].accepted)
+}

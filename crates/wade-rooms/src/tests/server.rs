@@ -1,0 +1,173 @@
+//! A real engine on a real store, with a test in the place of the network.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering},
+};
+
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt, api::Direction,
+    owned_server_name, server_name,
+};
+use wade_graph::{Body, Draft, EventHash, Prefix, State, Verified};
+use wade_store::{
+    Store,
+    rooms::{RoomNumber, Verdict},
+};
+
+use super::{
+    model::{Model, identity},
+    oracle::WholeState,
+};
+use crate::{Arrival, Display, LogIndex, Members, Result, View, archive::Archive, engine::Engine};
+
+pub(super) struct Server {
+    pub(super) engine: Engine,
+}
+
+impl Server {
+    pub(super) fn new(store: &Store, name: &str, model: &Model) -> Self {
+        static ROOMS: AtomicU32 = AtomicU32::new(1);
+        let archive = Archive {
+            number: RoomNumber(ROOMS.fetch_add(1, Ordering::Relaxed)),
+            id: model.room_id.clone().unwrap(),
+            version: model.oracle.version,
+            store: store.clone(),
+            caches: Arc::default(),
+        };
+        let identity = Arc::new(identity(<&ServerName>::try_from(name).unwrap()));
+        Self { engine: Engine::load(archive, identity).unwrap() }
+    }
+
+    /// A server that has been there since the create event, and has nothing else yet.
+    pub(super) fn founding(store: &Store, name: &str, model: &Model) -> Self {
+        let mut server = Self::new(store, name, model);
+        let create = model[&model.order[0]].event.clone();
+        server.engine.found(create, &[], MilliSecondsSinceUnixEpoch(UInt::MIN)).unwrap();
+        server.run();
+        server
+    }
+
+    /// Joins as a resident would let it: with all the state but the members.
+    pub(super) fn join(&mut self, model: &Model, join: &EventId) {
+        let joiner = model[join].event.state_key();
+        let mut state = model[join].before.clone();
+        state
+            .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
+        self.hold(model, model[join].event.authorizers(model.oracle.version));
+        let state = self.make_state(model, &state);
+        let members = Members::Omitted { servers_in_room: vec![] };
+        self.engine
+            .join(model[join].event.clone(), owned_server_name!("hub"), state, members)
+            .unwrap();
+        self.run();
+    }
+
+    /// Takes turns as the writer does, until there is nothing left to do.
+    pub(super) fn run(&mut self) {
+        loop {
+            self.engine.advance_some().unwrap();
+            self.engine.commit().unwrap();
+            if !self.engine.has_work() {
+                return;
+            }
+            self.engine.settle_some().unwrap();
+        }
+    }
+
+    pub(super) fn restart(&mut self) {
+        let archive = Archive { caches: Arc::default(), ..self.engine.archive().clone() };
+        self.engine = Engine::load(archive, self.engine.identity().clone()).unwrap();
+        self.run();
+    }
+
+    pub(super) fn push(&mut self, model: &Model, id: &EventId) {
+        self.receive(model[id].event.clone(), Arrival::Pushed);
+    }
+
+    pub(super) fn receive(&mut self, event: Verified, arrival: Arrival) {
+        self.engine.receive(vec![event], server_name!("hub"), arrival).unwrap();
+        self.run();
+    }
+
+    /// Sends as a local user, and lets the rest of the federation have the event.
+    pub(super) fn send(&mut self, model: &mut Model, draft: Draft) -> Result<OwnedEventId> {
+        model.clock += 10;
+        let sent = self.engine.send(&draft, None, MilliSecondsSinceUnixEpoch(model.clock.into()));
+        self.run();
+        let event = self.view().find(&sent?)?.unwrap();
+        Ok(model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact)))
+    }
+
+    /// Answers every want, but tells no state.
+    pub(super) fn fetch_all(&mut self, model: &Model) {
+        while let Some((id, _)) = self.engine.status().wants.get_min() {
+            self.receive(model[id].event.clone(), Arrival::Fetched);
+        }
+    }
+
+    pub(super) fn tell(&mut self, model: &Model, id: &EventId) {
+        let state = self.make_state(model, &model[id].before);
+        self.engine.tell(id, state).unwrap();
+        self.run();
+    }
+
+    /// Answers every want and tells the state at every edge.
+    pub(super) fn resync(&mut self, model: &Model) {
+        self.fetch_all(model);
+        while let Some((edge, _)) = self.engine.status().edges.get_min() {
+            self.tell(model, edge);
+            self.fetch_all(model);
+        }
+    }
+
+    pub(super) fn hold(&mut self, model: &Model, ids: impl IntoIterator<Item = OwnedEventId>) {
+        let mut chain = Vec::from_iter(model.oracle.chain(ids));
+        chain.sort();
+        let events = chain.iter().map(|id| model[id].event.clone()).collect();
+        assert!(self.engine.hold_all(events).unwrap().is_empty());
+        self.run();
+    }
+
+    fn make_state(&mut self, model: &Model, state: &WholeState) -> State {
+        self.hold(model, state.values().cloned());
+        let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
+        let reference = self.engine.status().reference_state;
+        let edits = self.view().edits_towards(reference, hashes).unwrap().unwrap();
+        self.engine.edit_state(reference, edits).unwrap()
+    }
+
+    pub(super) fn view(&self) -> View {
+        View::new(Arc::new(self.engine.archive().clone()), self.engine.status())
+    }
+
+    pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {
+        let all =
+            self.view().log(LogIndex::MIN..LogIndex::MAX, Direction::Forward, display, 1 << 20);
+        all.unwrap().iter().map(|entry| entry.event.id().to_owned()).collect()
+    }
+
+    pub(super) fn whole(&self, model: &Model, state: State) -> WholeState {
+        let view = self.view();
+        model.oracle.state_of(state.entries(&view, Prefix::ALL).map(|e| e.unwrap().hash.event_id()))
+    }
+
+    /// The state is full and the model's, and so is every verdict and state on the way.
+    #[track_caller]
+    pub(super) fn assert_agrees(&self, model: &Model) {
+        let (view, status) = (self.view(), self.engine.status());
+        for id in &model.order {
+            let Some(event) = view.find(id).unwrap() else { continue };
+            let Some(settled) = view.standing(event.index).unwrap().settled else { continue };
+            assert_eq!(
+                settled.verdict == Verdict::Accepted,
+                model[id].accepted,
+                "{}",
+                event.json()
+            );
+            assert_eq!(self.whole(model, settled.after), model[id].after, "after {}", event.json());
+        }
+        assert_eq!(status.pending, 0);
+        assert_eq!(self.whole(model, status.state.full().unwrap().0), model.current());
+    }
+}

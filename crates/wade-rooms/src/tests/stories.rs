@@ -1,0 +1,309 @@
+//! One promise at a time.
+
+use ruma::{OwnedEventId, server_name, user_id};
+use serde_json::json;
+use wade_graph::{Membership, RoomVersion, Slot, Unverified};
+use wade_store::{Store, StreamPosition, rooms::OutboxIndex};
+
+use super::{
+    model::{FOUNDER, Model, draft, member, message, topic},
+    server::Server,
+};
+use crate::{Arrival, Display, Error};
+
+const ADA: &str = "@ada:newcomer";
+const MALLORY: &str = "@mallory:rogue";
+
+struct Story {
+    store: Store,
+    model: Model,
+    mallorys_join: OwnedEventId,
+    _folder: tempfile::TempDir,
+}
+
+/// A room in which Mallory is a moderator.
+fn story() -> Story {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(RoomVersion::V12, 1);
+    let mallorys_join = model.add(member(MALLORY, MALLORY, "join"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    model.add(topic(FOUNDER, "Soldering"));
+    Story { store: Store::open_in(folder.path()).unwrap(), model, mallorys_join, _folder: folder }
+}
+
+impl Story {
+    fn ada_joins(&mut self) -> Server {
+        self.model.add(message(FOUNDER, "the last thing before the join"));
+        let join = self.model.add(member(ADA, ADA, "join"));
+        let mut server = Server::new(&self.store, "newcomer", &self.model);
+        server.join(&self.model, &join);
+        server
+    }
+
+    /// Sends on top of `parent`, citing Mallory's join whatever has happened to her since.
+    fn forge(
+        &mut self,
+        server: &mut Server,
+        parent: &OwnedEventId,
+        draft: wade_graph::Draft,
+    ) -> OwnedEventId {
+        let preferred = [self.mallorys_join.clone(), parent.clone()];
+        let id = self.model.add_after(draft, std::slice::from_ref(parent), &preferred);
+        server.push(&self.model, &id);
+        server.fetch_all(&self.model);
+        id
+    }
+
+    fn say(&mut self, server: &mut Server, draft: wade_graph::Draft) -> OwnedEventId {
+        let id = self.model.add(draft);
+        server.push(&self.model, &id);
+        server.fetch_all(&self.model);
+        id
+    }
+
+    fn last(&self) -> OwnedEventId {
+        self.model.order.last().unwrap().clone()
+    }
+
+    fn withdrawn(&self, server: &Server) -> Vec<OwnedEventId> {
+        server.view().withdrawn(StreamPosition(0), self.store.position()).unwrap()
+    }
+
+    fn present_throughout(&self) -> Server {
+        let mut server = Server::founding(&self.store, "watcher", &self.model);
+        self.model.order.iter().for_each(|id| server.push(&self.model, id));
+        server
+    }
+}
+
+#[test]
+fn a_topic_from_a_banned_user_does_not_survive_resync() {
+    let mut story = story();
+    story.model.add(member(FOUNDER, MALLORY, "ban"));
+    let mut server = story.ada_joins();
+    let spam = story.forge(&mut server, &story.last(), topic(MALLORY, "Spam"));
+    assert!(server.shown(Display::Live).contains(&spam));
+    assert!(server.engine.status().state.is_partial());
+
+    server.restart();
+    server.resync(&story.model);
+
+    server.assert_agrees(&story.model);
+    assert!(!server.shown(Display::Quiet).contains(&spam));
+    assert_eq!(story.withdrawn(&server), [spam]);
+}
+
+#[test]
+fn our_users_message_survives_the_forged_power_levels_that_it_followed() {
+    let mut story = story();
+    story.model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = story.ada_joins();
+    let levels = story.model.levels(MALLORY, json!({MALLORY: 50, ADA: 10}));
+    let forged = story.forge(&mut server, &story.last(), levels);
+    let hello = server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    assert!(story.model[&hello].event.prev_events().contains(&forged));
+
+    server.resync(&story.model);
+
+    server.assert_agrees(&story.model);
+    assert!(server.shown(Display::Live).contains(&hello));
+    assert_eq!(story.withdrawn(&server), [forged]);
+}
+
+#[test]
+fn a_false_ban_of_our_user_is_obeyed_and_then_undone() {
+    let mut story = story();
+    story.model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = story.ada_joins();
+    story.forge(&mut server, &story.last(), member(MALLORY, ADA, "ban"));
+    let refused = server.send(&mut story.model, message(ADA, "hello?"));
+    assert!(matches!(refused, Err(Error::Unauthorized(_))));
+    assert!(server.engine.status().is_live());
+
+    server.resync(&story.model);
+
+    let room = story.model.room_id.clone().unwrap();
+    let record = story.store.membership(user_id!("@ada:newcomer"), &room).unwrap().unwrap();
+    assert_eq!(record.membership, Membership::Join);
+    server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    server.assert_agrees(&story.model);
+}
+
+#[test]
+fn a_wrongly_refused_message_reaches_history_but_not_the_sync_timeline() {
+    let mut story = story();
+    let bo = story.model.add(member("@bo:far", "@bo:far", "join"));
+    story.model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = story.ada_joins();
+    let preferred = [story.mallorys_join.clone(), bo];
+    let kick =
+        story.model.add_after(member(MALLORY, "@bo:far", "leave"), &[story.last()], &preferred);
+    let protest =
+        story.model.add_after(message("@bo:far", "still here"), std::slice::from_ref(&kick), &[]);
+    server.push(&story.model, &protest);
+    server.fetch_all(&story.model);
+    assert!(!server.shown(Display::Quiet).contains(&protest));
+
+    server.resync(&story.model);
+
+    assert!(server.shown(Display::Quiet).contains(&protest));
+    assert!(!server.shown(Display::Live).contains(&protest));
+}
+
+#[test]
+fn what_needs_an_unknown_member_waits_for_full_state() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    let invite = || member(ADA, "@bo:far", "invite");
+    assert!(matches!(server.send(&mut story.model, invite()), Err(Error::PartialState)));
+    server.resync(&story.model);
+    server.send(&mut story.model, invite()).unwrap();
+}
+
+#[test]
+fn a_server_that_the_resident_did_not_list_is_owed_what_we_sent_meanwhile() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    let owed = |server: &Server| {
+        let status = server.engine.status();
+        status.audience.owed(server_name!("rogue"), OutboxIndex(0)..status.outbox_end)
+    };
+    assert_eq!(owed(&server), None);
+
+    server.resync(&story.model);
+    assert_eq!(owed(&server), Some(OutboxIndex(0)..OutboxIndex(1)));
+
+    story.say(&mut server, member(MALLORY, MALLORY, "leave"));
+    server.send(&mut story.model, message(ADA, "not for rogue")).unwrap();
+    server.restart();
+    assert_eq!(owed(&server), Some(OutboxIndex(0)..OutboxIndex(1)));
+}
+
+#[test]
+fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
+    let mut story = story();
+    let unserved =
+        story.model.add_after(message(MALLORY, "unserved"), &[story.mallorys_join.clone()], &[]);
+    let edge = story.model.add_after(message(MALLORY, "edge"), &[unserved], &[]);
+    story.model.order.truncate(story.model.order.len() - 2);
+    story.model.add(message(FOUNDER, "deep enough"));
+    let mut server = story.ada_joins();
+    server.push(&story.model, &edge);
+    server.fetch_all(&story.model);
+    let hello = server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+    server.tell(&story.model, &parent);
+    assert!(server.engine.status().state.is_partial());
+
+    server.engine.set_aside(&edge).unwrap();
+    server.run();
+
+    let status = server.engine.status();
+    assert!(!status.state.is_partial() && status.pending == 1 && status.edges.contains_key(&edge));
+    assert!(server.shown(Display::Live).contains(&hello));
+    assert_eq!(story.withdrawn(&server), [edge.clone()]);
+
+    server.tell(&story.model, &edge);
+    assert!(
+        server.shown(Display::Quiet).contains(&edge)
+            && !server.shown(Display::Live).contains(&edge)
+    );
+}
+
+#[test]
+fn a_soft_failed_event_is_hidden_but_counts_in_the_state() {
+    let mut story = story();
+    let fork = story.last();
+    let mut server = story.present_throughout();
+    let new_topic = story.model.add(topic(MALLORY, "Knitting"));
+    let leave = story.model.add_after(member(MALLORY, MALLORY, "leave"), &[fork], &[]);
+
+    server.push(&story.model, &leave);
+    server.push(&story.model, &new_topic);
+
+    assert!(!server.shown(Display::Quiet).contains(&new_topic));
+    assert!(story.model.current().values().any(|id| *id == new_topic));
+    server.assert_agrees(&story.model);
+}
+
+/// ruma would refuse Mallory's change, on receipt and in every merge, because the default of the
+/// absent `ban` is above her level. Synapse accepts it, and ruling 2 follows Synapse.
+#[test]
+fn adding_an_absent_level_is_judged_as_synapse_judges_it() {
+    let mut story = story();
+    let mut content = json!({"users": {MALLORY: 40}, "events": {"m.room.power_levels": 40}});
+    let fork = story.model.add(draft(FOUNDER, "m.room.power_levels", Some(""), content.clone()));
+    content["ban"] = json!(30);
+    let change = story.model.add(draft(MALLORY, "m.room.power_levels", Some(""), content));
+    assert!(!story.model[&change].accepted);
+    story.model.add_after(topic(FOUNDER, "on another branch"), &[fork], &[]);
+
+    let server = story.present_throughout();
+
+    let (view, slot) = (server.view(), Slot::new("m.room.power_levels", ""));
+    assert_eq!(view.status().heads.len(), 2);
+    assert_eq!(view.status().state.known().event(&view, slot).unwrap().unwrap().id(), change);
+}
+
+#[test]
+fn an_intact_copy_replaces_a_stripped_one() {
+    let mut story = story();
+    let mut server = story.present_throughout();
+    let id = story.model.add(message(FOUNDER, "hello"));
+    let stripped = story.model[&id].event.redacted(RoomVersion::V12);
+    server.receive(
+        Unverified::parse(RoomVersion::V12, stripped.json()).unwrap().vouch(),
+        Arrival::Pushed,
+    );
+    assert!(!server.view().holds(&id).unwrap());
+
+    server.push(&story.model, &id);
+    server.restart();
+
+    assert_eq!(server.view().find(&id).unwrap().unwrap().content().get(), r#"{"body":"hello"}"#);
+}
+
+#[test]
+fn a_redaction_is_undone_when_it_is_withdrawn() {
+    let mut story = story();
+    story.model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = story.ada_joins();
+    let target = story.say(&mut server, message(FOUNDER, "keep me"));
+    story.forge(
+        &mut server,
+        &target,
+        draft(MALLORY, "m.room.redaction", None, json!({"redacts": target})),
+    );
+    let is_redacted = |server: &Server| {
+        let view = server.view();
+        view.shown(view.find(&target).unwrap().unwrap()).unwrap().redacted_because.is_some()
+    };
+    assert!(is_redacted(&server));
+
+    server.resync(&story.model);
+    assert!(!is_redacted(&server));
+}
+
+#[test]
+fn history_missed_between_two_stays_lands_between_them() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    server.resync(&story.model);
+    server.send(&mut story.model, member(ADA, ADA, "leave")).unwrap();
+    assert!(!server.engine.status().is_live());
+    (0..3).for_each(|n| drop(story.model.add(message(FOUNDER, &format!("missed {n}")))));
+    let rejoin = story.model.add(member(ADA, ADA, "join"));
+    server.join(&story.model, &rejoin);
+    server.resync(&story.model);
+
+    server.hold(&story.model, story.model.order.clone());
+    for stay in [2, 1] {
+        server.engine.backfill(stay, &story.model.order).unwrap();
+        server.run();
+        assert!(server.view().gap(stay).unwrap().is_none());
+    }
+
+    assert_eq!(server.shown(Display::Quiet), story.model.order);
+    server.assert_agrees(&story.model);
+}
