@@ -27,7 +27,7 @@ pub(super) struct Heads {
 /// The parents of accepted edges. If one is placed later, it is not a head.
 pub(super) type Behind = BTreeSet<EventHash>;
 
-/// The accepted events that an event directly follows, looking through rejected ones.
+/// The accepted events that an event directly follows, looking through those that are never heads.
 #[derive(Default)]
 pub(super) struct Predecessors {
     placed: Vec<EventIndex>,
@@ -51,7 +51,7 @@ impl Predecessors {
             }) {
                 Some((index, standing)) if seen.insert(index) => {
                     found.placed.push(index);
-                    if world.rejects(&standing) {
+                    if world.rejects(&standing) || standing.presumed_past {
                         unvisited.extend_from_slice(ledger.event(index)?.prev_events());
                     }
                 }

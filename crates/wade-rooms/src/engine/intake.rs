@@ -80,7 +80,10 @@ impl Engine {
     fn advance(&mut self, id: &EventId) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
-        let (need, arrival) = (waiting.need, waiting.arrival);
+        let need = waiting.need;
+        // Anyone can replay an old event. Only its own server can say that it is news.
+        let is_replay = self.is_edge(&copy) && origin != copy.sender().server_name();
+        let arrival = if is_replay { Arrival::Fetched } else { waiting.arrival };
 
         let held = self.hold_or_want(&copy, &origin)?;
         match held {
@@ -142,7 +145,7 @@ impl Engine {
     }
 
     /// Whether we would sooner be told the state before it than follow its parents.
-    fn is_edge(&self, pdu: &Pdu) -> bool {
+    pub(super) fn is_edge(&self, pdu: &Pdu) -> bool {
         pdu.depth() < self.progress.horizon || self.is_join_parent(pdu)
     }
 

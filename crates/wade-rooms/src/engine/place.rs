@@ -30,7 +30,9 @@ impl Engine {
         if self.append(event.index, display)? == Display::Live {
             self.speakers.shown(event);
         }
-        if judgement.verdict == Verdict::Accepted {
+        let presumed_past = arrival == Arrival::Fetched && self.is_edge(event);
+        self.ledger.amend(event.index, |standing| standing.presumed_past = presumed_past)?;
+        if judgement.verdict == Verdict::Accepted && !presumed_past {
             self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;
             self.confirm(event)?;
         }

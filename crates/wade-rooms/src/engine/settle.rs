@@ -102,11 +102,12 @@ impl Engine {
         }
         pass.ahead.remove(&row.event);
 
-        let provisional = self.world().judgement(&self.ledger.standing(row.event)?);
+        let standing = self.ledger.standing(row.event)?;
+        let provisional = self.world().judgement(&standing);
         if provisional.is_some_and(|(provisional, _)| provisional.verdict != judgement.verdict) {
             pass.overturned.push((row.event, judgement.verdict));
         }
-        if judgement.verdict == Verdict::Accepted {
+        if judgement.verdict == Verdict::Accepted && !standing.presumed_past {
             let is_reached = |index| pass.has_begun() && !pass.ahead.contains(&index);
             let predecessors =
                 Predecessors::of(&mut self.ledger, World::Settled, &event, is_reached)?;

@@ -1,6 +1,7 @@
 //! The engine against a model of the room that keeps whole states and resolves them with ruma.
 
 mod arrival;
+mod import;
 mod model;
 mod oracle;
 mod partial;

@@ -7,7 +7,7 @@ use std::sync::{
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt, api::Direction,
-    owned_server_name, server_name,
+    owned_server_name,
 };
 use wade_graph::{Body, Draft, EventHash, Prefix, State, Verified};
 use wade_store::{
@@ -86,7 +86,8 @@ impl Server {
     }
 
     pub(super) fn receive(&mut self, event: Verified, arrival: Arrival) {
-        self.engine.receive(vec![event], server_name!("hub"), arrival).unwrap();
+        let origin = event.sender().server_name().to_owned();
+        self.engine.receive(vec![event], &origin, arrival).unwrap();
         self.run();
     }
 

@@ -202,7 +202,7 @@ fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
     let status = server.engine.status();
     assert!(!status.state.is_partial() && status.pending == 1 && status.edges.contains_key(&edge));
     assert!(server.shown(Display::Live).contains(&hello));
-    assert_eq!(story.withdrawn(&server), [edge.clone()]);
+    assert_eq!(story.withdrawn(&server), [&*edge]);
 
     server.tell(&story.model, &edge);
     assert!(
@@ -305,5 +305,23 @@ fn history_missed_between_two_stays_lands_between_them() {
     }
 
     assert_eq!(server.shown(Display::Quiet), story.model.order);
+    server.assert_agrees(&story.model);
+}
+
+#[test]
+fn a_rejected_event_cannot_make_a_head_of_something_long_past() {
+    let mut story = story();
+    let long_past = story.model.add(member(FOUNDER, MALLORY, "ban"));
+    story.model.add(topic(FOUNDER, "Repairs"));
+    let mut server = story.ada_joins();
+    server.resync(&story.model);
+
+    // Deep enough that we follow its parents, one of which is the old event.
+    let (parents, cited) = ([story.last(), long_past], [story.mallorys_join.clone()]);
+    let bait = story.model.add_after(message(MALLORY, "remember this?"), &parents, &cited);
+    server.push(&story.model, &bait);
+    server.resync(&story.model);
+
+    assert_eq!(server.engine.status().heads.len(), 1);
     server.assert_agrees(&story.model);
 }
