@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub struct Tally {
     /// Events that its stand-ins made.
     pub published: u64,
+    /// Events that they did not make, because a real moderator had taken away the right to.
+    pub forbidden: u64,
     /// Other servers' events that it took in, each counted once.
     pub accepted: u64,
     /// Deliveries, one event to one destination, that are queued or in flight.
@@ -32,7 +34,7 @@ pub struct Tally {
     /// resolve state, and let the later arrival win. So unless this is 0, the state that they
     /// serve may be wrong.
     pub contested: u64,
-    /// The latest reason behind `retries`, `bounced`, `unauthenticated`, `invalid` or `rejected`.
+    /// The latest reason given for any of the refusals and failures above.
     pub last_complaint: Option<String>,
 }
 

@@ -163,8 +163,10 @@ impl Stage {
         rng: &mut Xoshiro256PlusPlus,
     ) {
         let mut replica = self.replica.write();
-        // A user whom a real moderator has silenced says nothing, as their own server would see to.
-        let Ok(index) = replica.publish(draft, home, rng) else { return };
+        let index = match replica.publish(draft, home, rng) {
+            Ok(index) => index,
+            Err(why) => return self.counter.complain(|tally| &mut tally.forbidden, why),
+        };
         let (event, audience) = replica.outgoing(index);
         drop(replica);
 
