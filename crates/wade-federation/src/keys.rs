@@ -46,7 +46,11 @@ pub struct Need {
 }
 
 impl Need {
-    fn new<'a>(server: &ServerName, ids: impl IntoIterator<Item = &'a str>, at: Timestamp) -> Self {
+    pub(crate) fn new<'a>(
+        server: &ServerName,
+        ids: impl IntoIterator<Item = &'a str>,
+        at: Timestamp,
+    ) -> Self {
         let key_ids = ids.into_iter().take(MAX_KEY_IDS).map(str::to_owned).collect();
         Self { server: server.to_owned(), key_ids, at, doubted: Vec::new() }
     }
@@ -55,6 +59,10 @@ impl Need {
     pub fn of(event: &Unverified) -> impl Iterator<Item = Self> {
         let need = |by: &Signatures| Self::new(by.server(), by.key_ids(), event.origin_server_ts());
         event.required_signatures().iter().map(need)
+    }
+
+    pub(crate) fn is_for_a_better_key(&self) -> bool {
+        !self.doubted.is_empty()
     }
 
     pub fn server(&self) -> &ServerName {
@@ -140,7 +148,7 @@ impl KeyRing {
         self.fetch(Need::of(&event).collect::<Vec<_>>(), witnesses).await;
         match self.check(event) {
             Err(Unproven::KeyUnavailable { event, needs })
-                if needs.iter().any(|need| !need.doubted.is_empty()) =>
+                if needs.iter().any(Need::is_for_a_better_key) =>
             {
                 self.fetch(needs, witnesses).await;
                 self.check(*event)

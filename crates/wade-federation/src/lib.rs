@@ -6,12 +6,20 @@
 
 mod about;
 mod api;
+mod bulk;
 mod delivery;
+mod examine;
+mod failure;
+mod fetch;
 mod keys;
+mod outside;
 mod peer;
+mod remote;
 mod serve;
+mod source;
+mod turns;
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use axum::Router;
 use ruma::OwnedServerName;
@@ -20,8 +28,15 @@ use wade_net::Transport;
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-pub use self::keys::{KeyRing, Need, Unproven};
-use self::{about::Delegation, api::Api, delivery::Delivery, peer::Peer, serve::Streams};
+use self::{
+    about::Delegation, api::Api, delivery::Delivery, examine::Examiner, peer::Peer, remote::Joins,
+    serve::Streams, source::Retrieval,
+};
+pub use self::{
+    failure::RemoteError,
+    keys::{KeyRing, Need, Unproven},
+    remote::Remote,
+};
 
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].
 #[derive(Clone, Debug, Default)]
@@ -36,24 +51,38 @@ pub struct Settings {
 #[derive(Clone)]
 pub struct Federation {
     api: Api,
+    remote: Remote,
 }
 
 impl Federation {
-    /// Starts the background work, and resumes any that a restart interrupted.
+    /// Starts the background work, and resumes any that a restart interrupted. Answers too
+    /// large for memory pass through `spool_folder`.
     pub async fn start(
         identity: Arc<Identity>,
         store: Store,
         rooms: Rooms,
         transport: Transport,
+        spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
         let Settings { notaries, well_known } = settings;
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries).await?;
+        let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
+        let retrieval = Retrieval::new(transport.clone(), examiner, spool_folder);
+        let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         let us = identity.server_name.clone();
         let delivery = Delivery::start(us, store.clone(), rooms.clone(), transport).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
-        Ok(Self { api: Api { delegation, delivery, identity, keys, rooms, store, streams } })
+        Ok(Self {
+            api: Api { delegation, delivery, identity, keys, rooms, store, streams },
+            remote,
+        })
+    }
+
+    /// What our own users can ask of other servers.
+    pub fn remote(&self) -> Remote {
+        self.remote.clone()
     }
 
     /// What the federation listener serves.

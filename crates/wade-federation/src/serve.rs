@@ -15,4 +15,4 @@ mod restricted;
 pub(crate) mod state;
 mod welcome;
 
-pub(crate) use self::bulk::Streams;
+pub(crate) use self::{bulk::Streams, welcome::preview};

@@ -55,8 +55,15 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms = Rooms::open(store.clone(), identity.clone()).await?;
-    let federation =
-        Federation::start(identity.clone(), store.clone(), rooms, transport, conduct).await?;
+    let federation = Federation::start(
+        identity.clone(),
+        store.clone(),
+        rooms,
+        transport,
+        folder.path(),
+        conduct,
+    )
+    .await?;
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,

@@ -21,7 +21,7 @@ use wade_rooms::{Room, Rooms};
 
 use super::{
     Streams,
-    gate::{Result, as_resident},
+    gate::{Denial, Result, as_resident},
     offer::Offer,
     restricted::{self, AUTHORISER, Entitlement},
     welcome::{self, Welcome},
@@ -111,7 +111,7 @@ pub(crate) async fn send_knock(
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Knock };
     let (room, _) = resident.admit(offer, &request.pdu).await?;
-    let preview = room.read(welcome::preview).await?;
+    let preview = room.read(welcome::preview).await.map_err(Denial::from)?;
     Ok(send_knock::Response::new(preview.into_iter().map(RawStrippedState::Pdu).collect()))
 }
 

@@ -32,7 +32,7 @@ const PREVIEW: [StateEventType; 7] = [
     StateEventType::RoomEncryption,
 ];
 
-pub(super) fn preview(view: &View) -> Result<Vec<Box<RawValue>>> {
+pub(crate) fn preview(view: &View) -> wade_rooms::Result<Vec<Box<RawValue>>> {
     let mut events = Vec::new();
     for kind in PREVIEW {
         if let Some(event) = view.status().state.event(view, kind)? {

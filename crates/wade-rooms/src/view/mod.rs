@@ -7,7 +7,7 @@ mod visibility;
 use std::{ops::Range, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, api::Direction};
-use wade_graph::{Event, EventIndex, Graph, Node, NodeId, RoomState, RoomVersion};
+use wade_graph::{Event, EventHash, EventIndex, Graph, Node, NodeId, RoomState, RoomVersion};
 use wade_store::{
     StreamPosition,
     rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
@@ -101,6 +101,11 @@ impl View {
     /// A held event, whatever its standing.
     pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
         self.archive.find(id)?.map(|found| self.event(found.index)).transpose()
+    }
+
+    /// Whether any copy is held.
+    pub fn has(&self, event: EventHash) -> Result<bool> {
+        Ok(self.archive.store.find_event(self.archive.number, event)?.is_some())
     }
 
     /// Whether an intact copy is held, so that another need not be verified.

@@ -1,0 +1,167 @@
+//! Answers that may hold a whole room, taken in bounded memory: `send_join`'s and `/state`'s.
+//!
+//! An answer is written to a file as it comes. A first pass notes where each event lies and whose
+//! keys it needs. The second reads the events back by depth, so that auth events come first, and
+//! verifies them on other threads while the room stores the batch before.
+
+mod index;
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, stream};
+use ruma::ServerName;
+use serde_json::value::RawValue;
+use tokio::task;
+use wade_graph::{EventHash, Unverified, Verified};
+use wade_net::{FederationRequest, SpoolLimits, Transport};
+use wade_rooms::{Room, View};
+
+pub(crate) use self::index::Index;
+use self::index::{Listing, Place};
+use crate::{
+    examine::{Examiner, KeySearch, joined, parse, usable},
+    failure::{Failure, Result},
+};
+
+/// Three times the largest room that we know of.
+const MAX_BYTES: u64 = 1 << 30;
+const STALL: Duration = Duration::from_secs(30);
+
+/// Live events wait while the room stores a batch.
+const BATCH: usize = 1000;
+const BATCHES_AHEAD: usize = 3;
+
+/// Events that are ahead of their auth events. Any more are dropped, and asked for again.
+const MAX_EARLY: usize = 10 * BATCH;
+
+const REPORT_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(crate) struct Bulk {
+    transport: Transport,
+    examiner: Examiner,
+    /// Files in it have no name, so a crash leaves nothing behind.
+    folder: Arc<Path>,
+}
+
+/// An answer that has had its first pass.
+pub(crate) struct Spooled {
+    file: Arc<File>,
+    pub(crate) index: Index,
+}
+
+/// What the second pass made of one batch.
+struct Batch {
+    new: Vec<Verified>,
+    state: Vec<EventHash>,
+}
+
+impl Bulk {
+    pub(crate) fn new(transport: Transport, examiner: Examiner, folder: &Path) -> Self {
+        Self { transport, examiner, folder: folder.into() }
+    }
+
+    /// Writes the answer to `request` into a file, and makes sense of that with `read`.
+    pub(crate) async fn spool<T: Send + 'static>(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        first_byte: Duration,
+        read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let folder = self.folder.clone();
+        let file = joined(task::spawn_blocking(|| tempfile::tempfile_in(folder))).await?;
+        let limits = SpoolLimits { first_byte, stall: STALL, max_bytes: MAX_BYTES };
+        let file = self.transport.spool(server, request, file, limits).await;
+        let file = file.map_err(Failure::at(server))?;
+        let outcome = joined(task::spawn_blocking(|| read(file))).await;
+        outcome.map_err(|error| Failure::bad_answer(server, error))
+    }
+
+    /// Has `room` hold every event of `answer` that verifies and whose auth events do. Gives the
+    /// well-formed events that the answer lists as state, held or not.
+    pub(crate) async fn load(
+        &self,
+        room: &Room,
+        answer: &Spooled,
+        search: &KeySearch,
+    ) -> Result<Vec<EventHash>> {
+        self.examiner.find_keys(answer.index.keys(), search).await;
+
+        let places = &answer.index.places;
+        let examine = |start: usize| {
+            let places = places[start..places.len().min(start + BATCH)].to_vec();
+            let (file, search) = (answer.file.clone(), search.clone());
+            joined(tokio::spawn(self.clone().examine(room.clone(), file, places, search)))
+        };
+        let starts = (0..places.len()).step_by(BATCH);
+        let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD).enumerate();
+
+        let (mut state, mut early, mut reported) = (Vec::new(), Vec::new(), Instant::now());
+        while let Some((number, batch)) = batches.next().await {
+            let batch = batch?;
+            state.extend(batch.state);
+            early.extend(room.hold(batch.new).await?);
+            early.truncate(MAX_EARLY);
+            if reported.elapsed() >= REPORT_EVERY {
+                reported = Instant::now();
+                let (done, total) = (number * BATCH, places.len());
+                tracing::info!(room = %room.id(), done, total, "checking and storing the state");
+            }
+        }
+        // Only a lie about depth, or an auth event that did not verify, leaves any.
+        if !early.is_empty() {
+            room.hold(early).await?;
+        }
+        Ok(state)
+    }
+
+    async fn examine(
+        self,
+        room: Room,
+        file: Arc<File>,
+        places: Vec<Place>,
+        search: KeySearch,
+    ) -> Result<Batch> {
+        let view = room.view();
+        let read = move |place| read_event(&room, &view, &file, place);
+        let (mut new, mut state) = (Vec::new(), Vec::new());
+        for read in self.examiner.map(places, read).await {
+            let (in_state, unless_held) = read?;
+            state.extend(in_state);
+            new.extend(unless_held);
+        }
+        let verified = self.examiner.verify(new, &search).await;
+        Ok(Batch { new: verified.into_iter().filter_map(usable).collect(), state })
+    }
+}
+
+impl Spooled {
+    /// The first pass.
+    pub(crate) fn read(file: File) -> serde_json::Result<Self> {
+        Ok(Self { index: Index::of(&file)?, file: Arc::new(file) })
+    }
+}
+
+/// The event's hash if it is listed as state, and the event unless it is held.
+fn read_event(
+    room: &Room,
+    view: &View,
+    file: &File,
+    place: Place,
+) -> Result<(Option<EventHash>, Option<Unverified>)> {
+    let mut bytes = vec![0; place.length];
+    file.read_exact_at(&mut bytes, place.offset)?;
+    let json: &RawValue = serde_json::from_slice(&bytes).map_err(std::io::Error::from)?;
+    let Some(event) = usable(parse(room.version(), room.id(), json)) else {
+        return Ok((None, None));
+    };
+    let in_state = (place.listing == Listing::State).then(|| event.hash());
+    Ok((in_state, (!view.holds(event.id())?).then_some(event)))
+}

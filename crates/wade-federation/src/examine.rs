@@ -1,0 +1,172 @@
+//! The checks on received events that need no room, for one event or for hundreds of thousands.
+
+use std::{num::NonZeroUsize, panic, sync::Arc, thread, time::Duration};
+
+use futures_util::{StreamExt, future, stream};
+use ruma::{OwnedServerName, RoomId};
+use serde_json::value::RawValue;
+use tokio::{
+    sync::Semaphore,
+    task::{self, JoinHandle},
+    time::{self, Instant},
+};
+use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
+use wade_rooms::Room;
+
+use crate::{KeyRing, Need, Unproven};
+
+/// Room for an event of the largest size together with an `unsigned` that quotes two more.
+const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
+
+/// About 10 ms of work. A transaction is smaller, and so never queues behind a resync.
+const SLICE: usize = 128;
+
+/// More threads than this would only wait for the room's writer.
+const MAX_BULK_THREADS: usize = 8;
+
+/// Whom to ask for the keys that their owners do not serve, and how long to wait.
+#[derive(Clone)]
+pub(crate) struct KeySearch {
+    witnesses: Arc<[OwnedServerName]>,
+    until: Instant,
+}
+
+impl KeySearch {
+    pub(crate) fn new(witnesses: impl Into<Arc<[OwnedServerName]>>, patience: Duration) -> Self {
+        Self { witnesses: witnesses.into(), until: Instant::now() + patience }
+    }
+}
+
+/// Clones share one allowance of threads.
+#[derive(Clone)]
+pub(crate) struct Examiner {
+    keys: KeyRing,
+    bulk_threads: Arc<Semaphore>,
+}
+
+impl Examiner {
+    pub(crate) fn new(keys: KeyRing) -> Self {
+        // One core is left to live traffic.
+        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let bulk_threads = Semaphore::new((cores - 1).clamp(1, MAX_BULK_THREADS)).into();
+        Self { keys, bulk_threads }
+    }
+
+    /// The events of a peer's answer that verify and that `room` does not hold yet.
+    pub(crate) async fn sift(
+        &self,
+        room: &Room,
+        answer: Vec<Box<RawValue>>,
+        search: &KeySearch,
+    ) -> wade_rooms::Result<Vec<Verified>> {
+        let (view, id) = (room.view(), room.id().to_owned());
+        let unless_held = move |json: Box<RawValue>| {
+            let event = usable(parse(view.version(), &id, &json))?;
+            view.holds(event.id()).map(|is_held| (!is_held).then_some(event)).transpose()
+        };
+        let new = self.map(answer, unless_held).await.into_iter().flatten();
+        let verified = self.verify(new.collect::<Result<_, _>>()?, search).await;
+        Ok(verified.into_iter().filter_map(usable).collect())
+    }
+
+    /// Checks signatures, looking for the keys that are missing. The outcomes are in order.
+    pub(crate) async fn verify(
+        &self,
+        events: Vec<Unverified>,
+        search: &KeySearch,
+    ) -> Vec<Result<Verified, Unproven>> {
+        let mut outcomes = Vec::from_iter(events.into_iter().map(|event| {
+            Err(Unproven::KeyUnavailable { needs: Need::of(&event).collect(), event: event.into() })
+        }));
+        // A second look is for the keys that the first one put in doubt.
+        for is_sought in [|_: &Need| true, Need::is_for_a_better_key] {
+            let needs = outcomes.iter().flat_map(|outcome| match outcome {
+                Err(Unproven::KeyUnavailable { needs, .. }) => &needs[..],
+                _ => &[],
+            });
+            let needs: Vec<_> = needs.filter(|need| is_sought(need)).cloned().collect();
+            if needs.is_empty() && !outcomes.iter().any(is_unsigned) {
+                break;
+            }
+            self.find_keys(needs, search).await;
+            let keys = self.keys.clone();
+            let check = move |outcome| match outcome {
+                Err(Unproven::KeyUnavailable { event, .. }) => keys.check(*event),
+                decided => decided,
+            };
+            outcomes = self.map(outcomes, check).await;
+        }
+        outcomes
+    }
+
+    /// The search outlives our patience, so that a slow owner's keys are there the next time.
+    pub(crate) async fn find_keys(&self, mut needs: Vec<Need>, search: &KeySearch) {
+        needs.retain(|need| !self.keys.meets(need));
+        if !needs.is_empty() && Instant::now() < search.until {
+            let (keys, witnesses) = (self.keys.clone(), search.witnesses.clone());
+            let fetch = tokio::spawn(async move { keys.fetch(needs, &witnesses).await });
+            time::timeout_at(search.until, fetch).await.ok();
+        }
+    }
+
+    /// Applies `work` to each item, away from the async threads, and keeps their order.
+    pub(crate) async fn map<T: Send + 'static, U: Send + 'static>(
+        &self,
+        items: Vec<T>,
+        work: impl Fn(T) -> U + Send + Sync + 'static,
+    ) -> Vec<U> {
+        if items.len() <= SLICE {
+            return joined(task::spawn_blocking(move || items.into_iter().map(work).collect()))
+                .await;
+        }
+        let work = Arc::new(work);
+        let slices = stream::iter(items).chunks(SLICE).map(|slice| {
+            let (work, threads) = (work.clone(), self.bulk_threads.clone());
+            async move {
+                let permit = threads.acquire_owned().await;
+                joined(task::spawn_blocking(move || {
+                    let _permit = permit;
+                    slice.into_iter().map(&*work).collect::<Vec<_>>()
+                }))
+                .await
+            }
+        });
+        future::join_all(slices.collect::<Vec<_>>().await).await.into_iter().flatten().collect()
+    }
+}
+
+/// An invite by a third party needs no server's signature, and so no key.
+fn is_unsigned(outcome: &Result<Verified, Unproven>) -> bool {
+    matches!(outcome, Err(Unproven::KeyUnavailable { needs, .. }) if needs.is_empty())
+}
+
+/// Checks the format of an event that ought to be of `room`.
+pub(crate) fn parse(
+    version: RoomVersion,
+    room: &RoomId,
+    json: &RawValue,
+) -> Result<Unverified, Malformed> {
+    if json.get().len() > MAX_RECEIVED_BYTES {
+        return Err(Malformed::TooLarge);
+    }
+    let event = Unverified::parse(version, json)?;
+    if event.room_id() != room {
+        return Err(Malformed::Invalid(format!("it does not belong to {room}")));
+    }
+    Ok(event)
+}
+
+/// One bad event does not spoil the answer that it came in.
+pub(crate) fn usable<T>(outcome: Result<T, impl std::fmt::Display>) -> Option<T> {
+    outcome.inspect_err(|flaw| tracing::debug!("an event was left out: {flaw}")).ok()
+}
+
+/// The result of a task that nobody aborts.
+pub(crate) async fn joined<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(cause)) => panic::resume_unwind(cause),
+        // The runtime is shutting down.
+        Err(Err(_)) => future::pending().await,
+    }
+}

@@ -1,0 +1,75 @@
+//! What our own users ask of other servers.
+
+mod backfill;
+mod handshake;
+mod invite;
+mod join;
+mod knock;
+mod leave;
+
+use std::sync::Arc;
+
+use ruma::{
+    RoomAliasId, UserId,
+    api::federation::query::{get_profile_information, get_room_information},
+    profile::ProfileFieldName,
+};
+use wade_graph::Identity;
+use wade_rooms::Rooms;
+use wade_store::Store;
+
+pub(crate) use self::join::Joins;
+use crate::{
+    failure::{Failure, RemoteError},
+    source::Retrieval,
+    turns::Turns,
+};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Remote {
+    identity: Arc<Identity>,
+    store: Store,
+    rooms: Rooms,
+    retrieval: Retrieval,
+    joins: Joins,
+    backfills: Turns,
+}
+
+impl Remote {
+    pub(crate) fn new(
+        identity: Arc<Identity>,
+        store: Store,
+        rooms: Rooms,
+        retrieval: Retrieval,
+        joins: Joins,
+    ) -> Self {
+        Self { identity, store, rooms, retrieval, joins, backfills: Turns::default() }
+    }
+
+    /// The room that another server's alias names, and servers to join it through.
+    pub async fn resolve_alias(
+        &self,
+        alias: &RoomAliasId,
+    ) -> Result<get_room_information::v1::Response, RemoteError> {
+        let server = alias.server_name();
+        let request = get_room_information::v1::Request::new(alias.to_owned());
+        let answer = self.retrieval.transport.send(server, request).await;
+        let mut answer = answer.map_err(Failure::at(server))?;
+        // It has just shown that it is up, which is more than we know of the others.
+        answer.servers.sort_by_key(|listed| listed != server);
+        Ok(answer)
+    }
+
+    /// The profile of another server's user, or one field of it.
+    pub async fn profile(
+        &self,
+        user: &UserId,
+        field: Option<ProfileFieldName>,
+    ) -> Result<get_profile_information::v1::Response, RemoteError> {
+        let mut request = get_profile_information::v1::Request::new(user.to_owned());
+        request.field = field;
+        let answer = self.retrieval.transport.send(user.server_name(), request).await;
+        Ok(answer.map_err(Failure::at(user.server_name()))?)
+    }
+}

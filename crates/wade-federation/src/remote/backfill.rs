@@ -1,0 +1,95 @@
+//! Fetching the history before a stay, when a user scrolls back to it.
+
+use std::time::Duration;
+
+use ruma::{OwnedEventId, OwnedServerName, UInt, api::federation::backfill::get_backfill};
+use tokio::time;
+use wade_net::Limits;
+use wade_rooms::Room;
+
+use super::Remote;
+use crate::{
+    examine::{KeySearch, joined, parse, usable},
+    failure::{Failure, RemoteError, Result},
+    fetch::Sources,
+};
+
+/// How long a user waits. The work goes on for the next request to find.
+const DEADLINE: Duration = Duration::from_secs(10);
+const KEY_PATIENCE: Duration = Duration::from_secs(3);
+const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
+
+/// As many as Synapse serves.
+const EVENTS: u32 = 100;
+/// They go in the URL.
+const MAX_STARTING_POINTS: usize = 10;
+const SERVERS_TO_TRY: usize = 5;
+
+impl Remote {
+    /// Tries to extend the history before `stay`, and says whether it has grown. When no server
+    /// helps it has not, which is no error: the gap stays open for another try.
+    pub async fn backfill(&self, room: &Room, stay: u32) -> Result<bool, RemoteError> {
+        let oldest = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|gap| gap.oldest)));
+        let Some(before) = oldest().await? else { return Ok(false) };
+        let (remote, room) = (self.clone(), room.clone());
+        let work = tokio::spawn(async move {
+            let _turn = remote.backfills.take(room.id()).await;
+            match room.read(move |view| view.gap(stay)).await? {
+                Some(gap) if gap.oldest == before => remote.fill(&room, stay, gap.frontier).await,
+                // Whoever had the turn before did it for us.
+                _ => Ok(()),
+            }
+        });
+        time::timeout(DEADLINE, joined(work)).await.unwrap_or(Ok(()))?;
+        Ok(oldest().await? != Some(before))
+    }
+
+    async fn fill(&self, room: &Room, stay: u32, mut frontier: Vec<OwnedEventId>) -> Result<()> {
+        frontier.drain(..frontier.len().saturating_sub(MAX_STARTING_POINTS));
+        let mut sources = Sources::new(&room.status(), self.joins.via(room.id()));
+        let mut tried = Vec::new();
+        while let Some(server) = sources.next(&tried).filter(|_| tried.len() < SERVERS_TO_TRY) {
+            match self.fill_from(room, stay, frontier.clone(), &server).await {
+                Ok(0) => {}
+                Ok(_) => break,
+                Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
+                Err(failure) => tracing::debug!(room = %room.id(), "no backfill: {failure}"),
+            }
+            tried.push(server);
+        }
+        Ok(())
+    }
+
+    /// Gives the number of events that were added.
+    async fn fill_from(
+        &self,
+        room: &Room,
+        stay: u32,
+        frontier: Vec<OwnedEventId>,
+        server: &OwnedServerName,
+    ) -> Result<usize> {
+        let (transport, examiner) = (&self.retrieval.transport, &self.retrieval.examiner);
+        let request =
+            get_backfill::v1::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
+        let answer = transport.send_within(server, request, LIMITS).await;
+        let mut events = answer.map_err(Failure::at(server))?.pdus;
+        events.truncate(2 * EVENTS as usize);
+
+        let (version, id) = (room.version(), room.id().to_owned());
+        let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
+        let ids = Vec::from_iter(examiner.map(events.clone(), name).await.into_iter().flatten());
+        let search = KeySearch::new([server.clone()], KEY_PATIENCE);
+        let source = self.retrieval.source(room, server.clone());
+        source.hold(examiner.sift(room, events, &search).await?).await?;
+
+        let mut added = 0;
+        loop {
+            let outcome = room.backfill(stay, ids.clone()).await?;
+            added += outcome.added;
+            match outcome.needs_state {
+                Some(event) => source.tell_state(&event, &[]).await?,
+                None => return Ok(added),
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Knocking on a room that we are not in.
+
+use ruma::{
+    CanonicalJsonObject, OwnedServerName, RoomId, UserId,
+    api::federation::membership::{create_knock_event, prepare_knock_event},
+};
+use wade_graph::{Membership, RoomVersion};
+
+use super::{
+    Remote,
+    handshake::{Offer, Signed, Wish},
+};
+use crate::{
+    failure::{Failure, RemoteError},
+    serve::invite::stripped_state,
+};
+
+impl Remote {
+    /// Knocks through one of `via`, and records the knock with what the room shows of itself.
+    pub async fn knock(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        via: &[OwnedServerName],
+        content: CanonicalJsonObject,
+    ) -> Result<(), RemoteError> {
+        let (wish, transport) =
+            (Wish::new(room, user, Membership::Knock, content), &self.retrieval.transport);
+        let make = |server: OwnedServerName| async move {
+            let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
+            request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+            let answer = transport.send(&server, request).await?;
+            Ok(Offer { version: Some(answer.room_version), template: answer.event })
+        };
+        let send = |Signed { server, event, .. }| async move {
+            let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+            let request = create_knock_event::v1::Request::new(room.into(), id, pdu);
+            let answer = transport.send(&server, request).await.map_err(Failure::at(&server))?;
+            let shown = stripped_state(answer.knock_room_state);
+            Ok(self.rooms.record_outside(&event, shown).await?)
+        };
+        Ok(self.handshake(&wish, &self.servers_for(&wish, via).await?, make, send).await?)
+    }
+}

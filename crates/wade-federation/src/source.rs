@@ -1,0 +1,39 @@
+//! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
+
+mod outliers;
+mod state;
+
+use std::path::Path;
+
+use ruma::OwnedServerName;
+use wade_net::Transport;
+use wade_rooms::Room;
+
+use crate::{bulk::Bulk, examine::Examiner, turns::Turns};
+
+/// The means of getting events from other servers. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Retrieval {
+    pub(crate) transport: Transport,
+    pub(crate) examiner: Examiner,
+    pub(crate) bulk: Bulk,
+    whole_states: Turns,
+}
+
+impl Retrieval {
+    /// Large answers are spooled in `folder`.
+    pub(crate) fn new(transport: Transport, examiner: Examiner, folder: &Path) -> Self {
+        let bulk = Bulk::new(transport.clone(), examiner.clone(), folder);
+        Self { transport, examiner, bulk, whole_states: Turns::default() }
+    }
+
+    pub(crate) fn source(&self, room: &Room, server: OwnedServerName) -> Source {
+        Source { means: self.clone(), room: room.clone(), server }
+    }
+}
+
+pub(crate) struct Source {
+    means: Retrieval,
+    room: Room,
+    server: OwnedServerName,
+}
