@@ -96,7 +96,7 @@ impl<'de> Deserialize<'de> for Id {
 }
 
 /// A set of any size, made by [`Recorder::set`](super::Recorder::set).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum IdSet {
     Listed(Vec<Id>),

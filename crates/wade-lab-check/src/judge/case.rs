@@ -111,6 +111,10 @@ impl<'h> Case<'h> {
         self.kinds.iter().filter(move |&(_, &it)| it == kind).map(|(&name, _)| name)
     }
 
+    pub(crate) fn is_real(&self, server: &str) -> bool {
+        matches!(self.kinds.get(server), Some(ServerKind::Founder | ServerKind::Joiner))
+    }
+
     /// The last stay that had begun at `at`.
     pub(crate) fn stay_at(&self, server: &str, at: Time) -> Option<&Stay<'h>> {
         let began = |stay: &&Stay| stay.join.is_none_or(|join| join.due <= at);

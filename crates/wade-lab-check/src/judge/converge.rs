@@ -4,18 +4,21 @@
 //! Every server must end with the oracle's state for the events it holds (ruling 3), and every client
 //! with its server's. What was shown during partial state and then rejected must be withdrawn (ruling 6).
 
-use std::{collections::HashSet, mem};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    mem,
+};
 
 use super::{
-    case::{Case, Holdings},
+    case::{Case, Holdings, Stay},
     findings::{Findings, Promise::Converge, some_of},
     streams::Stream,
     view::View,
 };
 use crate::{
     Error,
-    history::{Client, Id, Members, RoomUpdate, Time},
-    oracle::Ix,
+    history::{Client, Id, IdSet, Members, RoomUpdate, Time},
+    oracle::{Ix, Key},
 };
 
 pub(super) fn judge_update(
@@ -38,44 +41,70 @@ pub(super) fn judge_update(
     }
 }
 
-pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) -> Result<(), Error> {
-    for (&server, holdings) in &case.holdings {
-        let (Some(stay), Ok(state)) = (case.last_stay(server), &holdings.audit.state) else {
-            continue;
-        };
-        let state: HashSet<Id> = case.history.expand(state)?.iter().copied().collect();
-        let founding = case.oracle.first_heads.iter().copied().filter(|_| stay.join.is_none());
-        judge_server(case, holdings, founding, &state, findings)?;
+/// A state that servers ended with. Most give the same one, so it is read once.
+struct FinalState {
+    ids: HashSet<Id>,
+    members: HashMap<Key, Id>,
+    others: HashSet<Id>,
+    /// How it differs from each state that the oracle expected, by digest.
+    differences: HashMap<u128, Option<String>>,
+}
 
-        let followers: Vec<&Stream> = (streams.iter())
-            .filter(|stream| stream.client.server == server)
-            .filter(|stream| stream.following.is_some_and(|last| !was_cut_off(case, server, last)))
-            .collect();
-        if followers.is_empty() {
-            findings.doubt(format!("no client followed {server} to the end"));
+impl FinalState {
+    fn read(case: &Case, state: &IdSet) -> Result<Self, Error> {
+        let graph = &case.oracle.graph;
+        let ids: HashSet<Id> = case.history.expand(state)?.iter().copied().collect();
+        let (mut members, mut others) = (HashMap::new(), HashSet::new());
+        for node in ids.iter().filter_map(|&id| graph.find(id)).map(|ix| &graph[ix]) {
+            match node.event.member().and(node.key) {
+                Some(key) => _ = members.insert(key, node.event.short_id),
+                None => _ = others.insert(node.event.short_id),
+            }
         }
-        followers.iter().for_each(|stream| judge_client(case, stream, &state, findings));
+        Ok(Self { ids, members, others, differences: HashMap::new() })
+    }
+}
+
+pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) -> Result<(), Error> {
+    let mut by_state: BTreeMap<&IdSet, Vec<_>> = BTreeMap::new();
+    for (&server, holdings) in &case.holdings {
+        if let (Some(stay), Ok(state)) = (case.last_stay(server), &holdings.audit.state) {
+            by_state.entry(state).or_default().push((server, stay, holdings));
+        }
+    }
+    for (state, servers) in by_state {
+        let mut state = FinalState::read(case, state)?;
+        for (server, stay, holdings) in servers {
+            judge_server(case, stay, holdings, &mut state, findings)?;
+            let followers: Vec<&Stream> = (streams.iter())
+                .filter(|stream| stream.client.server == server)
+                .filter(|stream| stream.following.is_some_and(|last| stay.spans(last)))
+                .collect();
+            if followers.is_empty() {
+                findings.doubt(format!("no client followed {server} to the end"));
+            }
+            followers.iter().for_each(|stream| judge_client(case, stream, &state, findings));
+        }
     }
     Ok(())
 }
 
-/// Whether a client last answered at `last` lost its account with the server's disk.
-fn was_cut_off(case: &Case, server: &str, last: Time) -> bool {
-    case.stay_at(server, last).is_some_and(|stay| stay.until != Time::NEVER)
-}
-
 fn judge_server(
     case: &Case,
+    stay: &Stay,
     holdings: &Holdings,
-    founding: impl Iterator<Item = Ix>,
-    state: &HashSet<Id>,
+    state: &mut FinalState,
     findings: &mut Findings,
 ) -> Result<(), Error> {
     let (oracle, server) = (case.oracle, &holdings.audit.server);
     findings.judged(Converge, 1, "final states of servers");
+    let founding = oracle.first_heads.iter().copied().filter(|_| stay.join.is_none());
     let expected = oracle.current_state(holdings.held.iter().map(Ix).chain(founding))?;
-    let expected = expected.events().map(|ix| oracle.graph[ix].event.short_id()).collect();
-    if let Some(difference) = difference(case, state, &expected) {
+    let difference = state.differences.entry(expected.digest()).or_insert_with(|| {
+        let expected = expected.events().map(|ix| oracle.graph[ix].event.short_id).collect();
+        difference(case, &state.ids, &expected)
+    });
+    if let Some(difference) = difference {
         findings.violation(
             Converge,
             format!("the state of {server} is not that of the events it holds: {difference}"),
@@ -90,19 +119,20 @@ fn judge_server(
     Ok(())
 }
 
-fn judge_client(case: &Case, stream: &Stream, state: &HashSet<Id>, findings: &mut Findings) {
+fn judge_client(case: &Case, stream: &Stream, state: &FinalState, findings: &mut Findings) {
     let (graph, view, user) = (&case.oracle.graph, &stream.view, &stream.client.user);
     findings.judged(Converge, 1, "states that clients added up");
-    let promised = |&ix: &Ix| {
-        stream.client.members == Members::All
-            || graph[ix].event.member().is_none()
-            || graph[ix].key.is_some_and(|key| view.is_fresh(key))
+    let short_id = |ix: Ix| graph[ix].event.short_id;
+    let difference = match stream.client.members {
+        Members::All => difference(case, &view.events().map(short_id).collect(), &state.ids),
+        Members::Lazy => {
+            let others = view.events().filter(|&ix| graph[ix].event.member().is_none());
+            let believed = others.chain(view.fresh().map(|(_, ix)| ix)).map(short_id).collect();
+            let members = view.fresh().filter_map(|(key, _)| state.members.get(&key));
+            difference(case, &believed, &members.chain(&state.others).copied().collect())
+        }
     };
-    let short_id = |ix: Ix| graph[ix].event.short_id();
-    let believed = view.events().filter(promised).map(short_id).collect();
-    let expected =
-        state.iter().filter_map(|&id| graph.find(id)).filter(promised).map(short_id).collect();
-    if let Some(difference) = difference(case, &believed, &expected) {
+    if let Some(difference) = difference {
         findings.violation(
             Converge,
             format!("the syncs of {user} do not add up to the server's state: {difference}"),

@@ -35,7 +35,7 @@ impl Senders {
             let start = ranks.len() as u32;
             let end = start + own.len() as u32;
             ranks.extend(
-                own.iter().zip(start..).map(|(&ix, rank)| (event(ix).short_id(), (rank, end))),
+                own.iter().zip(start..).map(|(&ix, rank)| (event(ix).short_id, (rank, end))),
             );
         }
         Self { events, ranks }

@@ -87,7 +87,7 @@ impl Flags {
             findings.judged(Partial, 1, "first syncs under full state");
             let graph = &case.oracle.graph;
             let asked = |ix| client.members == Members::All || graph[ix].event.member().is_none();
-            let state = view.events().filter(|&ix| asked(ix)).map(|ix| graph[ix].event.short_id());
+            let state = view.events().filter(|&ix| asked(ix)).map(|ix| graph[ix].event.short_id);
             if let Err(wrong) = Bounds::of(case, stay).check_events(state, asked) {
                 findings.violation(
                     Partial,

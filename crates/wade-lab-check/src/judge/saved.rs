@@ -24,7 +24,7 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
     let joins: Vec<Made> = (case.stays.values().flatten())
         .filter_map(|stay| {
             let (join, ix) = stay.join.zip(stay.join_event)?;
-            let id = case.oracle.graph[ix].event.short_id();
+            let id = case.oracle.graph[ix].event.short_id;
             let receipts = vec![(&*join.server, join.due, join.done)];
             Some(Made { id, ix: Some(ix), origin: &join.server, due: join.due, receipts })
         })
@@ -56,8 +56,7 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
     }
 
     // A stand-in's events are for stand-ins to deliver.
-    let ours =
-        owed.iter().filter(|(_, made)| case.kinds.get(made.origin) != Some(&ServerKind::StandIn));
+    let ours = owed.iter().filter(|(_, made)| case.is_real(made.origin));
     let ours: Vec<Ix> = ours.map(|it| it.0).collect();
     let members = joined_by_server(case);
     for server in case.servers(ServerKind::StandIn) {
@@ -87,7 +86,7 @@ fn must_spread(
     findings: &mut Findings,
 ) -> Option<Ix> {
     let (event, origin) = (|| case.describe(made.id), made.origin);
-    let ours = case.kinds.get(origin) != Some(&ServerKind::StandIn);
+    let ours = case.is_real(origin);
     let Some(ix) = made.ix else {
         if !ours || case.holdings.values().any(|holdings| holdings.unknown.contains(&made.id)) {
             findings.doubt(format!("the history lacks the PDU of {}", event()));

@@ -79,7 +79,7 @@ impl View {
         }
     }
 
-    pub(super) fn get(&self, key: Key) -> Option<Ix> {
+    fn get(&self, key: Key) -> Option<Ix> {
         self.state.get(&key).map(|&(ix, _)| ix)
     }
 
@@ -87,9 +87,10 @@ impl View {
         self.state.values().map(|&(ix, _)| ix)
     }
 
-    /// Whether it was told of this key since its last gap, across which lazy loading may leave a
-    /// member out of date.
-    pub(super) fn is_fresh(&self, key: Key) -> bool {
-        self.state.get(&key).is_some_and(|&(_, gaps)| gaps == self.gaps)
+    /// The entries it was told of since its last gap, across which lazy loading may leave a member
+    /// out of date.
+    pub(super) fn fresh(&self) -> impl Iterator<Item = (Key, Ix)> {
+        let fresh = self.state.iter().filter(|(_, (_, gaps))| *gaps == self.gaps);
+        fresh.map(|(&key, &(ix, _))| (key, ix))
     }
 }

@@ -18,6 +18,7 @@ pub(crate) type StateKey = (StateEventType, String);
 #[derive(Clone)]
 pub(crate) struct Event {
     pub id: OwnedEventId,
+    pub short_id: Id,
     pub pdu: Fields,
     /// The state that an `m.room.member` event gives its user.
     pub membership: Option<MembershipState>,
@@ -58,11 +59,7 @@ impl Event {
             .then(|| serde_json::from_str::<Member>(pdu.content.get()).ok())
             .flatten()
             .map(|content| content.membership);
-        Ok(Self { id, pdu, membership })
-    }
-
-    pub(crate) fn short_id(&self) -> Id {
-        Id::of(self.id.as_str())
+        Ok(Self { short_id: Id::of(id.as_str()), id, pdu, membership })
     }
 
     pub(crate) fn key(&self) -> Option<StateKey> {

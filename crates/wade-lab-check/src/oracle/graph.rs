@@ -83,7 +83,7 @@ impl Graph {
             pdus.map(|json| Event::parse(json, &self.rules)).collect::<Result<_, _>>()?;
         for event in events {
             let next = self.end();
-            if *self.numbers.entry(event.short_id()).or_insert(next) == next {
+            if *self.numbers.entry(event.short_id).or_insert(next) == next {
                 let next_key = Key(self.keys.len() as u32);
                 let key = event.key().map(|key| *self.keys.entry(key).or_insert(next_key));
                 let (parents, auth, authorizes) = Default::default();
@@ -156,7 +156,7 @@ impl Graph {
     /// Names an event for a person.
     pub(crate) fn describe(&self, ix: Ix) -> String {
         let event = &self[ix].event;
-        let (id, pdu) = (event.short_id(), &event.pdu);
+        let (id, pdu) = (event.short_id, &event.pdu);
         match (&event.membership, pdu.state_key.as_deref()) {
             (Some(membership), Some(user)) => format!("{id} ({membership} of {user})"),
             _ => format!("{id} ({} from {})", pdu.kind, pdu.sender),

@@ -13,7 +13,7 @@ pub(crate) struct State {
 
 impl State {
     /// Equal for equal states.
-    pub(super) fn digest(&self) -> u128 {
+    pub(crate) fn digest(&self) -> u128 {
         self.digest
     }
 

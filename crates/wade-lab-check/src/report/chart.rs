@@ -33,8 +33,10 @@ impl LogScale {
     }
 
     pub(super) fn ticks(&self) -> impl Iterator<Item = (f64, String)> {
-        let ticks =
-            (self.lowest..=self.highest).map(|power| Duration::from_secs_f64(10_f64.powi(power)));
+        let steps: &[f64] = if self.highest - self.lowest > 2 { &[1.0] } else { &[1.0, 2.0, 5.0] };
+        let ticks = (self.lowest..self.highest)
+            .flat_map(move |power| steps.iter().map(move |step| step * 10_f64.powi(power)));
+        let ticks = ticks.chain([10_f64.powi(self.highest)]).map(Duration::from_secs_f64);
         ticks.map(|tick| (self.place(tick), units::duration(tick)))
     }
 }

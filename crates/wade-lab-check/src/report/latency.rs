@@ -36,7 +36,7 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
         shown.filter(|&at| at < stay.until).map(|at| (server, at))
     });
     let stand_ins = (case.servers(ServerKind::StandIn))
-        .take_while(|_| case.kinds.get(made.origin) != Some(&ServerKind::StandIn))
+        .take_while(|_| case.is_real(made.origin))
         .filter_map(|server| Some((server, sightings.first(server, ix)?)));
 
     let (source, since) = made.source();

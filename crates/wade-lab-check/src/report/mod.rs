@@ -170,9 +170,9 @@ impl Report {
     /// The figures that were measured: a name, a value, and a word more.
     fn headlines(&self) -> Vec<(&'static str, String, String)> {
         let spread = |name, spread: Option<Spread>, unit: Duration| {
-            let Spread { count, p50, p99, .. } = spread?;
+            let Spread { p50, p99, .. } = spread?;
             let [p50, p99] = [p50, p99].map(|value| units::duration(unit.mul_f64(value)));
-            Some((name, p99, format!("p99 of {}; median {p50}", units::count(count as u64))))
+            Some((name, p99, format!("p99; median {p50}")))
         };
         let figure = |name, value: Option<f64>, unit, note: &str| {
             Some((name, format!("{} {unit}", units::number(value?)), note.to_owned()))

@@ -27,6 +27,6 @@ pub(super) fn duration(duration: Duration) -> String {
 }
 
 pub(super) fn counts(counts: &BTreeMap<&str, u64>) -> String {
-    let counts = counts.iter().map(|(what, &number)| format!("{what}: {}", count(number)));
-    counts.collect::<Vec<_>>().join("; ")
+    let counts = counts.iter().map(|(what, &number)| format!("{} {what}", count(number)));
+    counts.collect::<Vec<_>>().join(", ")
 }
