@@ -54,7 +54,7 @@ fn main() -> ExitCode {
 fn run(arguments: Arguments) -> Result<()> {
     let settings = Settings::load(arguments.config.as_deref())?;
     process::start_log(settings.log.clone());
-    process::return_large_allocations();
+    process::return_freed_memory_at_once();
     let runtime = process::runtime()?;
     let outcome = match arguments.command {
         Command::Serve => runtime.block_on(serve::serve(settings)),

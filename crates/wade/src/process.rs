@@ -28,15 +28,15 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .build()
 }
 
-/// Makes glibc give large blocks back to the system as they are freed. Left alone it raises its
-/// threshold to the largest block it has seen, and keeps a password hash's 19 MiB in every arena.
-pub(crate) fn return_large_allocations() {
-    #[cfg(target_env = "gnu")]
-    #[expect(unsafe_code, reason = "glibc has no safe way to ask; see journal/031")]
-    // SAFETY: `mallopt` takes two integers, and this is called before any other thread exists.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 1 << 20);
-    }
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Left alone, mimalloc gives freed memory back during some later call, and an idle server makes
+/// none: it would hold its last password hash's 19 MiB until it was next busy.
+#[expect(unsafe_code, reason = "mimalloc has no safe way to ask; see journal/031")]
+pub(crate) fn return_freed_memory_at_once() {
+    // SAFETY: setting an option is unsafe only beside other threads, and none exists yet.
+    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, 0) }
 }
 
 pub(crate) fn start_log(levels: Targets) {
