@@ -158,10 +158,22 @@ pub enum FaultKind {
     Slow {
         how: String,
     },
-    /// The servers stalled, truncated, omitted or lied.
+    /// The servers stalled, truncated or spoiled all their exchanges, and were as good as down.
     Misbehave {
         how: String,
     },
+    /// The servers lied about the room or held back its state. They stayed up and connected, so it
+    /// excuses nothing.
+    Mislead {
+        how: String,
+    },
+}
+
+impl FaultKind {
+    /// Whether a server that suffers it is not "up and connected".
+    pub(crate) fn is_outage(&self) -> bool {
+        !matches!(self, Self::Slow { .. } | Self::ClockSkew { .. } | Self::Mislead { .. })
+    }
 }
 
 impl fmt::Display for FaultKind {
@@ -177,7 +189,9 @@ impl fmt::Display for FaultKind {
             Self::EmptyDisk => f.write_str("empty disk"),
             Self::ClockSkew { .. } => f.write_str("clock skew"),
             Self::Partition { .. } => f.write_str("partition"),
-            Self::Slow { how } | Self::Misbehave { how } => f.write_str(how),
+            Self::Slow { how } | Self::Misbehave { how } | Self::Mislead { how } => {
+                f.write_str(how)
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use super::{
     streams::Stream,
 };
 use crate::{
-    history::{Failure, FaultKind, Id, ServerKind, Stage},
+    history::{Failure, Id, ServerKind, Stage},
     oracle::{Ix, Verdict},
 };
 
@@ -26,13 +26,10 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
             some_of(&fault.servers, String::clone),
             fault.from
         );
-        let lasting = matches!(
-            fault.kind,
-            FaultKind::Slow { .. } | FaultKind::ClockSkew { .. } | FaultKind::Misbehave { .. }
-        );
+
         if fault.evidence.is_none() {
             findings.doubt(format!("a fault never took effect: {name}"));
-        } else if !lasting && fault.until.is_none_or(|until| until > case.end) {
+        } else if fault.kind.is_outage() && fault.until.is_none_or(|until| until > case.end) {
             findings.doubt(format!("a fault had not ended before the audit: {name}"));
         }
     }

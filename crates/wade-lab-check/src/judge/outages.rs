@@ -26,10 +26,8 @@ impl Outages {
     fn between<'a>(&'a self, one: &'a str, other: &'a str) -> impl Iterator<Item = (Time, Time)> {
         [(one, other), (other, one)].into_iter().flat_map(|(near, far)| {
             let separates = move |fault: &&Fault| match &fault.kind {
-                FaultKind::Partition { others } => near != far && others.iter().any(|it| it == far),
-                FaultKind::Slow { .. } | FaultKind::ClockSkew { .. } => false,
-                // A peer that misbehaves is as good as none.
-                _ => true,
+                FaultKind::Partition { others } => others.iter().any(|it| it == far),
+                kind => kind.is_outage(),
             };
             self.of(near).filter(separates).map(|it| (it.from, it.until.unwrap_or(Time::NEVER)))
         })

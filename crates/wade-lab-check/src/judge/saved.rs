@@ -61,9 +61,7 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
     let members = joined_by_server(case);
     for server in case.servers(ServerKind::StandIn) {
         let Some(users) = members.get(server) else { continue };
-        if !case.outages.connected(server, server, case.end, case.end) {
-            continue;
-        }
+
         let holds = |ix| sightings.first(server, ix).is_some();
         let in_room = |ix| {
             let state = case.oracle.state_after(ix);

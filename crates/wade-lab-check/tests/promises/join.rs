@@ -71,8 +71,9 @@ fn a_slow_join_is_not_excused_while_another_resident_is_there() {
 }
 
 #[test]
-fn a_slow_join_is_not_excused_by_a_slow_link_or_a_partition_elsewhere() {
+fn a_slow_join_is_not_excused_by_a_slow_link_a_lie_or_a_partition_elsewhere() {
     let mut story = slow_join();
+    story.fault(FaultKind::Mislead { how: "stale state".into() }, "hub", 0, 5000);
     story.fault(FaultKind::Slow { how: "delay".into() }, "newcomer", 0, 5000);
     story.fault(FaultKind::Partition { others: vec!["far".into()] }, "hub", 0, 5000);
     story.assert_breaks(Promise::Join, "got in after");
