@@ -55,9 +55,13 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         demand(server, owed.map(|it| it.0).collect(), &|ix| holdings.held.contains(ix.0));
     }
 
-    // A stand-in's events are for stand-ins to deliver.
+    // A stand-in's events, and the joins made through it, are for stand-ins to deliver.
+    let through_stand_ins: Vec<Ix> = (case.stays.values().flatten())
+        .filter(|stay| stay.join.is_some_and(|join| !join.via.iter().any(|it| case.is_real(it))))
+        .filter_map(|stay| stay.join_event)
+        .collect();
     let ours = owed.iter().filter(|(_, made)| case.is_real(made.origin));
-    let ours: Vec<Ix> = ours.map(|it| it.0).collect();
+    let ours: Vec<Ix> = ours.map(|it| it.0).filter(|ix| !through_stand_ins.contains(ix)).collect();
     let members = joined_by_server(case);
     for server in case.servers(ServerKind::StandIn) {
         let Some(users) = members.get(server) else { continue };

@@ -10,6 +10,7 @@ use wade_lab_faults::HostId;
 
 use super::{
     Lab,
+    ledger::Maker,
     observers::Sight,
     retry::{Backoff, is_passing},
 };
@@ -23,6 +24,8 @@ use crate::{
 const GIVE_UP: Duration = Duration::from_secs(630);
 /// One joiner in this many also has a client that asks for all members.
 const EAGER_EVERY: usize = 10;
+/// With more joins than this, their steps are only counted.
+const NARRATED_JOINS: usize = 3;
 
 /// How far a joiner has got, for the progress display and for knowing when to stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
         tokio::join!(joiner.speak(), listing, member, full).3
     };
     let ended = timeout(GIVE_UP, whole_way).await.ok().flatten();
+    joiner.note_join_event().await;
     joiner.reach(ended.map_or(Step::GaveUp, |()| Step::Full));
 }
 
@@ -95,13 +99,36 @@ struct Joiner<'a> {
 
 impl Joiner<'_> {
     fn reach(&self, step: Step) {
-        self.lab.arrivals.advance(self.plan.joiner, step, self.lab.recorder.now());
+        let now = self.lab.recorder.now();
+        self.lab.arrivals.advance(self.plan.joiner, step, now);
+        let news = match step {
+            Step::Cold | Step::Joining => return,
+            Step::Joined => "is in the room",
+            Step::Spoke => "has an ID for its first message",
+            Step::Full => "has full state, and has listed it",
+            Step::GaveUp => "has given up",
+        };
+        if self.lab.plan.joins.len() <= NARRATED_JOINS {
+            let took = now.since(self.due).as_secs_f64();
+            self.lab.progress.say(&format!("  {took:>7.2} s  {} {news}", self.user.id));
+        }
+    }
+
+    /// A join returns no event ID, and settling must wait for that event too.
+    async fn note_join_event(&self) {
+        let own = self.user.ask(&Question::Member { user: self.user.id.clone() }).await;
+        let is_real = |&host: &HostId| self.lab.plan.cast[host].role.is_real();
+        let by = if self.plan.via.iter().any(is_real) { Maker::RealServer } else { Maker::StandIn };
+        for id in own.into_iter().flat_map(|listing| listing.ids) {
+            self.lab.ledger.joined(id, self.due, by);
+        }
     }
 
     async fn join(&self) -> Option<()> {
         let Lab { plan, recorder, .. } = self.lab;
         let via = plan.cast.names(&self.plan.via);
         let mut backoff = Backoff::default();
+        let mut last_failure = None;
         loop {
             let outcome = self.user.join(&via).await;
             recorder.record(Join {
@@ -113,6 +140,11 @@ impl Joiner<'_> {
                 done: recorder.now(),
                 outcome: outcome.clone(),
             });
+            if let Err(failure) = &outcome
+                && last_failure.replace(failure.clone()).is_none()
+            {
+                self.lab.progress.say(&format!("! {} failed to join: {failure}", self.user.id));
+            }
             match outcome {
                 Err(failure) if is_passing(&failure) => backoff.wait().await,
                 outcome => return outcome.ok(),

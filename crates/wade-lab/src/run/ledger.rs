@@ -56,6 +56,11 @@ impl Ledger {
         book.made.push(Made { id, due, by: Maker::RealServer });
     }
 
+    /// A join is for its resident to pass on.
+    pub(crate) fn joined(&self, id: Id, due: Time, resident: Maker) {
+        self.book.lock().made.push(Made { id, due, by: resident });
+    }
+
     /// A real server showed these to a client.
     pub(crate) fn shown<'a>(&self, server: HostId, event_ids: impl IntoIterator<Item = &'a str>) {
         let mut book = self.book.lock();
