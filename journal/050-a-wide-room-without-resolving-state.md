@@ -22,7 +22,7 @@ That is an argument, so a test checks it. It rebuilds small rooms of versions 10
 alone, resolving whole states at every merge (over 200 a room have a conflict), and compares the state
 and the auth events at every event. Synapse 1.163 also joined a room of each version through
 stand-ins, with 30% of the live traffic changing memberships. It rejected nothing and ended with the
-same state, event for event. In two of the three runs it soft-failed one join, whose ban had reached
+same state, event for event. In at least two of the three runs it soft-failed one join, whose ban had reached
 it first.
 
 **The price.** Generated branches differ, but never truly compete. Competing changes have to come from

@@ -31,4 +31,4 @@ Overlapping the signing, and no longer freeing events on the signing threads, to
 the figure above. An allocator other than glibc's is the next thing to try.
 
 **Left out.** Stand-ins hold the short form. Paging back through them ends at the lull, and Synapse
-refuses the lull's message itself and one or two after it, since nobody tells it the state before them.
+refuses the lull's message itself and the next, since nobody tells it the state before them.
