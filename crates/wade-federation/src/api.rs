@@ -12,6 +12,7 @@ use crate::{
     KeyRing,
     about::{self, Delegation},
     delivery::Delivery,
+    inbox::{self, Inbox},
     keys,
     serve::{
         Streams, events, invite,
@@ -43,6 +44,7 @@ parts! {
     delegation: Delegation,
     delivery: Delivery,
     identity: Arc<Identity>,
+    inbox: Inbox,
     keys: KeyRing,
     rooms: Rooms,
     store: Store,
@@ -80,6 +82,7 @@ impl Api {
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)
+            .serve(inbox::send)
             .serve(invite::invite)
             .serve(membership::make_join)
             .serve(membership::send_join)

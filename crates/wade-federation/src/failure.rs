@@ -33,6 +33,10 @@ impl Failure {
         Self::at(server)(wade_net::Error::BadAnswer(why.to_string()))
     }
 
+    pub(crate) fn status(&self) -> Option<StatusCode> {
+        self.refusal().map(|refusal| refusal.status)
+    }
+
     pub(crate) fn refusal(&self) -> Option<&Refusal> {
         match self {
             Self::Peer(_, error) => error.refusal(),

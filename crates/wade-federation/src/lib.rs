@@ -11,6 +11,7 @@ mod delivery;
 mod examine;
 mod failure;
 mod fetch;
+mod inbox;
 mod keys;
 mod outside;
 mod peer;
@@ -29,8 +30,8 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::{
-    about::Delegation, api::Api, delivery::Delivery, examine::Examiner, peer::Peer, remote::Joins,
-    serve::Streams, source::Retrieval,
+    about::Delegation, api::Api, delivery::Delivery, examine::Examiner, inbox::Inbox, peer::Peer,
+    remote::Joins, serve::Streams, source::Retrieval,
 };
 pub use self::{
     failure::RemoteError,
@@ -69,13 +70,15 @@ impl Federation {
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries).await?;
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
-        let retrieval = Retrieval::new(transport.clone(), examiner, spool_folder);
+        let retrieval = Retrieval::new(transport.clone(), examiner.clone(), spool_folder);
+        let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
+        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), joins.clone()));
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         let us = identity.server_name.clone();
         let delivery = Delivery::start(us, store.clone(), rooms.clone(), transport).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
-            api: Api { delegation, delivery, identity, keys, rooms, store, streams },
+            api: Api { delegation, delivery, identity, inbox, keys, rooms, store, streams },
             remote,
         })
     }

@@ -1,6 +1,7 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
 mod outliers;
+mod question;
 mod state;
 
 use std::path::Path;
@@ -9,6 +10,7 @@ use ruma::OwnedServerName;
 use wade_net::Transport;
 use wade_rooms::Room;
 
+pub(crate) use self::question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 use crate::{bulk::Bulk, examine::Examiner, turns::Turns};
 
 /// The means of getting events from other servers. Cheap to clone.

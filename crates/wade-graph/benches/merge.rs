@@ -34,7 +34,9 @@ fn main() {
             };
             let (small, large) = (measure(1, 201), measure(1000, 5));
             let change = median(std::mem::take(&mut room.changes));
-            println!("{version:?}      {members:7}  {change:>7.1?}  {small:>18.1?}  {large:>26.1?}");
+            println!(
+                "{version:?}      {members:7}  {change:>7.1?}  {small:>18.1?}  {large:>26.1?}"
+            );
         }
     }
 }

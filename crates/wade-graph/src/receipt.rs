@@ -106,6 +106,11 @@ impl Unverified {
         self.body
     }
 
+    /// The copy to keep while a key is missing.
+    pub fn json(&self) -> &RawValue {
+        self.pdu.json()
+    }
+
     /// The moment at which the signing keys must have been valid.
     pub fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
         self.pdu.origin_server_ts()

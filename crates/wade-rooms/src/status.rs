@@ -62,7 +62,7 @@ pub struct Want {
     pub origin: OwnedServerName,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Need {
     /// As an auth event. It is not placed, so its own parents will not be wanted.
     Auth,

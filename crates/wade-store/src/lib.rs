@@ -14,6 +14,7 @@ mod database;
 mod delivery;
 mod error;
 mod keys;
+pub mod parked;
 pub mod rooms;
 mod schema;
 mod sqlite;

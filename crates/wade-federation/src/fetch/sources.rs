@@ -5,28 +5,44 @@ use wade_rooms::Status;
 
 const MAX_FAVOURITES: usize = 4;
 
-#[derive(Default)]
 pub(crate) struct Sources {
     /// The resident and the join's `via` at first, and later whoever has been answering.
     favourites: Vec<OwnedServerName>,
-    /// Every other server in the room. They take turns, so that dead ones are soon passed.
+    /// Every server in the room. They take turns, so that dead ones are soon passed.
     members: Vec<OwnedServerName>,
     cursor: usize,
+    via: Vec<OwnedServerName>,
 }
 
 impl Sources {
     pub(crate) fn new(status: &Status, via: Vec<OwnedServerName>) -> Self {
-        let mut sources = Self { cursor: rand::random::<u16>().into(), ..Self::default() };
-        let resident = status.resync.iter().map(|resync| &resync.resident);
-        resident.chain(&via).for_each(|server| sources.answered(server));
-        sources.set_members(status.audience.servers().cloned().chain(via));
+        let resident = status.resync.iter().map(|resync| resync.resident.clone());
+        // Newcomers must not all turn to the same server.
+        let mut sources = Self::starting_at(rand::random(), resident.chain(via).collect());
+        sources.list(status.audience.servers());
         sources
     }
 
-    pub(super) fn set_members(&mut self, servers: impl IntoIterator<Item = OwnedServerName>) {
-        self.members = servers.into_iter().collect();
-        self.members.sort_unstable();
+    pub(super) fn starting_at(cursor: u16, via: Vec<OwnedServerName>) -> Self {
+        let (favourites, members) = (Vec::new(), Vec::new());
+        let mut sources = Self { favourites, members, cursor: cursor.into(), via: via.clone() };
+        via.iter().for_each(|server| sources.answered(server));
+        sources
+    }
+
+    /// Takes a new list of the servers in the room.
+    pub(super) fn list<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.members = servers.cloned().chain(self.via.clone()).collect();
+        self.members.sort();
         self.members.dedup();
+    }
+
+    pub(super) fn members(&self) -> &[OwnedServerName] {
+        &self.members
+    }
+
+    pub(super) fn favourites(&self) -> &[OwnedServerName] {
+        &self.favourites
     }
 
     pub(crate) fn next(&mut self, tried: &[OwnedServerName]) -> Option<OwnedServerName> {
@@ -51,5 +67,9 @@ impl Sources {
         if self.favourites.len() < MAX_FAVOURITES && self.favourites.iter().all(|s| s != server) {
             self.favourites.push(server.to_owned());
         }
+    }
+
+    pub(super) fn failed(&mut self, server: &ServerName) {
+        self.favourites.retain(|favourite| favourite != server);
     }
 }

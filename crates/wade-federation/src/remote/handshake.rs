@@ -183,7 +183,7 @@ impl Remote {
 
 /// A server that knows the room and says no tells the user more than one that is not in it.
 fn weight(failure: &Failure) -> u8 {
-    match (failure, failure.refusal().map(|refusal| refusal.status.as_u16())) {
+    match (failure, failure.status().map(u16::from)) {
         (Failure::NoServers, _) => 0,
         (_, Some(403)) => 4,
         (Failure::UnsupportedVersion(_), _) | (_, Some(400 | 429)) => 3,

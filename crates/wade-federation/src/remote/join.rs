@@ -49,6 +49,13 @@ impl Default for Joins {
 }
 
 impl Joins {
+    /// Waits for the end of the joins of `room` that have begun.
+    pub(crate) async fn ended(&self, room: &RoomId) {
+        if self.turns.is_taken(room) {
+            drop(self.turns.take(room).await);
+        }
+    }
+
     /// Servers in `room` by the user's word, which owes nothing to the resident's (ruling 9).
     pub(crate) fn via(&self, room: &RoomId) -> Vec<OwnedServerName> {
         self.via.get(room).unwrap_or_default()

@@ -1,55 +1,38 @@
 //! Fetching events that are only to be held, together with their auth chains.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ruma::{
-    OwnedEventId,
-    api::federation::{authorization::get_event_authorization, event::get_event},
-};
-use serde_json::value::RawValue;
+use ruma::OwnedEventId;
 use wade_graph::Verified;
-use wade_net::FederationRequest;
 
-use super::Source;
-use crate::{
-    examine::KeySearch,
-    failure::{Failure, Result},
-};
+use super::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL, Source};
+use crate::failure::Result;
 
 const REQUESTS_AT_ONCE: usize = 8;
-const KEY_PATIENCE: Duration = Duration::from_secs(30);
-
-/// Most chains are short. One that goes on for longer than this is asked for whole.
-pub(crate) const STEPS_BEFORE_WHOLE_CHAIN: u32 = 3;
 
 impl Source {
     /// Those of `ids` that the server gives us a good copy of.
     pub(crate) async fn fetch(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
-        let requests = ids.into_iter().map(get_event::v1::Request::new).collect();
-        self.ask_about_each(requests, |answer| vec![answer.pdu]).await
+        self.ask_each(ids.into_iter().map(|id| Question::Event(id, Copies::Any)).collect()).await
     }
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.
     pub(crate) async fn hold(&self, events: Vec<Verified>) -> Result<()> {
         let mut early = self.room.hold(events).await?;
-        for step in 0..=STEPS_BEFORE_WHOLE_CHAIN {
+        for step in 0..=STEPS_BEFORE_ASKING_FOR_ALL {
             let (citers, cited) = self.missing_links(&early).await?;
             let more = match step {
                 _ if cited.is_empty() => break,
-                STEPS_BEFORE_WHOLE_CHAIN => self.fetch_chains(citers).await?,
+                STEPS_BEFORE_ASKING_FOR_ALL => {
+                    self.ask_each(citers.into_iter().map(Question::AuthChain).collect()).await?
+                }
                 _ => self.fetch(cited).await?,
             };
             early.extend(more);
             early = self.room.hold(early).await?;
         }
         Ok(())
-    }
-
-    async fn fetch_chains(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
-        let request = |id| get_event_authorization::v1::Request::new(self.room.id().into(), id);
-        self.ask_about_each(ids.into_iter().map(request).collect(), |answer| answer.auth_chain)
-            .await
     }
 
     /// The events that cite one which is neither held nor among `early`, and those they cite.
@@ -77,27 +60,13 @@ impl Source {
         self.room.read(missing).await
     }
 
-    async fn ask_about_each<R: FederationRequest>(
-        &self,
-        requests: Vec<R>,
-        events_of: fn(R::IncomingResponse) -> Vec<Box<RawValue>>,
-    ) -> Result<Vec<Verified>> {
-        let answers = stream::iter(requests).map(|request| self.ask_about(request, events_of));
-        answers.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
-    }
-
-    /// A server that refuses one event may still give the others. One that is silent will not.
-    async fn ask_about<R: FederationRequest>(
-        &self,
-        request: R,
-        events_of: fn(R::IncomingResponse) -> Vec<Box<RawValue>>,
-    ) -> Result<Vec<Verified>> {
-        let events = match self.means.transport.send(&self.server, request).await {
-            Ok(answer) => events_of(answer),
-            Err(wade_net::Error::Refused(_)) => return Ok(Vec::new()),
-            Err(error) => return Err(Failure::at(&self.server)(error)),
-        };
-        let search = KeySearch::new([self.server.clone()], KEY_PATIENCE);
-        Ok(self.means.examiner.sift(&self.room, events, &search).await?)
+    /// A server that refuses one question may still answer the others. One that is silent will not.
+    async fn ask_each(&self, questions: Vec<Question>) -> Result<Vec<Verified>> {
+        let answers = stream::iter(questions).map(|question| self.ask(question));
+        let events = answers.buffer_unordered(REQUESTS_AT_ONCE).map(|answer| match answer {
+            Err(failure) if failure.refusal().is_some() => Ok(Vec::new()),
+            answer => answer.map(|answer| answer.events),
+        });
+        events.try_concat().await
     }
 }

@@ -36,6 +36,8 @@ impl Source {
         witnesses: &[OwnedServerName],
     ) -> Result<()> {
         let (room, source) = (self.room.id(), &self.server);
+        let id = event.to_owned();
+        self.room.read(move |view| view.find(&id)?.ok_or(wade_rooms::Error::Lacks(id))).await?;
         tracing::info!(%room, %source, %event, "asking for the state's event IDs");
         let request = get_room_state_ids::v1::Request::new(event.to_owned(), room.to_owned());
         let state = self.means.bulk.spool(source, request, IDS_FIRST_BYTE, read_state_ids).await?;

@@ -130,9 +130,15 @@ impl Pending {
         for awaited in waiter.prev_events().iter().chain(waiter.auth_events()) {
             let Some(waiters) = self.waiters.get_mut(awaited) else { continue };
             waiters.remove(waiter.id());
-            if waiters.is_empty() {
+            let Some(other) = waiters.first() else {
                 self.waiters.remove(awaited);
                 self.wants.remove(awaited);
+                continue;
+            };
+            // Whoever fetches it asks about `wanted_by`, which must therefore still be waiting.
+            if let Some(want) = self.wants.get_mut(awaited).filter(|w| w.wanted_by == waiter.id()) {
+                want.wanted_by = other.clone();
+                want.origin = self.events.get(other).map_or(&want.origin, |w| &w.origin).clone();
             }
         }
     }

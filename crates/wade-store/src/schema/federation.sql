@@ -8,3 +8,13 @@ CREATE TABLE delivery_cursors (
     taken INTEGER NOT NULL,
     PRIMARY KEY (room_id, server_name)
 ) WITHOUT ROWID;
+
+-- Events that were acknowledged to a peer, and cannot be checked until a key turns up.
+CREATE TABLE parked (
+    hash BLOB NOT NULL,
+    origin TEXT NOT NULL,
+    room_id TEXT NOT NULL,
+    since INTEGER NOT NULL,
+    json TEXT NOT NULL,
+    PRIMARY KEY (hash, origin)
+);

@@ -1,0 +1,240 @@
+//! Connects one room's two machines to the room, the clock and the network.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::OptionFuture;
+use http::StatusCode;
+use imbl::{OrdMap, ordmap::DiffItem};
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time,
+};
+use wade_graph::Verified;
+use wade_rooms::{Arrival, Need, Resync, Room, Status, Want};
+
+use super::{
+    Sources,
+    edges::{self, Edges},
+    gaps::{self, Gaps},
+};
+use crate::{
+    failure::Failure,
+    remote::Joins,
+    source::{Answer, Retrieval, Source},
+};
+
+/// A driver stays for this long without work, since a room that lacked something soon will again.
+const LINGER: Duration = Duration::from_secs(60);
+
+/// Listing the room's servers takes time in proportion to them, so it is not done at every commit.
+const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
+
+pub(super) fn lacks_something(status: &Status) -> bool {
+    !status.wants.is_empty() || !status.edges.is_empty() || status.resync.is_some()
+}
+
+pub(super) struct Driver {
+    room: Room,
+    retrieval: Retrieval,
+    joins: Joins,
+
+    gaps: Gaps,
+    edges: Edges,
+    sources: Sources,
+    sources_listed: Instant,
+
+    /// What the machines have been told of the room's status.
+    wants: OrdMap<OwnedEventId, Want>,
+    open_edges: OrdMap<OwnedEventId, OwnedServerName>,
+    resync: Option<Resync>,
+
+    tasks: JoinSet<Done>,
+    inquiries: HashMap<OwnedEventId, AbortHandle>,
+}
+
+enum Done {
+    Asked(gaps::Request, Result<Answer, Failure>),
+    Inquired(edges::Request, edges::Outcome),
+    Changed(wade_rooms::Result<()>),
+}
+
+impl Driver {
+    pub(super) fn new(room: Room, retrieval: Retrieval, joins: Joins) -> Self {
+        Self {
+            sources: Sources::new(&room.status(), joins.via(room.id())),
+            sources_listed: Instant::now(),
+            room,
+            retrieval,
+            joins,
+            gaps: Gaps::new(),
+            edges: Edges::default(),
+            wants: OrdMap::new(),
+            open_edges: OrdMap::new(),
+            resync: None,
+            tasks: JoinSet::new(),
+            inquiries: HashMap::new(),
+        }
+    }
+
+    pub(super) async fn run(mut self) {
+        let (mut watch, mut last_needed) = (self.room.watch(), Instant::now());
+        while last_needed.elapsed() < LINGER {
+            let status = watch.borrow_and_update().clone();
+            let is_needed = lacks_something(&status);
+            self.observe(status);
+            let due = self.gaps.next_due().into_iter().chain(self.edges.next_due()).min();
+            tokio::select! {
+                Ok(()) = watch.changed() => {}
+                Some(done) = self.tasks.join_next() => match done {
+                    Ok(done) => self.conclude(done),
+                    Err(error) if error.is_cancelled() => {}
+                    // The machines would wait for it for ever. A new driver starts afresh.
+                    Err(_) => return time::sleep(LINGER).await,
+                },
+                Some(()) = OptionFuture::from(due.map(|due| time::sleep_until(due.into()))) => {
+                    self.step_gaps(gaps::Input::Woke);
+                    self.step_edges(edges::Input::Woke);
+                }
+                () = time::sleep(LINGER) => {}
+            }
+            if is_needed || lacks_something(&watch.borrow()) {
+                last_needed = Instant::now();
+            }
+        }
+    }
+
+    /// Tells the machines what has changed, which costs time in proportion to that alone.
+    fn observe(&mut self, status: Status) {
+        if status.resync != self.resync {
+            self.resync.clone_from(&status.resync);
+            if let Some(resync) = &status.resync {
+                self.sources = Sources::new(&status, self.joins.via(self.room.id()));
+                self.step_gaps(gaps::Input::Joined(resync.join.clone()));
+            }
+            self.step_edges(edges::Input::Resyncing(status.resync.clone()));
+        }
+        if lacks_something(&status) && self.sources_listed.elapsed() >= SERVERS_STAY_FRESH {
+            self.sources_listed = Instant::now();
+            self.sources.list(status.audience.servers());
+        }
+
+        let wants = std::mem::replace(&mut self.wants, status.wants.clone());
+        for change in wants.diff(&status.wants) {
+            if let DiffItem::Remove(_, old) | DiffItem::Update { old: (_, old), .. } = change
+                && old.need == Need::Parent
+                && !status.edges.contains_key(&old.wanted_by)
+            {
+                self.step_edges(edges::Input::Closed(old.wanted_by.clone()));
+            }
+            self.step_gaps(match change {
+                DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
+                    gaps::Input::Wanted(event.clone(), want.clone())
+                }
+                DiffItem::Remove(event, _) => gaps::Input::Met(event.clone()),
+            });
+        }
+        let open_edges = std::mem::replace(&mut self.open_edges, status.edges.clone());
+        for change in open_edges.diff(&status.edges) {
+            self.step_edges(match change {
+                DiffItem::Add(event, origin) | DiffItem::Update { new: (event, origin), .. } => {
+                    edges::Input::Edge { event: event.clone(), origin: origin.clone() }
+                }
+                DiffItem::Remove(event, _) => edges::Input::Closed(event.clone()),
+            });
+        }
+    }
+
+    fn step_gaps(&mut self, input: gaps::Input) {
+        for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
+            match effect {
+                gaps::Effect::Ask(request) => {
+                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    self.tasks.spawn(async move {
+                        let answer = source.ask(request.question.clone()).await;
+                        Done::Asked(request, answer)
+                    });
+                }
+                gaps::Effect::Stranded { event, origin } => {
+                    self.step_edges(edges::Input::Edge { event, origin });
+                }
+            }
+        }
+    }
+
+    fn step_edges(&mut self, input: edges::Input) {
+        for effect in self.edges.step(Instant::now(), input, &mut self.sources) {
+            match effect {
+                edges::Effect::Ask(request) => {
+                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    let (event, witnesses) =
+                        (request.event.clone(), self.sources.favourites().to_vec());
+                    self.inquiries
+                        .insert(event, self.tasks.spawn(inquire(source, request, witnesses)));
+                }
+                edges::Effect::Cancel(event) => {
+                    self.inquiries.remove(&event).iter().for_each(AbortHandle::abort)
+                }
+                edges::Effect::SetAside(event) => {
+                    tracing::warn!(room = %self.room.id(), %event, "nobody knows the state before it");
+                    let room = self.room.clone();
+                    self.tasks.spawn(async move { Done::Changed(room.set_aside(event).await) });
+                }
+            }
+        }
+    }
+
+    fn conclude(&mut self, done: Done) {
+        match done {
+            Done::Asked(request, Ok(Answer { size, events })) => {
+                let brought = events.iter().map(|event| event.id().to_owned()).collect();
+                self.give_to_room(events, request.server.clone());
+                self.step_gaps(gaps::Input::Ended(
+                    request,
+                    gaps::Outcome::Answered { size, brought },
+                ));
+            }
+            Done::Asked(request, Err(failure)) => {
+                tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
+                let outcome = match failure.status() {
+                    Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN) => gaps::Outcome::Refused,
+                    _ => gaps::Outcome::Unreachable,
+                };
+                self.step_gaps(gaps::Input::Ended(request, outcome));
+            }
+            Done::Inquired(request, outcome) => {
+                self.inquiries.remove(&request.event);
+                self.step_edges(edges::Input::Ended(request, outcome));
+            }
+            // The room goes on lacking it, so the machines will ask again.
+            Done::Changed(Err(error)) => tracing::warn!(room = %self.room.id(), "{error}"),
+            Done::Changed(Ok(())) => {}
+        }
+    }
+
+    fn give_to_room(&mut self, events: Vec<Verified>, origin: OwnedServerName) {
+        if !events.is_empty() {
+            let room = self.room.clone();
+            self.tasks.spawn(async move {
+                Done::Changed(room.receive(events, origin, Arrival::Fetched).await)
+            });
+        }
+    }
+}
+
+async fn inquire(source: Source, request: edges::Request, witnesses: Vec<OwnedServerName>) -> Done {
+    let outcome = match source.tell_state(&request.event, &witnesses).await {
+        Ok(()) => edges::Outcome::Told,
+        Err(failure) => {
+            tracing::warn!(event = %request.event, "the state before it is still unknown: {failure}");
+            match failure.status() {
+                Some(StatusCode::NOT_FOUND) => edges::Outcome::Denied,
+                _ => edges::Outcome::Failed,
+            }
+        }
+    };
+    Done::Inquired(request, outcome)
+}

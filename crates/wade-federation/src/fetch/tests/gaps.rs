@@ -1,0 +1,196 @@
+use std::time::{Duration, Instant};
+
+use wade_rooms::{Need, Want};
+
+use super::{Sources, event, server, sources};
+use crate::{
+    fetch::gaps::*,
+    source::{Copies, Question},
+};
+
+struct Story {
+    gaps: Gaps,
+    sources: Sources,
+    now: Instant,
+}
+
+impl Story {
+    fn new(sources: Sources) -> Self {
+        Self { gaps: Gaps::new(), sources, now: Instant::now() }
+    }
+
+    fn in_a_big_room() -> Self {
+        Self::new(sources(&["resident"], &["a", "b", "origin"]))
+    }
+
+    fn step(&mut self, input: Input) -> Vec<Effect> {
+        self.gaps.step(self.now, input, &mut self.sources)
+    }
+
+    fn want(&mut self, wanted: &str, need: Need, by: &str) -> Vec<Effect> {
+        let want = Want { need, wanted_by: event(by), origin: server("origin") };
+        self.step(Input::Wanted(event(wanted), want))
+    }
+
+    /// Lets time pass until the machine has something to do.
+    fn wait(&mut self) -> Vec<Effect> {
+        self.now = self.now.max(self.gaps.next_due().expect("it has given up"));
+        self.step(Input::Woke)
+    }
+
+    /// Answers `request`, and has the room take the answer.
+    fn bring(&mut self, request: Request, names: &[&str]) {
+        let brought = Vec::from_iter(names.iter().copied().map(event));
+        let outcome = Outcome::Answered { size: names.len(), brought: brought.clone() };
+        assert_eq!(self.step(Input::Ended(request, outcome)), []);
+        brought.into_iter().for_each(|event| assert_eq!(self.step(Input::Met(event)), []));
+    }
+
+    /// Ends every request in `outcome` for this long, and gives all that the machine did.
+    fn frustrate(&mut self, time: Duration, outcome: fn() -> Outcome) -> Vec<Effect> {
+        let (end, mut done) = (self.now + time, Vec::new());
+        while self.now < end {
+            let mut effects = self.wait();
+            while let Some(effect) = effects.pop() {
+                if let Effect::Ask(request) = &effect {
+                    effects.extend(self.step(Input::Ended(request.clone(), outcome())));
+                }
+                done.push(effect);
+            }
+        }
+        done
+    }
+}
+
+#[track_caller]
+fn only_request(effects: Vec<Effect>) -> Request {
+    match <[_; 1]>::try_from(effects) {
+        Ok([Effect::Ask(request)]) => request,
+        other => panic!("expected one request: {other:?}"),
+    }
+}
+
+fn one(name: &str) -> Question {
+    Question::Event(event(name), Copies::Intact)
+}
+
+#[test]
+fn a_parent_that_was_merely_overtaken_is_never_asked_for() {
+    let mut story = Story::in_a_big_room();
+    assert_eq!(story.want("parent", Need::Parent, "child"), []);
+    assert_eq!(story.gaps.next_due(), Some(story.now + OVERTAKING));
+
+    story.step(Input::Met(event("parent")));
+    assert_eq!(story.gaps.next_due(), None);
+}
+
+#[test]
+fn a_short_gap_costs_one_request_for_all_parents_and_is_then_walked() {
+    let mut story = Story::in_a_big_room();
+    story.want("father", Need::Parent, "child");
+    story.want("mother", Need::Parent, "child");
+
+    let gap = only_request(story.wait());
+    assert_eq!(gap.server, "origin");
+    assert_eq!(gap.question, Question::Gap { before: event("child"), limit: FIRST_PAGE });
+    story.bring(gap, &["father", "mother"]);
+
+    let walk = only_request(story.want("grandfather", Need::Parent, "father"));
+    assert_eq!(walk.question, one("grandfather"));
+}
+
+#[test]
+fn a_long_gap_is_fetched_page_by_page_without_waiting() {
+    let mut story = Story::in_a_big_room();
+    story.want("99", Need::Parent, "100");
+    let first = only_request(story.wait());
+    story.bring(first, &["90", "91", "92", "93", "94", "95", "96", "97", "98", "99"]);
+
+    let second = only_request(story.want("89", Need::Parent, "90"));
+    assert!(matches!(second.question, Question::Gap { before, .. } if before == "$90"));
+}
+
+#[test]
+fn the_parents_of_our_join_are_asked_for_singly_and_at_once() {
+    let mut story = Story::in_a_big_room();
+    story.step(Input::Joined(event("join")));
+    assert_eq!(only_request(story.want("parent", Need::Parent, "join")).question, one("parent"));
+}
+
+#[test]
+fn an_auth_chain_that_keeps_going_is_asked_for_whole() {
+    let mut story = Story::in_a_big_room();
+    for (wanted, by) in [("3", "message"), ("2", "3"), ("1", "2")] {
+        let request = only_request(story.want(wanted, Need::Auth, by));
+        assert_eq!(request.question, one(wanted));
+        story.bring(request, &[wanted]);
+    }
+    let request = only_request(story.want("0", Need::Auth, "1"));
+    assert_eq!(request.question, Question::AuthChain(event("1")));
+}
+
+#[test]
+fn a_silent_origin_costs_a_moment_and_a_dead_one_nothing() {
+    let mut story = Story::in_a_big_room();
+    let began = story.now;
+    let _unanswered = only_request(story.want("member", Need::Auth, "message"));
+    assert_eq!(only_request(story.wait()).server, "resident");
+    assert_eq!(story.now - began, HEDGE);
+
+    let refused = only_request(story.want("other member", Need::Auth, "other message"));
+    let next = only_request(story.step(Input::Ended(refused, Outcome::Unreachable)));
+    assert_eq!(next.server, "resident");
+}
+
+#[test]
+fn a_copy_without_its_content_will_do_only_once_others_have_been_asked() {
+    let mut story = Story::in_a_big_room();
+    let mut request = only_request(story.want("member", Need::Auth, "message"));
+    for asked in ["origin", "resident", "a"] {
+        assert_eq!((request.server.as_str(), &request.question), (asked, &one("member")));
+        let useless = Outcome::Answered { size: 1, brought: Vec::new() };
+        let effects = story.step(Input::Ended(request, useless));
+        request = only_request(if effects.is_empty() { story.wait() } else { effects });
+    }
+    assert_eq!(request.question, Question::Event(event("member"), Copies::Any));
+}
+
+#[test]
+fn a_day_of_silence_neither_ends_the_search_nor_skips_the_gap() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", Need::Parent, "child");
+
+    let day = Duration::from_hours(24);
+    let effects = story.frustrate(day, || Outcome::Unreachable);
+
+    assert!(effects.iter().all(|effect| matches!(effect, Effect::Ask(_))));
+    assert!(effects.len() < day.div_duration_f64(LONGEST_PAUSE) as usize + 50);
+    assert!(story.gaps.next_due().unwrap() <= story.now + LONGEST_PAUSE);
+}
+
+#[test]
+fn a_child_whose_parent_everyone_denies_is_stranded_after_a_while() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", Need::Parent, "child");
+    let stranded = Effect::Stranded { event: event("child"), origin: server("origin") };
+
+    assert!(!story.frustrate(STRANDING / 2, || Outcome::Refused).contains(&stranded));
+    assert!(story.frustrate(STRANDING, || Outcome::Refused).contains(&stranded));
+}
+
+#[test]
+fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
+    let mut story = Story::new(sources(&[], &["origin"]));
+    let flood = (0..1000).flat_map(|n| story.want(&n.to_string(), Need::Auth, "message"));
+    let mut in_flight = Vec::from_iter(flood);
+
+    let mut answered = 0;
+    while let Some(Effect::Ask(request)) = in_flight.pop() {
+        assert!(in_flight.len() < MAX_PER_SERVER);
+        let Question::Event(id, _) = request.question.clone() else { panic!("{request:?}") };
+        let outcome = Outcome::Answered { size: 1, brought: vec![id] };
+        in_flight.extend(story.step(Input::Ended(request, outcome)));
+        answered += 1;
+    }
+    assert_eq!(answered, 1000);
+}

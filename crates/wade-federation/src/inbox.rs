@@ -1,0 +1,191 @@
+//! `PUT /send`: the events that other servers push to us.
+//!
+//! Each event stands alone, so a bad one is reported and the rest are taken. A transaction as a
+//! whole fails only when its sender should try again: when the room is busy, or the disk fails.
+
+mod parking;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::future::join_all;
+use ruma::{
+    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time;
+use wade_graph::{Membership, ServerAcl, Verified};
+use wade_http::MatrixError;
+use wade_rooms::{Arrival, Error, Result, Room, Rooms, View};
+use wade_store::Store;
+
+use self::parking::Parking;
+use crate::{
+    Peer, Unproven,
+    examine::{Examiner, KeySearch, parse, usable},
+    outside::outside_event,
+    remote::Joins,
+};
+
+const MAX_PDUS: usize = 50;
+const MAX_EDUS: usize = 100;
+
+/// An origin has one transaction in flight, so a missing key must not hold it up for long.
+const KEY_PATIENCE: Duration = Duration::from_secs(1);
+/// Less than senders wait for an answer.
+const JOIN_PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What we say of each event whose ID is known. One that is rejected, or that waits for others,
+/// has been taken like any other.
+type Report = BTreeMap<OwnedEventId, Result<(), String>>;
+
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    store: Store,
+    rooms: Rooms,
+    examiner: Examiner,
+    joins: Joins,
+    parking: Parking,
+}
+
+pub(crate) async fn send(
+    inbox: Inbox,
+    Peer(origin): Peer,
+    request: send::Request,
+) -> wade_http::Result<send::Response> {
+    if request.pdus.len() > MAX_PDUS || request.edus.len() > MAX_EDUS {
+        let limits = format!("A transaction has at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
+        return Err(MatrixError::bad_json(limits));
+    }
+    let by_room = by_room(request.pdus).into_iter();
+    let takes = by_room.map(|(room, pdus)| inbox.take(room, pdus, &origin));
+    match join_all(takes).await.into_iter().collect::<Result<Vec<_>>>() {
+        Ok(reports) => Ok(send::Response::new(reports.into_iter().flatten().collect())),
+        Err(Error::Busy) => Err(MatrixError::limit_exceeded(RETRY_AFTER)),
+        Err(Error::Store(error)) => Err(error.into()),
+        Err(error) => Err(MatrixError::internal(error)),
+    }
+}
+
+/// Without a room there is no room version, and so no event ID to report.
+fn by_room(pdus: Vec<Box<RawValue>>) -> BTreeMap<OwnedRoomId, Vec<Box<RawValue>>> {
+    #[derive(Deserialize)]
+    struct Address {
+        room_id: OwnedRoomId,
+    }
+    let mut rooms = BTreeMap::<_, Vec<_>>::new();
+    for pdu in pdus {
+        if let Some(Address { room_id }) = usable(serde_json::from_str(pdu.get())) {
+            rooms.entry(room_id).or_default().push(pdu);
+        }
+    }
+    rooms
+}
+
+impl Inbox {
+    /// Resumes with the events that were parked.
+    pub(crate) async fn open(
+        store: Store,
+        rooms: Rooms,
+        examiner: Examiner,
+        joins: Joins,
+    ) -> wade_store::Result<Self> {
+        let parking = Parking::open(store.clone(), rooms.clone(), examiner.clone()).await?;
+        Ok(Self { store, rooms, examiner, joins, parking })
+    }
+
+    async fn take(
+        &self,
+        id: OwnedRoomId,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Result<Report> {
+        let live = || self.rooms.get(&id).filter(|room| room.status().is_live());
+        if live().is_none() {
+            // The room starts sending when the resident has taken our join, before we have.
+            time::timeout(JOIN_PATIENCE, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
+        }
+        if let Some(room) = live() {
+            return self.take_inside(&room, pdus, origin).await;
+        }
+        let mut report = Report::new();
+        for pdu in pdus {
+            report.extend(self.take_outside(&id, &pdu, origin).await?.map(|id| (id, Ok(()))));
+        }
+        Ok(report)
+    }
+
+    async fn take_inside(
+        &self,
+        room: &Room,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Result<Report> {
+        let id = room.id().to_owned();
+        let read = move |view: &View| -> Result<_> {
+            let parsed = pdus.iter().filter_map(|pdu| usable(parse(view.version(), &id, pdu)));
+            Ok((Vec::from_iter(parsed), ServerAcl::in_state(view, view.status().state)?))
+        };
+        let (events, acl) = room.read(read).await?;
+        let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
+        if !acl.allows(origin) {
+            let banned = |id| (id, Err("Your server is banned from the room".to_owned()));
+            return Ok(ids.into_iter().map(banned).collect());
+        }
+
+        let search = KeySearch::new([origin.clone()], KEY_PATIENCE);
+        let (mut report, mut verified) = (Report::new(), Vec::new());
+        for (id, outcome) in ids.into_iter().zip(self.examiner.verify(events, &search).await) {
+            let taken = match outcome {
+                Ok(event) => {
+                    verified.push(event);
+                    Ok(())
+                }
+                Err(Unproven::KeyUnavailable { event, .. }) => {
+                    self.parking.park(&event, origin).await?.map_err(|full| full.to_string())
+                }
+                Err(bad) => Err(bad.to_string()),
+            };
+            report.insert(id, taken);
+        }
+        if !verified.is_empty() {
+            room.receive(verified, origin.clone(), Arrival::Pushed).await?;
+        }
+        Ok(report)
+    }
+
+    /// Of a room that we are not in, we want only the end of one of our users' invites or knocks.
+    async fn take_outside(
+        &self,
+        room: &RoomId,
+        pdu: &RawValue,
+        origin: &OwnedServerName,
+    ) -> Result<Option<OwnedEventId>> {
+        #[derive(Deserialize)]
+        struct About {
+            state_key: ruma::OwnedUserId,
+        }
+        let Ok(About { state_key: user }) = serde_json::from_str(pdu.get()) else {
+            return Ok(None);
+        };
+        let Some((version, standing)) = outside_event(&self.store, &user, room).await? else {
+            return Ok(None);
+        };
+        let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
+        let search = KeySearch::new([origin.clone()], KEY_PATIENCE);
+        let event = usable(self.examiner.verify(vec![event], &search).await.swap_remove(0));
+        let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
+        self.rooms.record_outside(&event, Vec::new()).await?;
+        Ok(Some(event.id().to_owned()))
+    }
+}
+
+/// From outside we cannot tell who has the power to remove whom. Like Synapse we believe an
+/// inviter who takes an invite back. A knock's ID is known only to those who are in the room.
+fn ends(event: &Verified, standing: &wade_graph::Pdu) -> bool {
+    matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
+        && event.auth_events().iter().any(|cited| cited == standing.id())
+        && (standing.membership() == Some(Membership::Knock) || event.sender() == standing.sender())
+}
