@@ -6,6 +6,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use sha2::{Digest, Sha256};
 
 const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+const VALUES: [Option<u8>; 256] = {
+    let (mut values, mut value) = ([None; 256], 0);
+    while value < ALPHABET.len() {
+        values[ALPHABET[value] as usize] = Some(value as u8);
+        value += 1;
+    }
+    values
+};
 const LETTERS: usize = 10;
 
 /// The first ten letters of an event ID, which is a hash already, or 60 bits of a hash of anything
@@ -35,15 +43,7 @@ impl Id {
 
     fn from_letters(letters: &[u8]) -> Option<Self> {
         let bits = letters.iter().try_fold(0, |bits: u64, &letter| {
-            let value = match letter {
-                b'A'..=b'Z' => letter - b'A',
-                b'a'..=b'z' => letter - b'a' + 26,
-                b'0'..=b'9' => letter - b'0' + 52,
-                b'-' => 62,
-                b'_' => 63,
-                _ => return None,
-            };
-            Some(bits << 6 | u64::from(value))
+            Some(bits << 6 | u64::from(VALUES[usize::from(letter)]?))
         });
         bits.filter(|_| letters.len() == LETTERS).map(Self)
     }

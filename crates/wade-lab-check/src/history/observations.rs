@@ -176,8 +176,9 @@ pub struct Delivery {
 
 /// What a real server holds once all is quiet, asked afresh: nothing here comes from earlier syncs.
 ///
-/// Page back through `/messages` to the start of the run. Then ask federation `/event` for each event
-/// of the run that did not turn up, since a hidden event is held too.
+/// Page back through `/messages` to the start of the run, and ask federation `/event` for each event
+/// of the run that did not turn up, since a hidden event is held too. Leave out a copy that has lost
+/// its content, and any event that the server got only because the paging made it backfill.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audit {
     pub server: String,

@@ -9,7 +9,10 @@ use serde_json::{Value, json};
 use wade_lab_check::history::{Failure, Id, Question};
 
 use self::http::Response;
-pub(crate) use self::http::{Http, escape};
+pub(crate) use self::{
+    http::{Http, escape},
+    sync::StateField,
+};
 
 /// A logged-in user, and the one room that the run is about.
 #[derive(Clone)]
@@ -44,8 +47,21 @@ pub(crate) struct Listing {
 /// One page of `/messages`, newest first.
 #[derive(Deserialize)]
 pub(crate) struct Page {
-    pub(crate) chunk: Vec<Event>,
+    pub(crate) chunk: Vec<PagedEvent>,
     pub(crate) end: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct PagedEvent {
+    pub(crate) event_id: String,
+    content: serde_json::Map<String, Value>,
+}
+
+impl PagedEvent {
+    /// The lab redacts nothing, so an empty message is one whose server lost the words.
+    pub(crate) fn has_content(&self) -> bool {
+        !self.content.is_empty()
+    }
 }
 
 /// The little that the lab reads of an event in its client form.

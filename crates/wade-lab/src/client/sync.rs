@@ -14,6 +14,13 @@ const TIMELINE_LIMIT: usize = 10_000;
 /// What a real client asks for when it first shows a room.
 const FIRST_TIMELINE_LIMIT: usize = 20;
 
+/// Where a client wants to be told of state. A server must correct either kind (ruling 6).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StateField {
+    State,
+    StateAfter,
+}
+
 pub(crate) struct SyncResponse {
     pub(crate) next_batch: String,
     pub(crate) room: Option<RoomEntry>,
@@ -58,6 +65,7 @@ impl User {
     pub(crate) async fn sync(
         &self,
         members: Members,
+        field: StateField,
         since: Option<&str>,
         timeout: Duration,
     ) -> Result<SyncResponse, Failure> {
@@ -80,7 +88,8 @@ impl User {
             "timeline": { "limit": limit },
         }});
         let path = format!(
-            "/v3/sync?use_state_after=true&timeout={}&filter={}{}",
+            "/v3/sync?use_state_after={}&timeout={}&filter={}{}",
+            field == StateField::StateAfter,
             timeout.as_millis(),
             escape(&filter.to_string()),
             since.map(|token| format!("&since={}", escape(token))).unwrap_or_default(),

@@ -7,17 +7,18 @@ use std::{
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use ruma::{CanonicalJsonObject, signatures::content_hash};
 use serde::Deserialize;
 use wade_lab_check::history::{Audit, Id, Question};
 
-use super::Lab;
+use super::{Lab, ledger::Unseen};
 use crate::{client::User, machines::Machines, node::Node};
 
 /// Each answer to `/state` is tens of megabytes at full size.
 const SERVERS_AT_ONCE: usize = 16;
 const EVENTS_AT_ONCE: usize = 8;
 
-pub(super) async fn audit(lab: &Lab, machines: &mut Machines) -> Result<()> {
+pub(super) async fn audit(lab: &Lab, machines: &mut Machines, unseen: &Unseen) -> Result<()> {
     let seen = machines.exchange(lab.ledger.event_ids()).await?;
     let of_the_run = |id: &String| !lab.plan.room.holds(id);
     let mut events: BTreeSet<_> = seen.into_iter().flatten().filter(of_the_run).collect();
@@ -37,7 +38,8 @@ pub(super) async fn audit(lab: &Lab, machines: &mut Machines) -> Result<()> {
 
     let task = lab.progress.task("Auditing servers", Some(lab.nodes.len()));
     let each = async |node: &Arc<Node>| {
-        lab.recorder.record(audit_server(lab, node, &events).await);
+        let unseen = unseen.get(&node.part.id).cloned().unwrap_or_default();
+        lab.recorder.record(audit_server(lab, node, &events, unseen).await);
         task.advance();
     };
     stream::iter(lab.nodes.values()).for_each_concurrent(SERVERS_AT_ONCE, each).await;
@@ -81,16 +83,36 @@ async fn fetch(lab: &Lab, event_id: &str) -> Option<Vec<String>> {
     None
 }
 
-async fn audit_server(lab: &Lab, node: &Node, events: &BTreeSet<String>) -> Audit {
+async fn audit_server(
+    lab: &Lab,
+    node: &Node,
+    events: &BTreeSet<String>,
+    mut lacking: HashSet<Id>,
+) -> Audit {
     let (recorder, user) = (&lab.recorder, node.first_user());
     let at = recorder.now();
     let state = user.ask(&Question::State).await.map(|listing| recorder.set(listing.ids));
-    let shown = page_back(&user, events).await;
-    let hidden = stream::iter(events.iter().filter(|id| !shown.contains(&Id::of(id))));
-    let served = hidden.map(async |id| lab.peer.event(&node.part, id).await.map(|_| Id::of(id)));
-    let served: Vec<_> = served.buffer_unordered(EVENTS_AT_ONCE).collect().await;
-    let (shown, served) = (recorder.set(shown), recorder.set(served.into_iter().flatten()));
-    Audit { server: node.name(), at, state, shown, served }
+    // Paging back makes a server fetch what it lacks, so what it never showed is asked for first.
+    let early = served(lab, node, events.iter().filter(|id| lacking.contains(&Id::of(id)))).await;
+    lacking.retain(|id| !early.contains(id));
+    let shown = &page_back(&user, events).await - &lacking;
+    let is_open =
+        |id: &&String| [&shown, &early, &lacking].iter().all(|set| !set.contains(&Id::of(id)));
+    let late = served(lab, node, events.iter().filter(is_open)).await;
+    let served = recorder.set(early.difference(&shown).copied().chain(late));
+    Audit { server: node.name(), at, state, shown: recorder.set(shown), served }
+}
+
+/// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the words.
+async fn served(lab: &Lab, node: &Node, events: impl Iterator<Item = &String>) -> HashSet<Id> {
+    let whole = async |id: &String| {
+        let pdu = lab.peer.event(&node.part, id).await?;
+        let pdu: CanonicalJsonObject = serde_json::from_str(pdu.get()).ok()?;
+        let claimed = pdu.get("hashes")?.as_object()?.get("sha256")?.as_str()?;
+        (content_hash(&pdu).ok()?.encode() == claimed).then(|| Id::of(id))
+    };
+    let answers = stream::iter(events).map(whole).buffer_unordered(EVENTS_AT_ONCE);
+    answers.filter_map(std::future::ready).collect().await
 }
 
 /// The run's events in `/messages`, as far back as the first page that has none.
@@ -99,7 +121,7 @@ async fn page_back(user: &User, events: &BTreeSet<String>) -> HashSet<Id> {
     while let Ok(page) = user.messages(from.as_deref()).await {
         let before = shown.len();
         let ours = page.chunk.iter().filter(|event| events.contains(&event.event_id));
-        shown.extend(ours.map(|event| event.id()));
+        shown.extend(ours.filter(|event| event.has_content()).map(|event| Id::of(&event.event_id)));
         from = page.end;
         if from.is_none() || shown.len() == before {
             break;

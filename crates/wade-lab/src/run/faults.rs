@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use tokio::{sync::Mutex, time::sleep};
 use wade_lab_check::history::{Fault, FaultKind, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
-use wade_lab_room::{Misbehaviour, Mischief};
+use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
 use super::{Lab, joiner};
 use crate::{
@@ -105,7 +105,13 @@ async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Dur
         Misbehaviour::StaleState(_) => "stale state",
         Misbehaviour::BadSignatures => "bad signatures",
     };
-    let fault = begin(lab, FaultKind::Misbehave { how: name.into() }, hosts);
+    let kind = match how {
+        Misbehaviour::Stall(Scope::Everything)
+        | Misbehaviour::Truncate(Scope::Everything)
+        | Misbehaviour::BadSignatures => FaultKind::Misbehave { how: name.into() },
+        _ => FaultKind::Mislead { how: name.into() },
+    };
+    let fault = begin(lab, kind, hosts);
     let corrupt = |&host: &HostId| lab.stand_ins.misbehave(&lab.plan.cast[host].name, how.clone());
     let mischief: Vec<_> = hosts.iter().filter_map(corrupt).collect();
     sleep(lasting).await;

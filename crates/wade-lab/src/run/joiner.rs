@@ -22,7 +22,7 @@ use crate::{
 
 /// The promised ten minutes, and enough beyond them to show that the promise was broken.
 const GIVE_UP: Duration = Duration::from_secs(630);
-/// One joiner in this many also has a client that asks for all members.
+/// In a large room, one joiner in this many also has a client that asks for all members.
 const EAGER_EVERY: usize = 10;
 /// With more joins than this, their steps are only counted.
 const NARRATED_JOINS: usize = 3;
@@ -70,7 +70,7 @@ impl Arrivals {
 /// Opens the user's clients now, and joins when it is `due`.
 pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time) {
     let mut sight = lab.observers.follow(node, Members::Lazy);
-    if plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
+    if lab.room_is_small() || plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
         lab.observers.follow(node, Members::All);
     }
     lab.sleep_until(due).await;

@@ -3,7 +3,7 @@
 //! It tells the runner when the servers have caught up and what to ask them for. It judges
 //! nothing: that is the checker's work, from the history alone.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -28,6 +28,9 @@ pub(crate) enum Maker {
     StandIn,
 }
 
+/// For each server, the events that it is owed and has not shown.
+pub(crate) type Unseen = HashMap<HostId, HashSet<Id>>;
+
 pub(crate) struct Ledger {
     hosts: HashMap<String, HostId>,
     rules: RoomVersionRules,
@@ -37,6 +40,7 @@ pub(crate) struct Ledger {
 #[derive(Default)]
 struct Book {
     numbers: HashMap<Id, u32>,
+    numbered: Vec<Id>,
     /// A history has only short names, and a server must be asked by the whole ID.
     event_ids: HashMap<Id, String>,
     made: Vec<Made>,
@@ -105,6 +109,12 @@ impl Ledger {
         events.into_iter().map(|made| book.number(made.id)).collect()
     }
 
+    pub(crate) fn unseen(&self, server: HostId, owed: &RoaringBitmap) -> HashSet<Id> {
+        let book = self.book.lock();
+        let unseen = book.had.get(&server).map_or_else(|| owed.clone(), |had| owed - had);
+        unseen.iter().map(|number| book.numbered[number as usize]).collect()
+    }
+
     pub(crate) fn lacks(&self, server: HostId, owed: &RoaringBitmap) -> u64 {
         self.book.lock().had.get(&server).map_or(owed.len(), |had| owed.difference_len(had))
     }
@@ -118,8 +128,10 @@ impl Book {
     }
 
     fn number(&mut self, id: Id) -> u32 {
-        let next = self.numbers.len() as u32;
-        *self.numbers.entry(id).or_insert(next)
+        *self.numbers.entry(id).or_insert_with(|| {
+            self.numbered.push(id);
+            self.numbered.len() as u32 - 1
+        })
     }
 
     fn credit(&mut self, server: HostId, ids: &[Id]) {

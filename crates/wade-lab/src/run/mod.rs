@@ -53,12 +53,12 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let ticks = meter::Ticks::read();
     let senders = stages::load(lab, machines).await?;
     let busy = meter::Ticks::read().percent_busy_since(ticks);
-    stages::settle(lab, machines, senders).await?;
+    let unseen = stages::settle(lab, machines, senders).await?;
 
     lab.observers.dismiss_all();
     machines.exchange(()).await?;
     lab.enter(Stage::Audit);
-    audit::audit(lab, machines).await?;
+    audit::audit(lab, machines, &unseen).await?;
     background.shutdown().await;
 
     facts::record_run(lab, machines, busy).await?;
@@ -70,6 +70,11 @@ impl Lab {
     /// What is true of the whole run is recorded by its leader alone.
     fn leads(&self) -> bool {
         self.machine == 0
+    }
+
+    /// Whether every server can afford a second client, which asks for all members.
+    fn room_is_small(&self) -> bool {
+        self.plan.room.spec().members <= 5_000
     }
 
     fn enter(&self, stage: Stage) {

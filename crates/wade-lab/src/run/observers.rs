@@ -15,7 +15,10 @@ use wade_lab_check::history::{Client, ClientId, Members, Recorder, Synced};
 use wade_lab_faults::HostId;
 
 use super::{ledger::Ledger, retry::Backoff};
-use crate::{client::User, node::Node};
+use crate::{
+    client::{StateField, User},
+    node::Node,
+};
 
 const LONG_POLL: Duration = Duration::from_secs(30);
 
@@ -74,10 +77,15 @@ struct Observer {
 
 impl Observer {
     async fn run(self) {
+        // Each kind of filter meets each field, on one server or its neighbour.
+        let field = match (self.host.0 % 2, self.members) {
+            (0, Members::Lazy) | (1, Members::All) => StateField::StateAfter,
+            _ => StateField::State,
+        };
         let mut since: Option<String> = None;
         let mut backoff = Backoff::default();
         loop {
-            let answer = self.user.sync(self.members, since.as_deref(), LONG_POLL).await;
+            let answer = self.user.sync(self.members, field, since.as_deref(), LONG_POLL).await;
             let (client, at) = (self.id, self.recorder.now());
             let synced = Synced { client, at, since: since.clone(), ..Synced::default() };
             let answer = match answer {

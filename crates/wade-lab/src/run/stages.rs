@@ -14,7 +14,7 @@ use wade_lab_room::Traffic;
 use super::{
     Lab, faults,
     joiner::{self, Arrival, Step},
-    ledger::{Made, Maker},
+    ledger::{Made, Maker, Unseen},
     load,
     meter::Uploads,
     observers::Sight,
@@ -84,12 +84,13 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
     Ok(senders)
 }
 
-/// Waits until every server has had every event, or the scenario's patience has run out.
+/// Waits until every server has had every event, or the scenario's patience has run out. Returns
+/// what each was owed and has not shown.
 pub(super) async fn settle(
     lab: &Lab,
     machines: &mut Machines,
     senders: AbortOnDropHandle<()>,
-) -> Result<()> {
+) -> Result<Unseen> {
     let task = lab.progress.task("Settling", None);
     let deadline = lab.recorder.now() + lab.plan.scenario.patience;
     let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
@@ -114,14 +115,19 @@ pub(super) async fn settle(
     let lacking = || owed.iter().map(|(host, owed)| lab.ledger.lacks(*host, owed)).sum();
     wait_for("deliveries outstanding", &lacking).await?;
     sleep(AFTERMATH).await;
-    Ok(())
+    Ok(owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
 }
 
 /// No event may be made before every founder's client is watching.
 async fn follow_founders(lab: &Lab) -> Result<()> {
     let founders = lab.nodes.values().filter(|node| node.part.role != Role::Joiner);
-    let clients: Vec<_> =
-        founders.map(|node| (node, lab.observers.follow(node, Members::Lazy))).collect();
+    let filters: &[_] =
+        if lab.room_is_small() { &[Members::Lazy, Members::All] } else { &[Members::Lazy] };
+    let clients: Vec<_> = founders
+        .flat_map(|node| {
+            filters.iter().map(move |&members| (node, lab.observers.follow(node, members)))
+        })
+        .collect();
     for (node, mut sight) in clients {
         let shown = tokio::time::timeout(FIRST_SYNC, sight.wait_for(|&it| it != Sight::Nothing));
         let problem = || format!("{} does not show the imported room to its members", node.name());
