@@ -70,6 +70,13 @@ impl Incoming {
         self.http.extensions().get::<RemoteAddress>().map(|address| address.0)
     }
 
+    /// A coding that comes with a weight is taken for unwanted, which is always safe.
+    pub(crate) fn accepts_gzip(&self) -> bool {
+        let lists = self.http.headers().get_all(header::ACCEPT_ENCODING);
+        let mut codings = lists.iter().flat_map(|list| list.as_bytes().split(|&b| b == b','));
+        codings.any(|coding| coding.trim_ascii().eq_ignore_ascii_case(b"gzip"))
+    }
+
     /// Parses the path, query, headers and body as one of ruma's endpoints.
     pub fn parse<R: IncomingRequest>(&self) -> Result<R> {
         let mut request = http::Request::new(self.json_body());

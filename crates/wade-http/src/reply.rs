@@ -8,8 +8,13 @@ use serde::Serialize;
 use crate::{MatrixError, Result};
 
 /// A ruma response, a [`Json`] value or a [`JsonStream`](crate::JsonStream).
-pub trait Reply {
+pub trait Reply: Sized {
     fn render(self) -> Result<Response>;
+
+    /// For a caller that accepts gzip. Only answers that may be long are worth compressing.
+    fn render_compressed(self) -> Result<Response> {
+        self.render()
+    }
 }
 
 impl<T: OutgoingResponse> Reply for T {

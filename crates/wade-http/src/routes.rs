@@ -76,8 +76,9 @@ impl<S: Send + Sync + 'static> Routes<S> {
             let state = Arc::clone(&state);
             Box::pin(async move {
                 let caller = C::authenticate(&incoming, &state).await?;
+                let render = if incoming.accepts_gzip() { A::render_compressed } else { A::render };
                 let answer = handler(T::from_ref(&state), caller, incoming);
-                answer.await?.render()
+                render(answer.await?)
             })
         });
         let route = Route { method, path };

@@ -1,14 +1,16 @@
 //! Answers too large to hold in memory.
 
 use std::{
-    io::{self, Write},
+    io::{self, BufWriter, IntoInnerError, Write},
     mem,
     time::Duration,
 };
 
 use axum::{body::Body, response::Response};
 use bytes::Bytes;
+use flate2::{Compression, write::GzEncoder};
 use futures_util::stream;
+use http::{HeaderValue, header::CONTENT_ENCODING};
 use tokio::{runtime::Handle, sync::mpsc, task::JoinHandle};
 
 use crate::{Reply, Result, reply::json_response};
@@ -19,38 +21,56 @@ const CHUNKS_AHEAD: usize = 4;
 /// A reader who takes nothing for this long loses the answer, and we get the thread back.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 
+type Produce = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
 /// A JSON body written on a blocking thread, no faster than the caller reads it.
-#[derive(Debug)]
-pub struct JsonStream {
-    chunks: mpsc::Receiver<Bytes>,
-    producer: JoinHandle<io::Result<()>>,
-}
+pub struct JsonStream(Produce);
 
 impl JsonStream {
     /// Writes fail once the caller has gone. The status is sent before `produce` ends, so its
     /// failure breaks the connection instead: a cut answer is never taken for a whole one.
     pub fn spawn(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
+        Self(Box::new(produce))
+    }
+}
+
+impl Reply for JsonStream {
+    fn render(self) -> Result<Response> {
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let producer = tokio::task::spawn_blocking(move || {
             let mut writer = ChunkWriter { chunk: Vec::new(), sender };
-            produce(&mut writer)?;
+            self.0(&mut writer)?;
             writer.flush()
         });
-        Self { chunks, producer }
+        let body = stream::try_unfold(Running { chunks, producer }, Running::next);
+        Ok(json_response(Body::from_stream(body)))
     }
 
+    fn render_compressed(self) -> Result<Response> {
+        let compressed = Self::spawn(|out| {
+            let gzip = GzEncoder::new(out, Compression::fast());
+            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, gzip);
+            self.0(&mut buffered)?;
+            buffered.into_inner().map_err(IntoInnerError::into_error)?.try_finish()
+        });
+        let mut response = compressed.render()?;
+        response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        Ok(response)
+    }
+}
+
+struct Running {
+    chunks: mpsc::Receiver<Bytes>,
+    producer: JoinHandle<io::Result<()>>,
+}
+
+impl Running {
     async fn next(mut self) -> io::Result<Option<(Bytes, Self)>> {
         if let Some(chunk) = self.chunks.recv().await {
             return Ok(Some((chunk, self)));
         }
         self.producer.await?.inspect_err(|error| tracing::warn!("cut an answer short: {error}"))?;
         Ok(None)
-    }
-}
-
-impl Reply for JsonStream {
-    fn render(self) -> Result<Response> {
-        Ok(json_response(Body::from_stream(stream::try_unfold(self, Self::next))))
     }
 }
 

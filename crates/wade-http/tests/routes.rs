@@ -121,3 +121,18 @@ async fn a_stream_runs_only_a_little_ahead_of_its_reader_and_stops_with_it() {
     drop(body);
     assert!(written.recv().await.unwrap() < 1024);
 }
+
+#[tokio::test]
+async fn a_stream_is_compressed_only_for_a_caller_that_asks() {
+    let hello = async |(): (), _: Anyone, _| Ok(JsonStream::spawn(|out| out.write_all(b"[1]")));
+    let router = Routes::new((), 0).serve_raw(Method::GET, "/", hello).into_router();
+    let body_for = async |accepted| {
+        let request = http::Request::get("/").header(header::ACCEPT_ENCODING, accepted);
+        let response = router.clone().oneshot(request.body(Body::empty()).unwrap()).await.unwrap();
+        response.into_body().collect().await.unwrap().to_bytes()
+    };
+
+    assert_eq!(body_for("gzip;q=0").await, "[1]");
+    let compressed = body_for("br, gzip").await;
+    assert_eq!(io::read_to_string(flate2::read::GzDecoder::new(&*compressed)).unwrap(), "[1]");
+}
