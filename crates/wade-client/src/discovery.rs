@@ -27,7 +27,9 @@ async fn versions(
     _: Anyone,
     _: get_supported_versions::Request,
 ) -> Result<get_supported_versions::Response> {
-    Ok(get_supported_versions::Response::new(VERSIONS.map(String::from).into()))
+    let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
+    response.unstable_features.insert("org.matrix.msc4222".into(), true);
+    Ok(response)
 }
 
 async fn capabilities(

@@ -9,13 +9,20 @@ mod filters;
 mod profile;
 mod push_rules;
 mod rate_limit;
+mod reading;
+mod rooms;
 mod services;
 mod session;
+mod sync;
+
+use std::time::Duration;
 
 use axum::Router;
 use ruma::OwnedServerName;
+use wade_federation::Remote;
 use wade_graph::RoomVersion;
 use wade_http::Routes;
+use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::services::Services;
@@ -32,15 +39,24 @@ pub struct Settings {
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
     pub default_room_version: RoomVersion,
+    /// How long a request that needs full state waits for it before it is refused.
+    pub partial_state_wait: Duration,
     pub rate_limits: RateLimits,
 }
 
-pub fn router(settings: Settings, store: Store) -> Router {
-    wade_http::allow_browsers(routes(Services::new(settings, store)).into_router())
+pub fn router(settings: Settings, store: Store, rooms: Rooms, remote: Remote) -> Router {
+    wade_http::allow_browsers(routes(Services::new(settings, store, rooms, remote)).into_router())
 }
 
 fn routes(services: Services) -> Routes<Services> {
-    let areas =
-        [account::routes, discovery::routes, filters::routes, profile::routes, push_rules::routes];
+    let areas = [
+        account::routes,
+        discovery::routes,
+        filters::routes,
+        profile::routes,
+        push_rules::routes,
+        rooms::routes,
+        sync::routes,
+    ];
     areas.into_iter().fold(Routes::new(services, BODY_LIMIT), |routes, area| area(routes))
 }

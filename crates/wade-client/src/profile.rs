@@ -1,20 +1,21 @@
 //! Display names and avatars.
 
 use ruma::{
-    UserId,
+    OwnedServerName, UserId,
     api::client::profile::{
         get_avatar_url::v3 as get_avatar_url, get_display_name::v3 as get_displayname,
         get_profile::v3 as get_profile, set_avatar_url::v3 as set_avatar_url,
         set_display_name::v3 as set_displayname,
     },
 };
+use wade_federation::Remote;
 use wade_http::{Anyone, Json, MatrixError, Result, Routes};
 use wade_store::{
     Batch, Store,
     accounts::{Profile, ProfileChange},
 };
 
-use crate::{services::Services, session::Session};
+use crate::{rooms::Memberships, services::Services, session::Session};
 
 /// Both go into every member event, which must stay far below the size limit.
 const MAX_DISPLAYNAME_CHARS: usize = 256;
@@ -31,15 +32,23 @@ pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
 
 #[derive(Clone)]
 pub(crate) struct Profiles {
+    server_name: OwnedServerName,
     store: Store,
+    remote: Remote,
 }
 
 impl Profiles {
-    pub(crate) fn new(store: Store) -> Self {
-        Self { store }
+    pub(crate) fn new(server_name: OwnedServerName, store: Store, remote: Remote) -> Self {
+        Self { server_name, store, remote }
     }
 
     pub(crate) async fn get(&self, user_id: &UserId) -> Result<Profile> {
+        if user_id.server_name() != self.server_name {
+            let fields = self.remote.profile(user_id, None).await?;
+            let text = |name| Some(fields.get(name)?.as_str()?.to_owned());
+            let avatar_url = text("avatar_url").map(Into::into);
+            return Ok(Profile { displayname: text("displayname"), avatar_url });
+        }
         let user_id = user_id.to_owned();
         let profile = self.store.read(move |store| store.profile(&user_id)).await?;
         profile.ok_or_else(|| MatrixError::not_found("No such user"))
@@ -89,22 +98,24 @@ async fn get_avatar_url(
 }
 
 async fn set_displayname(
-    profiles: Profiles,
+    (profiles, memberships): (Profiles, Memberships),
     session: Session,
     request: set_displayname::Request,
 ) -> Result<set_displayname::Response> {
     session.require_own(&request.user_id)?;
     let name = request.displayname.filter(|name| !name.is_empty());
     profiles.change(&session.user_id, ProfileChange::Displayname(name)).await?;
+    memberships.announce_profile(&session.user_id).await?;
     Ok(set_displayname::Response::new())
 }
 
 async fn set_avatar_url(
-    profiles: Profiles,
+    (profiles, memberships): (Profiles, Memberships),
     session: Session,
     request: set_avatar_url::Request,
 ) -> Result<set_avatar_url::Response> {
     session.require_own(&request.user_id)?;
     profiles.change(&session.user_id, ProfileChange::AvatarUrl(request.avatar_url)).await?;
+    memberships.announce_profile(&session.user_id).await?;
     Ok(set_avatar_url::Response::new())
 }

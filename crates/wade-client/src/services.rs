@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
+use wade_federation::Remote;
+use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
@@ -11,7 +13,9 @@ use crate::{
     filters::Filters,
     profile::Profiles,
     rate_limit::Limiters,
+    rooms::{Directory, Memberships, Patience},
     session::Sessions,
+    sync::GivenMembers,
 };
 
 macro_rules! services {
@@ -30,24 +34,39 @@ macro_rules! services {
 
 services! {
     accounts: Arc<Accounts>,
+    directory: Directory,
     filters: Filters,
+    given_members: GivenMembers,
     limiters: Arc<Limiters>,
+    memberships: Memberships,
     nonces: Arc<Nonces>,
+    patience: Patience,
     profiles: Profiles,
+    remote: Remote,
+    rooms: Rooms,
     sessions: Sessions,
     settings: Arc<Settings>,
+    store: Store,
 }
 
 impl Services {
-    pub(crate) fn new(settings: Settings, store: Store) -> Self {
+    pub(crate) fn new(settings: Settings, store: Store, rooms: Rooms, remote: Remote) -> Self {
+        let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         Self {
-            accounts: Arc::new(Accounts::new(settings.server_name.clone(), store.clone())),
+            accounts: Arc::new(Accounts::new(us.clone(), store.clone())),
+            directory: Directory::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
             filters: Filters::new(store.clone()),
+            given_members: GivenMembers::default(),
             limiters: Arc::new(Limiters::new(settings.rate_limits)),
+            memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
-            profiles: Profiles::new(store.clone()),
-            sessions: Sessions::new(store),
+            patience,
+            profiles: Profiles::new(us.clone(), store.clone(), remote.clone()),
+            remote,
+            rooms,
+            sessions: Sessions::new(store.clone()),
             settings: Arc::new(settings),
+            store,
         }
     }
 }

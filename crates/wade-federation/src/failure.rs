@@ -71,6 +71,15 @@ pub enum RemoteError {
     Room(#[from] wade_rooms::Error),
 }
 
+impl From<RemoteError> for MatrixError {
+    fn from(error: RemoteError) -> Self {
+        match error {
+            RemoteError::Peer(error) => error,
+            RemoteError::Room(error) => error.into(),
+        }
+    }
+}
+
 impl From<Failure> for RemoteError {
     fn from(failure: Failure) -> Self {
         Self::Peer(match failure {

@@ -37,6 +37,7 @@ pub use self::{
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
+    serve::{AUTHORISER, vouch_for},
 };
 
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].

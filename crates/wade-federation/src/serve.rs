@@ -15,4 +15,5 @@ mod restricted;
 pub(crate) mod state;
 mod welcome;
 
+pub use self::restricted::{AUTHORISER, vouch_for};
 pub(crate) use self::{bulk::Streams, welcome::preview};

@@ -39,6 +39,11 @@ impl Draft {
         Self { sender: sender.to_owned(), kind: TimelineEventType::RoomMember, state_key, content }
     }
 
+    /// Where the event would go in the state, if it is a state event.
+    pub fn slot(&self) -> Option<Slot> {
+        Some(Slot::new(&self.kind.to_string(), self.state_key.as_deref()?))
+    }
+
     /// The parts of the state that the event must cite.
     pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Malformed> {
         let content = to_raw_value(&self.content)?;

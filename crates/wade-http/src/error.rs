@@ -6,6 +6,9 @@ use axum::response::{IntoResponse, Response};
 use http::{StatusCode, header};
 use ruma::api::error::ErrorCode;
 use serde_json::{Map, Value};
+use wade_graph::Malformed;
+
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub type Result<T, E = MatrixError> = std::result::Result<T, E>;
 
@@ -110,6 +113,24 @@ impl From<wade_store::Error> for MatrixError {
             answer.message = "The server's disk is full".to_owned();
         }
         answer
+    }
+}
+
+/// As a client is told. Peers have their own words for some of these.
+impl From<wade_rooms::Error> for MatrixError {
+    fn from(error: wade_rooms::Error) -> Self {
+        use wade_rooms::Error;
+        let later = |errcode: ErrorCode, error| {
+            Self::new(StatusCode::SERVICE_UNAVAILABLE, errcode, error).with_retry_after(RETRY_AFTER)
+        };
+        match error {
+            Error::Unauthorized(_) => Self::forbidden(error),
+            Error::Malformed(Malformed::TooLarge) => Self::too_large(error),
+            Error::Malformed(_) | Error::Invalid(_) => Self::bad_json(error),
+            Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
+            Error::Lacks(_) | Error::Busy => later(ErrorCode::Unknown, error),
+            Error::Store(error) => error.into(),
+        }
     }
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
 use tokio::sync::watch;
-use wade_graph::{Draft, Edits, Event, EventHash, FullState, RoomVersion, State, Verified};
+use wade_graph::{
+    Draft, Edits, Event, EventHash, EventIndex, FullState, RoomVersion, State, Verified,
+};
 use wade_store::rooms::ClientTransaction;
 
 use crate::{
@@ -116,6 +118,12 @@ impl Room {
     ) -> Result<OwnedEventId> {
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
+    }
+
+    /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
+    pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
+        let now = MilliSecondsSinceUnixEpoch::now;
+        self.writer.call(move |engine| engine.replace(old, &draft, now())).await
     }
 
     /// Makes an authorized event and does not save it: a template for a peer, or an invite that

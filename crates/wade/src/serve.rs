@@ -58,7 +58,7 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let federation = Federation::start(
         identity.clone(),
         store.clone(),
-        rooms,
+        rooms.clone(),
         transport,
         folder.path(),
         conduct,
@@ -70,9 +70,11 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
         registration: registration(&settings.registration, folder)?,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,
+        partial_state_wait: settings.partial_state_wait,
         rate_limits: settings.rate_limits,
     };
-    let client_api = wade_client::router(client_settings, store.clone());
+    let client_api =
+        wade_client::router(client_settings, store.clone(), rooms, federation.remote());
     Ok((client_api, federation.router()))
 }
 

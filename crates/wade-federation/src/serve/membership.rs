@@ -23,7 +23,7 @@ use super::{
     Streams,
     gate::{Denial, Result, as_resident},
     offer::Offer,
-    restricted::{self, AUTHORISER, Entitlement},
+    restricted::{self, AUTHORISER},
     welcome::{self, Welcome},
 };
 use crate::{KeyRing, Peer};
@@ -44,11 +44,8 @@ pub(crate) async fn make_join(
     let user = &request.user_id;
     let room = resident.room_for(&origin, &request.room_id, user).await?;
     check_version(&room, &request.ver)?;
-    let mut content = CanonicalJsonObject::new();
-    if restricted::entitlement(&resident.rooms, &room, user).await? == Entitlement::OnOurWord {
-        let authoriser = restricted::authoriser(&room, &resident.identity.server_name).await?;
-        content.insert(AUTHORISER.to_owned(), authoriser.as_str().into());
-    }
+    let us = &resident.identity.server_name;
+    let content = restricted::vouch_for(&resident.rooms, &room, user, us).await?;
     let template = resident.template(&room, user, Membership::Join, content).await?;
     let mut response = make_join::Response::new(template);
     response.room_version = Some(room.version().id());

@@ -1,7 +1,8 @@
 //! Vouching for a join to a room that is restricted to the members of others.
 
 use ruma::{
-    OwnedRoomId, OwnedUserId, ServerName, UserId, api::error::ErrorCode, events::StateEventType,
+    CanonicalJsonObject, OwnedRoomId, OwnedUserId, ServerName, UserId, api::error::ErrorCode,
+    events::StateEventType,
 };
 use serde_json::Value;
 use wade_graph::{AuthEvents, Graph, Membership, Prefix, Slot};
@@ -10,7 +11,8 @@ use wade_rooms::{Room, Rooms, View};
 
 use super::gate::Result;
 
-pub(super) const AUTHORISER: &str = "join_authorised_via_users_server";
+/// The field of a join that names the member on whose authority it is made.
+pub const AUTHORISER: &str = "join_authorised_via_users_server";
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Entitlement {
@@ -18,6 +20,21 @@ pub(super) enum Entitlement {
     NotOursToJudge,
     /// The user is in one of the rooms that the join rules name, which only we can attest.
     OnOurWord,
+}
+
+/// What a join by `user`, of this server or another, needs from us in its content.
+pub async fn vouch_for(
+    rooms: &Rooms,
+    room: &Room,
+    user: &UserId,
+    us: &ServerName,
+) -> wade_http::Result<CanonicalJsonObject> {
+    Ok(match entitlement(rooms, room, user).await? {
+        Entitlement::NotOursToJudge => [].into(),
+        Entitlement::OnOurWord => {
+            [(AUTHORISER.to_owned(), authoriser(room, us).await?.as_str().into())].into()
+        }
+    })
 }
 
 /// Refuses a user who needs our word and cannot have it.
@@ -71,7 +88,7 @@ fn rooms_that_admit(view: &View, user: &UserId) -> Result<Option<Vec<OwnedRoomId
 }
 
 /// One of our users who is in the room and may invite.
-pub(super) async fn authoriser(room: &Room, us: &ServerName) -> Result<OwnedUserId> {
+async fn authoriser(room: &Room, us: &ServerName) -> Result<OwnedUserId> {
     let ours = Prefix::server(us);
     room.read(move |view| {
         let state = view.status().state.known();

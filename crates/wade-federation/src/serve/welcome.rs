@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::Write, sync::Arc};
 
 use ruma::{OwnedServerName, events::StateEventType};
 use serde_json::value::RawValue;
-use wade_graph::{Event, EventIndex, FullState, Membership, Prefix, Slot};
+use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
 use wade_http::JsonStream;
 use wade_rooms::{Room, View};
 
@@ -18,28 +18,9 @@ use super::{
 /// How many members a client names a room after, when it has no name.
 const HEROES: usize = 5;
 
-/// How far to look for them among members who may mostly have left.
-const HERO_CANDIDATES: usize = 1000;
-
-/// The state that tells someone outside a room what it is.
-const PREVIEW: [StateEventType; 7] = [
-    StateEventType::RoomCreate,
-    StateEventType::RoomJoinRules,
-    StateEventType::RoomName,
-    StateEventType::RoomAvatar,
-    StateEventType::RoomTopic,
-    StateEventType::RoomCanonicalAlias,
-    StateEventType::RoomEncryption,
-];
-
 pub(crate) fn preview(view: &View) -> wade_rooms::Result<Vec<Box<RawValue>>> {
-    let mut events = Vec::new();
-    for kind in PREVIEW {
-        if let Some(event) = view.status().state.event(view, kind)? {
-            events.push(view.shown(event)?.event.json().to_owned());
-        }
-    }
-    Ok(events)
+    let events = view.preview(view.status().state)?.into_iter();
+    events.map(|event| Ok(view.shown(event)?.event.json().to_owned())).collect()
 }
 
 /// The answer to `send_join`.
@@ -123,15 +104,8 @@ impl Welcome {
     }
 
     fn heroes(&self) -> wade_rooms::Result<Vec<EventIndex>> {
-        let mut heroes = Vec::new();
-        for entry in self.before.entries(&self.view, Prefix::MEMBERS).take(HERO_CANDIDATES) {
-            let entry = entry?;
-            let is_present =
-                matches!(entry.membership, Some(Membership::Join | Membership::Invite));
-            if is_present && Some(entry.slot) != self.join.slot() && heroes.len() < HEROES {
-                heroes.push(entry.event);
-            }
-        }
-        Ok(heroes)
+        let present = self.before.some_present(&self.view, HEROES + 1)?.into_iter();
+        let others = present.filter(|entry| Some(entry.slot) != self.join.slot());
+        Ok(others.take(HEROES).map(|entry| entry.event).collect())
     }
 }

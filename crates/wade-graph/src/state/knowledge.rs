@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::{ServerName, UserId, events::StateEventType};
 use serde::{Deserialize, Serialize};
 
-use super::Entries;
+use super::{Entries, node::Shape};
 use crate::{Entry, Event, Graph, Membership, Prefix, Slot, State, Tally};
 
 /// A state with every member in it.
@@ -42,6 +42,24 @@ impl Lookup {
 impl FullState {
     pub fn entries<G: Graph>(self, graph: &G, within: Prefix) -> Entries<'_, G> {
         self.0.entries(graph, within)
+    }
+
+    /// Up to `limit` joined or invited members, found without passing all those who have left.
+    pub fn some_present<G: Graph>(self, graph: &G, limit: usize) -> Result<Vec<Entry>, G::Error> {
+        let is_present = |tally: Tally| tally.joined + tally.invited > 0;
+        let (mut members, mut nodes) = (Vec::new(), Vec::from_iter(self.0.0));
+        while let Some(id) = nodes.pop().filter(|_| members.len() < limit) {
+            let node = graph.node(id)?;
+            match &node.shape {
+                _ if !is_present(node.tally) => {}
+                Shape::Branch(branch) => nodes.extend(branch.children.iter().rev().flatten()),
+                Shape::Leaf(entries) => {
+                    members.extend(entries.iter().filter(|&entry| is_present(entry.into())));
+                }
+            }
+        }
+        members.truncate(limit);
+        Ok(members)
     }
 
     pub fn member_counts<G: Graph>(self, graph: &G) -> Result<Tally, G::Error> {

@@ -7,8 +7,8 @@ use ruma::{
     events::TimelineEventType,
 };
 use wade_graph::{
-    AuthEvents, Citations, Draft, Event, Graph, Identity, Lookup, RoomState, RoomVersion, Slot,
-    State, Verified,
+    AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, RoomState,
+    RoomVersion, Slot, State, Verified,
 };
 use wade_store::rooms::ClientTransaction;
 
@@ -76,6 +76,17 @@ impl Engine {
             self.ledger.batch.add_transaction(room, event.index, transaction);
         }
         Ok(event.id().to_owned())
+    }
+
+    pub(crate) fn replace(
+        &mut self,
+        old: EventIndex,
+        draft: &Draft,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<Option<OwnedEventId>> {
+        let current = draft.slot().map(|slot| self.progress.state.get(&self.ledger, slot));
+        let is_current = current.transpose()?.flatten().is_some_and(|entry| entry.event == old);
+        is_current.then(|| self.send(draft, None, now)).transpose()
     }
 
     pub(crate) fn build(

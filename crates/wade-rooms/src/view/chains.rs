@@ -1,7 +1,11 @@
 //! Whole states and auth chains, for giving to peers and for taking from them.
 
+use std::ops::Range;
+
 use roaring::RoaringBitmap;
-use wade_graph::{Edits, Entry, EventHash, EventIndex, Prefix, State};
+use ruma::api::Direction;
+use wade_graph::{Edits, Entry, EventHash, EventIndex, Prefix, Slot, State};
+use wade_store::rooms::{Display, LogIndex};
 
 use crate::{Result, Telling, View};
 
@@ -30,6 +34,28 @@ impl View {
             }
         }
         Ok(chain.into_iter().map(EventIndex))
+    }
+
+    /// The member events that the events in `range` cite, found without parsing an event.
+    pub fn cited_members(&self, mut range: Range<LogIndex>) -> Result<Vec<(Slot, EventIndex)>> {
+        let (store, room) = (&self.archive.store, self.archive.number);
+        let mut cited = RoaringBitmap::new();
+        loop {
+            let rows = store.log(room, range.clone(), Direction::Forward, Display::Hidden, BULK)?;
+            let Some(last) = rows.last() else { break };
+            range.start = last.place.next();
+            let events: RoaringBitmap = rows.iter().map(|row| row.event.0).collect();
+            let events = Vec::from_iter(events.iter().map(EventIndex));
+            for (_, summary) in store.summaries(room, &events)? {
+                cited.extend(summary.auth.iter().map(|index| index.0));
+            }
+        }
+        let mut members = Vec::new();
+        for event in cited.iter().map(EventIndex) {
+            let slot = store.summaries(room, &[event])?.pop().and_then(|(_, summary)| summary.slot);
+            members.extend(slot.filter(Slot::is_member).map(|slot| (slot, event)));
+        }
+        Ok(members)
     }
 
     /// The hashes of any number of distinct events, in no particular order.

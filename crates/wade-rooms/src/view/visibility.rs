@@ -1,16 +1,47 @@
 //! History visibility: which users and servers may see an event.
 
-use ruma::{ServerName, UserId, events::TimelineEventType};
+use std::sync::Arc;
+
+use ruma::{
+    ServerName, UserId,
+    events::{StateEventType, TimelineEventType},
+};
 use wade_graph::{Event, HistoryVisibility, Membership, RoomState};
-use wade_store::rooms::LogIndex;
+use wade_store::rooms::{LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View};
 
+/// The state that tells someone outside a room what it is.
+const PREVIEW: [StateEventType; 7] = [
+    StateEventType::RoomCreate,
+    StateEventType::RoomJoinRules,
+    StateEventType::RoomName,
+    StateEventType::RoomAvatar,
+    StateEventType::RoomTopic,
+    StateEventType::RoomCanonicalAlias,
+    StateEventType::RoomEncryption,
+];
+
 impl View {
+    /// What someone who is invited, or has knocked, may see of `state`.
+    pub fn preview(&self, state: RoomState) -> Result<Vec<Arc<Event>>> {
+        PREVIEW.into_iter().filter_map(|kind| state.event(self, kind).transpose()).collect()
+    }
+
+    /// What one of our users has to do with the room.
+    pub fn membership(&self, user: &UserId) -> Result<Option<MembershipRecord>> {
+        Ok(self.archive.store.membership(user, &self.archive.id)?)
+    }
+
+    /// Whether one of our users is joined, which is known even during partial state.
+    pub fn is_joined(&self, user: &UserId) -> Result<bool> {
+        Ok(self.joined_until(user)? == LogIndex::MAX)
+    }
+
     /// Where the log ended when one of our users was last joined: [`LogIndex::MAX`] if they still
-    /// are, and [`LogIndex::MIN`] if they never were.
+    /// are, and [`LogIndex::MIN`] if they never were or have forgotten the room.
     pub fn joined_until(&self, user: &UserId) -> Result<LogIndex> {
-        Ok(match self.archive.store.membership(user, &self.archive.id)? {
+        Ok(match self.membership(user)?.filter(|record| !record.is_forgotten) {
             Some(record) if record.membership == Membership::Join => LogIndex::MAX,
             record => record.and_then(|r| r.departure).map_or(LogIndex::MIN, |mark| mark.log_end),
         })

@@ -33,6 +33,11 @@ impl LogIndex {
         Self(u64::from(stay) << STAY_BITS | 1 << (STAY_BITS - 1))
     }
 
+    /// Below every place of a stay, backfilled ones too, and above those of the stay before.
+    pub fn floor_of(stay: u32) -> Self {
+        Self(u64::from(stay) << STAY_BITS)
+    }
+
     pub fn stay(self) -> u32 {
         (self.0 >> STAY_BITS) as u32
     }

@@ -24,6 +24,7 @@ pub struct MembershipRecord {
     pub departure: Option<Mark>,
     /// When the user's member event last changed.
     pub position: StreamPosition,
+    pub is_forgotten: bool,
 }
 
 /// A member event that reached us outside the room's graph: an invite, a knock, or their end.
@@ -44,23 +45,25 @@ type Columns = (
     Option<Outside>,
     Option<Packed<Mark>>,
     StreamPosition,
+    Option<StreamPosition>,
 );
 
 fn record(columns: Columns) -> MembershipRecord {
-    let (room_id, Packed(membership), event_id, outside, departure, position) = columns;
+    let (room_id, Packed(membership), event_id, outside, departure, position, forgotten) = columns;
+    let is_forgotten = forgotten == Some(position);
     let departure = departure.map(|Packed(mark)| mark);
-    MembershipRecord { room_id, membership, event_id, outside, departure, position }
+    MembershipRecord { room_id, membership, event_id, outside, departure, position, is_forgotten }
 }
 
 impl Store {
     pub fn memberships(&self, user: &UserId) -> Result<Vec<MembershipRecord>> {
-        let sql = "SELECT room_id, membership, event_id, outside, departure, position
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
                    FROM memberships WHERE user_id = ?1";
         Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
     }
 
     pub fn membership(&self, user: &UserId, room: &RoomId) -> Result<Option<MembershipRecord>> {
-        let sql = "SELECT room_id, membership, event_id, outside, departure, position
+        let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
                    FROM memberships WHERE user_id = ?1 AND room_id = ?2";
         Ok(self.row(sql, params![user, room])?.map(record))
     }
@@ -77,7 +80,7 @@ impl Batch {
         departure: Option<Mark>,
     ) {
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, NULL, ?5, ?6, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id, outside = NULL,
                 departure = COALESCE(excluded.departure, memberships.departure),
@@ -85,6 +88,11 @@ impl Batch {
                     THEN memberships.position ELSE excluded.position END",
             params![user, room, Packed(membership), event, departure.map(Packed)],
         );
+    }
+
+    pub fn forget_membership(&mut self, user: &UserId, room: &RoomId, position: StreamPosition) {
+        let sql = "UPDATE memberships SET forgotten = ?3 WHERE user_id = ?1 AND room_id = ?2";
+        self.push(sql, params![user, room, position]);
     }
 
     /// Nobody outside the room's graph can end a join.
@@ -97,7 +105,7 @@ impl Batch {
         outside: Outside,
     ) {
         self.push_at_position(
-            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7)
+            "INSERT INTO memberships VALUES (?1, ?2, ?3, ?4, ?5, NULL, ?7, NULL)
              ON CONFLICT (user_id, room_id) DO UPDATE SET
                 membership = excluded.membership, event_id = excluded.event_id,
                 outside = excluded.outside, position = excluded.position

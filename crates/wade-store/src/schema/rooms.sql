@@ -92,6 +92,8 @@ CREATE TABLE memberships (
     outside TEXT,
     departure BLOB,
     position INTEGER NOT NULL,
+    -- The `position` of the membership that the user forgot, so that the next is not forgotten.
+    forgotten INTEGER,
     PRIMARY KEY (user_id, room_id)
 );
 

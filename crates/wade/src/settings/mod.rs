@@ -8,6 +8,7 @@ use std::{
     env,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,6 +29,7 @@ pub(crate) struct Settings {
     pub federation: Federation,
     pub registration: Registration,
     pub default_room_version: RoomVersion,
+    pub partial_state_wait: Duration,
     pub rate_limits: RateLimits,
 }
 
@@ -78,6 +80,7 @@ impl Settings {
         let registration = Registration::read(&mut source)?;
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
+        let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(20);
         let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
         let storage_url: Option<String> = source.take("storage.url")?;
         // Before asking what is missing, since it may only be misspelt.
@@ -103,6 +106,7 @@ impl Settings {
             default_room_version: room_version
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
+            partial_state_wait: Duration::from_secs(wait_s.into()),
             rate_limits: if rate_limits { RateLimits::Enforced } else { RateLimits::Off },
         })
     }

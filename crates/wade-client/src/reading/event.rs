@@ -1,0 +1,118 @@
+//! An event in the form that clients know.
+
+use std::sync::Arc;
+
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedTransactionId, RoomId, UserId,
+    events::TimelineEventType,
+};
+use serde::{Serialize, Serializer};
+use serde_json::{
+    Map,
+    value::{RawValue, to_raw_value},
+};
+use wade_graph::{Event, Pdu, RoomVersion};
+use wade_rooms::Shown;
+
+/// Whether the answer around an event already names its room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Context {
+    InRoom,
+    Alone,
+}
+
+/// It borrows the stored JSON when it is serialized, so content is never parsed or copied.
+pub(crate) struct ClientEvent {
+    shown: Shown,
+    version: RoomVersion,
+    context: Context,
+    /// The state event that it replaced, with redactions applied.
+    pub(super) replaced: Option<Arc<Event>>,
+    pub(super) transaction_id: Option<OwnedTransactionId>,
+}
+
+impl ClientEvent {
+    pub(crate) fn new(shown: Shown, version: RoomVersion, context: Context) -> Self {
+        Self { shown, version, context, replaced: None, transaction_id: None }
+    }
+
+    pub(crate) fn content(&self) -> &RawValue {
+        self.shown.event.content()
+    }
+
+    fn wire<'e>(&self, event: &'e Pdu) -> Wire<'e> {
+        let redacts = event.redacts(self.version).map(String::from);
+        let now = MilliSecondsSinceUnixEpoch::now().get();
+        let age = now.saturating_sub(event.origin_server_ts().get()).into();
+        Wire {
+            kind: event.kind(),
+            state_key: event.state_key(),
+            sender: event.sender(),
+            content: match redacts.as_deref().and_then(|target| with_redacts(event, target)) {
+                Some(content) => Content::Amended(content),
+                None => Content::Stored(event.content()),
+            },
+            redacts,
+            event_id: event.id(),
+            room_id: (self.context == Context::Alone).then(|| event.room_id()),
+            origin_server_ts: event.origin_server_ts(),
+            unsigned: Unsigned { age, ..Unsigned::default() },
+        }
+    }
+}
+
+/// Version 11 moved `redacts` into the content, and clients look for it in either place.
+fn with_redacts(event: &Pdu, target: &str) -> Option<Box<RawValue>> {
+    let mut content: Map<_, _> = event.content_as()?;
+    content.insert("redacts".to_owned(), target.into());
+    to_raw_value(&content).ok()
+}
+
+impl Serialize for ClientEvent {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut wire = self.wire(&self.shown.event);
+        let because = self.shown.redacted_because.as_deref();
+        wire.unsigned.redacted_because = because.map(|redaction| Box::new(self.wire(redaction)));
+        wire.unsigned.prev_content = self.replaced.as_deref().map(|event| event.content());
+        wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
+        wire.unsigned.transaction_id = self.transaction_id.as_ref();
+        wire.serialize(serializer)
+    }
+}
+
+#[derive(Serialize)]
+struct Wire<'e> {
+    #[serde(rename = "type")]
+    kind: &'e TimelineEventType,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state_key: Option<&'e str>,
+    sender: &'e UserId,
+    content: Content<'e>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    redacts: Option<String>,
+    event_id: &'e EventId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    room_id: Option<&'e RoomId>,
+    origin_server_ts: MilliSecondsSinceUnixEpoch,
+    unsigned: Unsigned<'e>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Content<'e> {
+    Stored(&'e RawValue),
+    Amended(Box<RawValue>),
+}
+
+#[derive(Default, Serialize)]
+struct Unsigned<'e> {
+    age: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction_id: Option<&'e OwnedTransactionId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_content: Option<&'e RawValue>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replaces_state: Option<&'e EventId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    redacted_because: Option<Box<Wire<'e>>>,
+}

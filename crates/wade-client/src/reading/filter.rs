@@ -1,0 +1,60 @@
+//! What a client's filter lets through.
+
+use ruma::{
+    OwnedRoomId, RoomId,
+    api::client::filter::{RoomEventFilter, UrlFilter},
+};
+use serde::Deserialize;
+use wade_graph::Pdu;
+
+pub(crate) fn allows_room(
+    rooms: Option<&[OwnedRoomId]>,
+    not_rooms: &[OwnedRoomId],
+    room: &RoomId,
+) -> bool {
+    allows(rooms, not_rooms, |listed| listed == room)
+}
+
+pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
+    let kind = event.kind().to_string();
+    allows_room(filter.rooms.as_deref(), &filter.not_rooms, event.room_id())
+        && allows(filter.senders.as_deref(), &filter.not_senders, |user| user == event.sender())
+        && allows(filter.types.as_deref(), &filter.not_types, |pattern| fits(pattern, &kind))
+        && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
+}
+
+fn allows<T>(only: Option<&[T]>, not: &[T], matches: impl Fn(&T) -> bool) -> bool {
+    only.is_none_or(|only| only.iter().any(&matches)) && !not.iter().any(matches)
+}
+
+/// `*` stands for any characters, and nothing else is special.
+fn fits(pattern: &str, text: &str) -> bool {
+    let Some((first, rest)) = pattern.split_once('*') else { return pattern == text };
+    let (middle, last) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let inner = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
+    let after = |text, part| str::split_once(text, part).map(|(_, after)| after);
+    inner.and_then(|inner| middle.split('*').try_fold(inner, after)).is_some()
+}
+
+fn has_url(event: &Pdu) -> bool {
+    #[derive(Deserialize)]
+    struct Content {
+        url: Option<String>,
+    }
+    event.content_as::<Content>().is_some_and(|content| content.url.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::fits;
+
+    #[test]
+    fn a_star_stands_for_any_characters() {
+        for pattern in ["m.room.name", "*", "m.*", "*.name", "m*room*e", "m.room.name*", "**"] {
+            assert!(fits(pattern, "m.room.name"), "{pattern}");
+        }
+        for pattern in ["", "m.room", "m.room.nam?", "m.room.*.name", "*name*room*", "room*"] {
+            assert!(!fits(pattern, "m.room.name"), "{pattern}");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Lists of state events that may be as long as a whole state. They hold four bytes an event, and
+//! read the events themselves while they are being written out.
+
+use ruma::api::client::filter::RoomEventFilter;
+use serde::{
+    Serialize, Serializer,
+    ser::{self, SerializeMap, SerializeSeq},
+};
+use serde_json::Value;
+use wade_graph::EventIndex;
+use wade_http::JsonStream;
+use wade_rooms::{Shown, View};
+
+use super::{ClientEvent, Context, allows_event};
+
+/// Answers with `body`, which is serialized on a thread that may block.
+pub(crate) fn stream(body: impl Serialize + Send + 'static) -> JsonStream {
+    JsonStream::spawn(move |out| Ok(serde_json::to_writer(out, &body)?))
+}
+
+/// Serializes as an array of client events.
+pub(crate) struct Listing {
+    view: View,
+    events: Vec<EventIndex>,
+    context: Context,
+    filter: RoomEventFilter,
+}
+
+impl Listing {
+    pub(crate) fn new(view: &View, mut events: Vec<EventIndex>, context: Context) -> Self {
+        events.sort_unstable();
+        events.dedup();
+        Self { view: view.clone(), events, context, filter: RoomEventFilter::default() }
+    }
+
+    pub(crate) fn filtered(self, filter: RoomEventFilter) -> Self {
+        Self { filter, ..self }
+    }
+
+    fn visit<E: ser::Error>(&self, mut visit: impl FnMut(Shown) -> Result<(), E>) -> Result<(), E> {
+        struct Failure<E>(E);
+        impl<E: ser::Error> From<wade_rooms::Error> for Failure<E> {
+            fn from(error: wade_rooms::Error) -> Self {
+                Self(E::custom(error))
+            }
+        }
+        let visit = |shown: Shown| match allows_event(&self.filter, &shown.event) {
+            true => visit(shown).map_err(Failure),
+            false => Ok(()),
+        };
+        self.view.visit_shown(self.events.iter().copied(), visit).map_err(|Failure(error)| error)
+    }
+}
+
+impl Serialize for Listing {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
+        self.visit(|shown| {
+            array.serialize_element(&ClientEvent::new(shown, version, self.context))
+        })?;
+        array.end()
+    }
+}
+
+/// Serializes member events as a map from each user to their profile.
+pub(crate) struct JoinedMembers(pub Listing);
+
+impl Serialize for JoinedMembers {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Profile<'c> {
+            display_name: Option<&'c str>,
+            avatar_url: Option<&'c str>,
+        }
+        let mut map = serializer.serialize_map(None)?;
+        self.0.visit(|Shown { event, .. }| {
+            // No rule checks these fields, so they may be of any type.
+            let content: Value = event.content_as().unwrap_or_default();
+            let profile = Profile {
+                display_name: content["displayname"].as_str(),
+                avatar_url: content["avatar_url"].as_str(),
+            };
+            map.serialize_entry(event.state_key().unwrap_or_default(), &profile)
+        })?;
+        map.end()
+    }
+}

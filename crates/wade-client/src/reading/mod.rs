@@ -1,0 +1,19 @@
+//! A room as one user may see it: what `/sync`, `/messages` and the state endpoints share.
+//!
+//! Everything here blocks, and runs inside [`wade_rooms::Room::read`] or while an answer streams.
+
+mod event;
+mod filter;
+mod listing;
+mod page;
+mod token;
+mod viewer;
+
+pub(crate) use self::{
+    event::{ClientEvent, Context},
+    filter::{allows_event, allows_room},
+    listing::{JoinedMembers, Listing, stream},
+    page::{Page, Scan},
+    token::Token,
+    viewer::Viewer,
+};

@@ -1,0 +1,69 @@
+//! One device's view of one room.
+
+use std::sync::Arc;
+
+use wade_graph::{AuthEvents, Event, HistoryVisibility, Slot};
+use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
+use wade_store::StreamPosition;
+
+use super::{ClientEvent, Context};
+use crate::session::Session;
+
+pub(crate) struct Viewer {
+    pub view: View,
+    pub session: Session,
+    joined_until: LogIndex,
+}
+
+impl Viewer {
+    pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
+        Ok(Self { joined_until: view.joined_until(&session.user_id)?, view: view.clone(), session })
+    }
+
+    /// How far the user may read: to the present, to where they left, or not at all.
+    pub(crate) fn reach(&self) -> Result<Option<Mark>> {
+        // A sync may have shown what is on disk before the view's status had it.
+        let Some(now) = self.view.mark(StreamPosition(u64::MAX))? else { return Ok(None) };
+        let visibility = HistoryVisibility::in_state(&self.view, now.state)?;
+        if self.joined_until == LogIndex::MAX || visibility == HistoryVisibility::WorldReadable {
+            return Ok(Some(now));
+        }
+        let record = self.view.membership(&self.session.user_id)?;
+        Ok(record.filter(|record| !record.is_forgotten).and_then(|record| record.departure))
+    }
+
+    pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
+        self.view.user_may_see(&self.session.user_id, self.joined_until, entry)
+    }
+
+    /// The event with everything that `unsigned` can say of it.
+    pub(crate) fn present(&self, event: Arc<Event>, context: Context) -> Result<ClientEvent> {
+        let replaced = self.replaced_by(&event)?.map(|event| self.view.shown(event)).transpose()?;
+        let is_own = event.sender() == self.session.user_id;
+        let transaction = if is_own { self.view.transaction_of(event.index)? } else { None };
+
+        let mut presented = ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
+        presented.replaced = replaced.map(|shown| shown.event);
+        presented.transaction_id =
+            transaction.filter(|made| made.device == self.session.device_id).map(|made| made.id);
+        Ok(presented)
+    }
+
+    /// The sender's member event at the time, which even a partial state has: the event cites it.
+    pub(crate) fn cited_member(&self, event: &Event) -> Result<Option<Arc<Event>>> {
+        self.cited(event, Slot::member(event.sender()))
+    }
+
+    fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
+        let Some(slot) = event.slot() else { return Ok(None) };
+        let before = self.view.standing(event.index)?.state_before();
+        match before.map(|state| state.known().event(&self.view, slot)).transpose()?.flatten() {
+            Some(replaced) if replaced.index != event.index => Ok(Some(replaced)),
+            _ => self.cited(event, slot),
+        }
+    }
+
+    fn cited(&self, event: &Event, slot: Slot) -> Result<Option<Arc<Event>>> {
+        Ok(AuthEvents::load(&self.view, &event.auth)?.in_slot(slot).cloned())
+    }
+}

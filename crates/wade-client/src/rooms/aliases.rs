@@ -1,0 +1,242 @@
+//! Room aliases: ours in the store, and other servers' by asking them.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, OwnedRoomId, OwnedRoomOrAliasId, OwnedServerName,
+    RoomAliasId, RoomId, UserId,
+    api::{
+        client::{
+            alias::{create_alias::v3 as create, delete_alias::v3 as delete, get_alias::v3 as get},
+            room::aliases::v3 as list,
+        },
+        error::ErrorCode,
+    },
+    events::{StateEventType, TimelineEventType},
+};
+use serde::Serialize;
+use tokio::sync::{Mutex, MutexGuard};
+use wade_federation::Remote;
+use wade_graph::{Draft, HistoryVisibility};
+use wade_http::{Anyone, Json, MatrixError, Result, Routes};
+use wade_rooms::{Room, Rooms};
+use wade_store::{Batch, Store, aliases::Alias};
+
+use super::{find, find_joined, not_in_room};
+use crate::{services::Services, session::Session};
+
+/// Enough to join through, where the whole list could be thousands long.
+const MAX_SERVERS: usize = 50;
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(get).serve(create).serve(delete).serve(list)
+}
+
+#[derive(Clone)]
+pub(crate) struct Directory {
+    server_name: OwnedServerName,
+    store: Store,
+    rooms: Rooms,
+    remote: Remote,
+    naming: Arc<Mutex<()>>,
+}
+
+#[derive(Serialize)]
+struct Location {
+    room_id: OwnedRoomId,
+    servers: Vec<OwnedServerName>,
+    /// The servers are then only those that we were told of (ruling 7).
+    #[serde(rename = "org.riverbendcommons.partial_state")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    partial_state: Option<bool>,
+}
+
+/// An alias that is free, and that nobody else can take until this is dropped.
+pub(super) struct Claim<'d> {
+    store: &'d Store,
+    alias: &'d RoomAliasId,
+    _naming: MutexGuard<'d, ()>,
+}
+
+impl Claim<'_> {
+    pub(super) async fn give_to(self, room: &RoomId, creator: &UserId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.add_alias(self.alias, room, creator);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+}
+
+impl Directory {
+    pub(crate) fn new(
+        server_name: OwnedServerName,
+        store: Store,
+        rooms: Rooms,
+        remote: Remote,
+    ) -> Self {
+        Self { server_name, store, rooms, remote, naming: Arc::default() }
+    }
+
+    /// `None` if the alias is taken.
+    pub(super) async fn claim<'d>(&'d self, alias: &'d RoomAliasId) -> Result<Option<Claim<'d>>> {
+        if alias.server_name() != self.server_name {
+            return Err(MatrixError::invalid_param("That alias is not on this server"));
+        }
+        let is_sound = |name: &str| !name.is_empty() && !name.contains(char::is_whitespace);
+        if !is_sound(alias.alias()) || alias.as_str().len() > ruma::ID_MAX_BYTES {
+            return Err(MatrixError::invalid_param("That is not a valid alias"));
+        }
+        let claim = Claim { store: &self.store, alias, _naming: self.naming.lock().await };
+        Ok(self.own(alias).await?.is_none().then_some(claim))
+    }
+
+    /// The room that a user means, and the servers to reach it through.
+    pub(super) async fn locate(
+        &self,
+        name: OwnedRoomOrAliasId,
+        mut via: Vec<OwnedServerName>,
+    ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
+        match OwnedRoomId::try_from(name) {
+            Ok(room_id) => Ok((room_id, via)),
+            Err(alias) => {
+                let location = self.resolve(&alias).await?;
+                via.extend(location.servers);
+                Ok((location.room_id, via))
+            }
+        }
+    }
+
+    /// Refuses an `m.room.canonical_alias` that adds an alias which does not lead to the room.
+    pub(super) async fn check_canonical(&self, room: &Room, draft: &Draft) -> Result<()> {
+        let listed = aliases_in(&draft.content);
+        let listed = listed.ok_or_else(|| MatrixError::invalid_param("Those are not aliases"))?;
+        // Nobody who could not send it may have us ask other servers.
+        room.build(draft.clone()).await?;
+        let current = canonical(room).await?;
+        let before = aliases_in(&current).unwrap_or_default();
+        for added in listed.into_iter().filter(|alias| !before.contains(alias)) {
+            let alias = added.try_into().map_err(MatrixError::invalid_param)?;
+            if !self.resolve(alias).await.is_ok_and(|found| found.room_id == room.id()) {
+                let why = format!("{alias} does not lead to this room");
+                return Err(MatrixError::bad_request(ErrorCode::BadAlias, why));
+            }
+        }
+        Ok(())
+    }
+
+    async fn resolve(&self, alias: &RoomAliasId) -> Result<Location> {
+        if alias.server_name() != self.server_name {
+            let found = self.remote.resolve_alias(alias).await?;
+            let (room_id, servers) = (found.room_id, found.servers);
+            return Ok(Location { room_id, servers, partial_state: None });
+        }
+        let room_id = self.own(alias).await?.ok_or_else(no_such_alias)?.room_id;
+        let status = self.rooms.get(&room_id).map(|room| room.status());
+        let others = status.iter().flat_map(|status| status.audience.servers());
+        let servers = [&self.server_name].into_iter().chain(others);
+        Ok(Location {
+            room_id,
+            servers: servers.take(MAX_SERVERS).cloned().collect(),
+            partial_state: status.is_some_and(|status| status.state.is_partial()).then_some(true),
+        })
+    }
+
+    async fn own(&self, alias: &RoomAliasId) -> Result<Option<Alias>> {
+        let alias = alias.to_owned();
+        Ok(self.store.read(move |store| store.alias(&alias)).await?)
+    }
+
+    /// Its creator may remove an alias, and so may whoever may set the room's canonical alias.
+    async fn remove(&self, alias: &RoomAliasId, user: &UserId) -> Result<()> {
+        let Alias { room_id, creator } = self.own(alias).await?.ok_or_else(no_such_alias)?;
+        let room = find(&self.rooms, &room_id)?;
+        let before = canonical(&room).await?;
+        let draft = Draft {
+            sender: user.to_owned(),
+            kind: TimelineEventType::RoomCanonicalAlias,
+            state_key: Some(String::new()),
+            content: without(before.clone(), alias),
+        };
+        let has_power = room.build(draft.clone()).await.is_ok();
+        if !has_power && creator != user {
+            return Err(MatrixError::forbidden("You may not remove that alias"));
+        }
+        if has_power && draft.content != before {
+            room.send(draft, None).await?;
+        }
+        let mut batch = Batch::default();
+        batch.remove_alias(alias);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+}
+
+fn no_such_alias() -> MatrixError {
+    MatrixError::not_found("No such alias")
+}
+
+async fn canonical(room: &Room) -> Result<CanonicalJsonObject> {
+    room.read(|view| {
+        let event = view.status().state.event(view, StateEventType::RoomCanonicalAlias)?;
+        let shown = event.map(|event| view.shown(event)).transpose()?;
+        Ok(shown.and_then(|shown| shown.event.content_as()).unwrap_or_default())
+    })
+    .await
+}
+
+/// `None` if the fields have the wrong types.
+fn aliases_in(content: &CanonicalJsonObject) -> Option<Vec<&str>> {
+    let field = |name| content.get(name).filter(|&value| *value != CanonicalJsonValue::Null);
+    let others = field("alt_aliases").map_or(Some(&[][..]), |others| others.as_array())?;
+    let main = field("alias").filter(|alias| alias.as_str() != Some(""));
+    main.into_iter().chain(others).map(CanonicalJsonValue::as_str).collect()
+}
+
+fn without(mut content: CanonicalJsonObject, alias: &RoomAliasId) -> CanonicalJsonObject {
+    let is_other = |value: &CanonicalJsonValue| value.as_str() != Some(alias.as_str());
+    content.retain(|name, value| name != "alias" || is_other(value));
+    if let Some(CanonicalJsonValue::Array(others)) = content.get_mut("alt_aliases") {
+        others.retain(is_other);
+    }
+    content
+}
+
+async fn get(directory: Directory, _: Anyone, request: get::Request) -> Result<Json<Location>> {
+    Ok(Json(directory.resolve(&request.room_alias).await?))
+}
+
+async fn create(
+    (directory, rooms): (Directory, Rooms),
+    session: Session,
+    request: create::Request,
+) -> Result<create::Response> {
+    let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
+    let claim = directory.claim(&request.room_alias).await?.ok_or_else(taken)?;
+    find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    claim.give_to(&request.room_id, &session.user_id).await?;
+    Ok(create::Response::new())
+}
+
+async fn delete(
+    directory: Directory,
+    session: Session,
+    request: delete::Request,
+) -> Result<delete::Response> {
+    directory.remove(&request.room_alias, &session.user_id).await?;
+    Ok(delete::Response::new())
+}
+
+async fn list(
+    (rooms, store): (Rooms, Store),
+    session: Session,
+    request: list::Request,
+) -> Result<list::Response> {
+    let room = find(&rooms, &request.room_id)?;
+    room.read(move |view| {
+        let visibility = HistoryVisibility::in_state(view, view.status().state)?;
+        if visibility != HistoryVisibility::WorldReadable && !view.is_joined(&session.user_id)? {
+            return Err(not_in_room());
+        }
+        Ok(list::Response::new(store.aliases_of(&request.room_id)?))
+    })
+    .await
+}

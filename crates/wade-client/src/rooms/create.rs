@@ -1,0 +1,213 @@
+//! Creating a room: its first events, in the order that the specification gives.
+
+use std::sync::Arc;
+
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, OwnedRoomAliasId, UserId,
+    api::{
+        client::room::{
+            Visibility,
+            create_room::v3::{Request, Response, RoomPreset},
+        },
+        error::ErrorCode,
+    },
+    events::TimelineEventType as Kind,
+    serde::Raw,
+};
+use serde::Deserialize;
+use serde_json::{Value, json, value::RawValue};
+use wade_federation::AUTHORISER;
+use wade_graph::{Draft, Membership, RoomVersion};
+use wade_http::{MatrixError, Result, Routes};
+use wade_rooms::{Error, Rooms};
+
+use super::{Directory, Memberships, content_from, send::check_state_kind};
+use crate::{Settings, services::Services, session::Session};
+
+/// Every other room's creation waits while these are signed and judged.
+const MAX_EVENTS: usize = 1000;
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(create)
+}
+
+async fn create(
+    (settings, rooms, directory, memberships): (Arc<Settings>, Rooms, Directory, Memberships),
+    Session { user_id: creator, .. }: Session,
+    request: Request,
+) -> Result<Response> {
+    let blueprint = Blueprint::new(&settings, &creator, &request)?;
+    let mut drafts = blueprint.drafts(memberships.introduction(&creator, None).await?)?;
+    let mut invites_abroad = Vec::new();
+    for invitee in &request.invite {
+        let mut content = memberships.introduction(invitee, None).await?;
+        content.extend(request.is_direct.then(|| ("is_direct".to_owned(), true.into())));
+        let invite = Draft::membership(&creator, invitee, Membership::Invite, content);
+        match invitee.server_name() == settings.server_name {
+            true => drafts.push(invite),
+            false => invites_abroad.push(invite),
+        }
+    }
+
+    let in_use = || MatrixError::bad_request(ErrorCode::RoomInUse, "The alias is taken");
+    let claim = match &blueprint.alias {
+        Some(alias) => Some(directory.claim(alias).await?.ok_or_else(in_use)?),
+        None => None,
+    };
+    let content = blueprint.creation_content()?;
+    let room = match rooms.create(blueprint.version, creator.clone(), content, drafts).await {
+        Err(Error::Unauthorized(why)) => {
+            return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
+        }
+        created => created?,
+    };
+    if let Some(claim) = claim {
+        claim.give_to(room.id(), &creator).await?;
+    }
+    for invite in invites_abroad {
+        // The room exists by now. After an error the client would make another.
+        if let Err(error) = memberships.set(&room, invite).await {
+            tracing::warn!(room = %room.id(), "an invite to a new room failed: {error}");
+        }
+    }
+    Ok(Response::new(room.id().to_owned()))
+}
+
+struct Blueprint<'r> {
+    request: &'r Request,
+    creator: &'r UserId,
+    version: RoomVersion,
+    preset: RoomPreset,
+    alias: Option<OwnedRoomAliasId>,
+}
+
+impl<'r> Blueprint<'r> {
+    fn new(settings: &Settings, creator: &'r UserId, request: &'r Request) -> Result<Self> {
+        if request.initial_state.len() + request.invite.len() > MAX_EVENTS {
+            return Err(MatrixError::too_large("That is too much state for a new room"));
+        }
+        let version = request.room_version.as_ref().map(RoomVersion::try_from).transpose();
+        let version = version
+            .map_err(|error| MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error))?;
+        let preset = request.preset.clone().unwrap_or(match request.visibility {
+            Visibility::Public => RoomPreset::PublicChat,
+            _ => RoomPreset::PrivateChat,
+        });
+        let alias = |name| format!("#{name}:{}", settings.server_name).try_into();
+        let alias = request.room_alias_name.as_ref().map(alias).transpose();
+        Ok(Self {
+            request,
+            creator,
+            version: version.unwrap_or(settings.default_room_version),
+            preset,
+            alias: alias.map_err(MatrixError::invalid_param)?,
+        })
+    }
+
+    /// From version 12 creators outrank everyone, and must not be given a level.
+    fn ranks_creators(&self) -> bool {
+        self.version.rules().authorization.explicitly_privilege_room_creators
+    }
+
+    /// The invitees who are to have as much power as the creator.
+    fn trusted(&self) -> impl Iterator<Item = &UserId> {
+        let is_trusting = self.preset == RoomPreset::TrustedPrivateChat;
+        self.request.invite.iter().filter(move |_| is_trusting).map(AsRef::as_ref)
+    }
+
+    fn creation_content(&self) -> Result<CanonicalJsonObject> {
+        let mut content = given(self.request.creation_content.as_ref())?;
+        for user in self.trusted().filter(|_| self.ranks_creators()) {
+            let (user, none) = (user.as_str().into(), CanonicalJsonValue::Array(Vec::new()));
+            if let CanonicalJsonValue::Array(creators) =
+                content.entry("additional_creators".to_owned()).or_insert(none)
+                && !creators.contains(&user)
+            {
+                creators.push(user);
+            }
+        }
+        Ok(content)
+    }
+
+    fn drafts(&self, introduction: CanonicalJsonObject) -> Result<Vec<Draft>> {
+        let initial = self.request.initial_state.iter().map(|event| self.initial(event.json()));
+        let mut initial = initial.collect::<Result<Vec<_>>>()?;
+        let is_public = self.preset == RoomPreset::PublicChat;
+        let (join_rule, guests) =
+            if is_public { ("public", "forbidden") } else { ("invite", "can_join") };
+        let alias = self.alias.as_ref().map(|alias| json!({ "alias": alias }));
+        let defaults = [
+            (Kind::RoomCanonicalAlias, alias),
+            (Kind::RoomJoinRules, Some(json!({ "join_rule": join_rule }))),
+            (Kind::RoomHistoryVisibility, Some(json!({ "history_visibility": "shared" }))),
+            (Kind::RoomGuestAccess, Some(json!({ "guest_access": guests }))),
+        ];
+        let topic = |text| json!({ "topic": text, "m.topic": { "m.text": [{ "body": text }] } });
+        let labels = [
+            (Kind::RoomName, self.request.name.as_ref().map(|name| json!({ "name": name }))),
+            (Kind::RoomTopic, self.request.topic.as_ref().map(topic)),
+        ];
+        let draft = |(kind, content): (Kind, Option<Value>)| Some(self.state(kind, content?));
+
+        let join = Draft::membership(self.creator, self.creator, Membership::Join, introduction);
+        let mut levels = self.state(Kind::RoomPowerLevels, self.power_levels());
+        levels.content.extend(given(self.request.power_level_content_override.as_ref())?);
+        let mut drafts = vec![join];
+        for default in [levels].into_iter().chain(defaults.into_iter().filter_map(draft)) {
+            let chosen = initial.iter().position(|chosen| chosen.slot() == default.slot());
+            drafts.push(chosen.map_or(default, |at| initial.remove(at)));
+        }
+        drafts.extend(initial.into_iter().chain(labels.into_iter().filter_map(draft)));
+        Ok(drafts)
+    }
+
+    fn power_levels(&self) -> Value {
+        let admins = self.trusted().chain([self.creator]).filter(|_| !self.ranks_creators());
+        json!({
+            "users": Value::from_iter(admins.map(|user| (user.as_str(), 100))),
+            "users_default": 0,
+            "events": {
+                "m.room.avatar": 50,
+                "m.room.canonical_alias": 50,
+                "m.room.name": 50,
+                "m.room.encryption": 100,
+                "m.room.history_visibility": 100,
+                "m.room.power_levels": 100,
+                "m.room.server_acl": 100,
+                "m.room.tombstone": if self.ranks_creators() { 150 } else { 100 },
+            },
+            "events_default": 0,
+            "state_default": 50,
+            "ban": 50,
+            "kick": 50,
+            "redact": 50,
+            "invite": if self.preset == RoomPreset::PublicChat { 50 } else { 0 },
+        })
+    }
+
+    fn initial(&self, event: &RawValue) -> Result<Draft> {
+        #[derive(Deserialize)]
+        struct Initial {
+            #[serde(rename = "type")]
+            kind: Kind,
+            #[serde(default)]
+            state_key: String,
+            content: Box<RawValue>,
+        }
+        let Initial { kind, state_key, content } =
+            serde_json::from_str(event.get()).map_err(MatrixError::bad_json)?;
+        check_state_kind(&kind)?;
+        let mut content = content_from(&content)?;
+        content.remove(AUTHORISER);
+        Ok(Draft { sender: self.creator.to_owned(), kind, state_key: Some(state_key), content })
+    }
+
+    fn state(&self, kind: Kind, content: Value) -> Draft {
+        let content = serde_json::from_value(content).expect("our own content has no floats");
+        Draft { sender: self.creator.to_owned(), kind, state_key: Some(String::new()), content }
+    }
+}
+
+fn given<T>(content: Option<&Raw<T>>) -> Result<CanonicalJsonObject> {
+    content.map_or(Ok(CanonicalJsonObject::new()), |content| content_from(content.json()))
+}

@@ -1,0 +1,186 @@
+//! Paging through a room's history, and fetching what is not here when a user scrolls back to it.
+
+use std::{collections::HashSet, ops::Range, sync::Arc};
+
+use ruma::api::{
+    Direction,
+    client::{message::get_message_events::v3 as messages, room::get_room_event::v3 as event},
+};
+use serde::Serialize;
+use wade_federation::Remote;
+use wade_graph::{EventIndex, Pdu};
+use wade_http::{Json, JsonStream, MatrixError, Result, Routes};
+use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
+
+use super::{find, not_in_room};
+use crate::{
+    reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
+    services::Services,
+    session::Session,
+};
+
+const MAX_LIMIT: usize = 1000;
+/// A filter may pass none of what arrives, and the client is owed an answer all the same.
+const MAX_BACKFILLS: usize = 3;
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(event).serve(messages)
+}
+
+async fn event(
+    rooms: Rooms,
+    session: Session,
+    request: event::Request,
+) -> Result<Json<ClientEvent>> {
+    let hidden = || MatrixError::not_found("No such event, or you may not see it");
+    let room = rooms.get(&request.room_id).ok_or_else(hidden)?;
+    room.read(move |view| {
+        let viewer = Viewer::new(view, session)?;
+        let event = view.find(&request.event_id)?.ok_or_else(hidden)?;
+        let is_visible = match view.log_entry(event.index)? {
+            Some(entry) => viewer.may_see(&entry)?,
+            None => is_in_state(&viewer, &event)?,
+        };
+        is_visible.then_some(()).ok_or_else(hidden)?;
+        Ok(Json(viewer.present(event, Context::Alone)?))
+    })
+    .await
+}
+
+/// The state that came with a join is in no timeline, and is no secret from members.
+fn is_in_state(viewer: &Viewer, event: &Pdu) -> Result<bool> {
+    let (Some(slot), Some(reach)) = (event.slot(), viewer.reach()?) else { return Ok(false) };
+    let entry = reach.state.known().get(&viewer.view, slot)?;
+    Ok(entry.is_some_and(|entry| entry.hash == event.hash()))
+}
+
+#[derive(Serialize)]
+struct Messages {
+    start: Token,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<Token>,
+    chunk: Vec<ClientEvent>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    state: Option<Listing>,
+}
+
+async fn messages(
+    (rooms, remote): (Rooms, Remote),
+    session: Session,
+    request: messages::Request,
+) -> Result<JsonStream> {
+    let (from, to) = (Token::parse(request.from.as_deref())?, Token::parse(request.to.as_deref())?);
+    let (room, direction) = (find(&rooms, &request.room_id)?, request.dir);
+    let (viewer, range) = room
+        .read(move |view| -> Result<_> {
+            let viewer = Viewer::new(view, session)?;
+            let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
+            let place = |token: Option<Token>| token.map(|token| token.place(view)).transpose();
+            let (start, end) = match direction {
+                Direction::Forward => (place(from)?, place(to)?),
+                Direction::Backward => (place(to)?, place(from)?),
+            };
+            Ok((viewer, start.unwrap_or(LogIndex::MIN)..end.unwrap_or(reach).min(reach)))
+        })
+        .await?;
+    let start = from.unwrap_or(Token::Place(near_end(&range, direction)));
+
+    let pager = Arc::new(Pager { room: room.clone(), viewer, request });
+    let page = match direction {
+        Direction::Forward => pager.page(range, pager.limit()).await?,
+        Direction::Backward => pager.page_back(&remote, range).await?,
+    };
+    Ok(stream(room.read(move |_| pager.render(start, page)).await?))
+}
+
+/// Where a scan of `range` begins.
+fn near_end(range: &Range<LogIndex>, direction: Direction) -> LogIndex {
+    match direction {
+        Direction::Forward => range.start,
+        Direction::Backward => range.end,
+    }
+}
+
+struct Pager {
+    room: Room,
+    viewer: Viewer,
+    request: messages::Request,
+}
+
+impl Pager {
+    fn limit(&self) -> usize {
+        let limit = self.request.filter.limit.into_iter().fold(self.request.limit, Ord::min);
+        limit.try_into().unwrap_or(MAX_LIMIT).min(MAX_LIMIT)
+    }
+
+    async fn page(self: &Arc<Self>, range: Range<LogIndex>, limit: usize) -> Result<Page> {
+        let pager = self.clone();
+        let read = self.room.read(move |_| {
+            let (direction, filter) = (pager.request.dir, &pager.request.filter);
+            pager.viewer.page(range, Scan { direction, display: Display::Quiet, filter, limit })
+        });
+        Ok(read.await?)
+    }
+
+    /// Goes back a stay at a time, since the history before each may have to be fetched.
+    async fn page_back(
+        self: &Arc<Self>,
+        remote: &Remote,
+        mut rest: Range<LogIndex>,
+    ) -> Result<Page> {
+        let (mut entries, mut backfills) = (Vec::new(), 0);
+        while !rest.is_empty() {
+            let stay = rest.end.previous().stay();
+            let gap = self.room.read(move |view| view.gap(stay)).await?;
+            let floor = gap.as_ref().map_or(LogIndex::floor_of(stay), |gap| gap.oldest);
+            let floor = floor.clamp(rest.start, rest.end);
+            let page = self.page(floor..rest.end, self.limit() - entries.len()).await?;
+            entries.extend(page.entries);
+            rest.end = page.rest.as_ref().map_or(floor, |rest| rest.end);
+            if page.rest.is_some() || entries.len() == self.limit() || backfills == MAX_BACKFILLS {
+                break;
+            }
+            if gap.is_some() && !rest.is_empty() {
+                backfills += 1;
+                if remote.backfill(&self.room, stay).await? {
+                    continue;
+                } else if !entries.is_empty() {
+                    // The next request tries again, and only then passes over the gap.
+                    break;
+                }
+            }
+            rest.end = LogIndex::floor_of(stay);
+        }
+        Ok(Page { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
+    }
+
+    fn render(&self, start: Token, Page { entries, rest }: Page) -> Result<Messages> {
+        let (viewer, direction) = (&self.viewer, self.request.dir);
+        let past = |last: &LogEntry| match direction {
+            Direction::Forward => last.place.next(),
+            Direction::Backward => last.place,
+        };
+        let end = rest.map(|rest| near_end(&rest, direction)).or(entries.last().map(past));
+        let is_lazy = !self.request.filter.lazy_load_options.is_disabled();
+        let members = is_lazy.then(|| self.senders(&entries)).transpose()?;
+        let chunk = entries.into_iter().map(|entry| viewer.present(entry.event, Context::Alone));
+        Ok(Messages {
+            start,
+            end: end.map(Token::Place),
+            chunk: chunk.collect::<Result<_, _>>()?,
+            state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
+        })
+    }
+
+    /// A member event for each sender, as it was when they spoke.
+    fn senders(&self, entries: &[LogEntry]) -> Result<Vec<EventIndex>> {
+        let (mut members, mut seen) = (Vec::new(), HashSet::new());
+        for LogEntry { event, .. } in entries.iter().filter(|e| seen.insert(e.event.sender())) {
+            match event.target() == Some(event.sender()) {
+                true => members.push(event.index),
+                false => members.extend(self.viewer.cited_member(event)?.map(|cited| cited.index)),
+            }
+        }
+        Ok(members)
+    }
+}

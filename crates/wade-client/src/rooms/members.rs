@@ -1,0 +1,126 @@
+//! The endpoints with which users come and go.
+
+use ruma::api::client::{
+    knock::knock_room::v3 as knock,
+    membership::{
+        ban_user::v3 as ban,
+        forget_room::v3 as forget,
+        invite_user::v3::{self as invite, InvitationRecipient},
+        join_room_by_id::v3 as join_by_id,
+        join_room_by_id_or_alias::v3 as join,
+        joined_rooms::v3 as joined_rooms,
+        kick_user::v3 as kick,
+        leave_room::v3 as leave,
+        unban_user::v3 as unban,
+    },
+};
+use wade_graph::{Draft, Membership};
+use wade_http::{MatrixError, Result, Routes};
+use wade_rooms::Rooms;
+
+use super::{Directory, Memberships, find, texts};
+use crate::{services::Services, session::Session};
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    let own = routes.serve(join).serve(join_by_id).serve(knock).serve(leave).serve(forget);
+    own.serve(joined_rooms).serve(invite).serve(kick).serve(ban).serve(unban)
+}
+
+async fn join(
+    (memberships, directory): (Memberships, Directory),
+    session: Session,
+    request: join::Request,
+) -> Result<join::Response> {
+    let (room_id, via) = directory.locate(request.room_id_or_alias, request.via).await?;
+    memberships.join(&room_id, &session.user_id, via, request.reason).await?;
+    Ok(join::Response::new(room_id))
+}
+
+async fn join_by_id(
+    memberships: Memberships,
+    session: Session,
+    request: join_by_id::Request,
+) -> Result<join_by_id::Response> {
+    memberships.join(&request.room_id, &session.user_id, Vec::new(), request.reason).await?;
+    Ok(join_by_id::Response::new(request.room_id))
+}
+
+async fn knock(
+    (memberships, directory): (Memberships, Directory),
+    session: Session,
+    request: knock::Request,
+) -> Result<knock::Response> {
+    let (room_id, via) = directory.locate(request.room_id_or_alias, request.via).await?;
+    memberships.knock(&room_id, &session.user_id, via, request.reason).await?;
+    Ok(knock::Response::new(room_id))
+}
+
+async fn leave(
+    memberships: Memberships,
+    session: Session,
+    request: leave::Request,
+) -> Result<leave::Response> {
+    memberships.leave(&request.room_id, &session.user_id, request.reason).await?;
+    Ok(leave::Response::new())
+}
+
+async fn forget(
+    memberships: Memberships,
+    session: Session,
+    request: forget::Request,
+) -> Result<forget::Response> {
+    memberships.forget(&request.room_id, &session.user_id).await?;
+    Ok(forget::Response::new())
+}
+
+async fn joined_rooms(
+    memberships: Memberships,
+    session: Session,
+    _: joined_rooms::Request,
+) -> Result<joined_rooms::Response> {
+    Ok(joined_rooms::Response::new(memberships.joined_rooms(&session.user_id).await?))
+}
+
+async fn invite(
+    (memberships, rooms): (Memberships, Rooms),
+    session: Session,
+    request: invite::Request,
+) -> Result<invite::Response> {
+    let InvitationRecipient::UserId(invitee) = request.recipient else {
+        return Err(MatrixError::forbidden("This server invites only by user ID"));
+    };
+    let content = memberships.introduction(&invitee.user_id, invitee.reason).await?;
+    let draft = Draft::membership(&session.user_id, &invitee.user_id, Membership::Invite, content);
+    memberships.set(&find(&rooms, &request.room_id)?, draft).await?;
+    Ok(invite::Response::new())
+}
+
+async fn kick(
+    memberships: Memberships,
+    session: Session,
+    kick::Request { room_id, user_id, reason, .. }: kick::Request,
+) -> Result<kick::Response> {
+    let from = [Membership::Join, Membership::Invite, Membership::Knock];
+    memberships.remove(&room_id, &session.user_id, &user_id, &from, reason).await?;
+    Ok(kick::Response::new())
+}
+
+async fn ban(
+    (memberships, rooms): (Memberships, Rooms),
+    session: Session,
+    ban::Request { room_id, user_id, reason, .. }: ban::Request,
+) -> Result<ban::Response> {
+    let content = texts([("reason", reason)]);
+    let draft = Draft::membership(&session.user_id, &user_id, Membership::Ban, content);
+    memberships.set(&find(&rooms, &room_id)?, draft).await?;
+    Ok(ban::Response::new())
+}
+
+async fn unban(
+    memberships: Memberships,
+    session: Session,
+    unban::Request { room_id, user_id, reason, .. }: unban::Request,
+) -> Result<unban::Response> {
+    memberships.remove(&room_id, &session.user_id, &user_id, &[Membership::Ban], reason).await?;
+    Ok(unban::Response::new())
+}

@@ -1,0 +1,224 @@
+//! Changing who is in a room: here when we can judge it, and otherwise through other servers.
+
+use ruma::{
+    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, UserId,
+    api::error::ErrorCode, events::StateEventType,
+};
+use serde_json::Value;
+use wade_federation::{AUTHORISER, Remote, vouch_for};
+use wade_graph::{Draft, Membership, Slot};
+use wade_http::{MatrixError, Result};
+use wade_rooms::{MembershipRecord, Room, Rooms, View};
+use wade_store::{Batch, Store};
+
+use super::{Patience, find_joined, not_in_room, require_joined, texts};
+
+#[derive(Clone)]
+pub(crate) struct Memberships {
+    store: Store,
+    rooms: Rooms,
+    remote: Remote,
+    patience: Patience,
+}
+
+impl Memberships {
+    pub(crate) fn new(store: Store, rooms: Rooms, remote: Remote, patience: Patience) -> Self {
+        Self { store, rooms, remote, patience }
+    }
+
+    pub(super) async fn join(
+        &self,
+        id: &RoomId,
+        user: &UserId,
+        mut via: Vec<OwnedServerName>,
+        reason: Option<String>,
+    ) -> Result<()> {
+        let mut content = self.introduction(user, reason).await?;
+        let room = self.rooms.get(id).filter(|room| room.status().is_live());
+        match self.record(id, user).await?.map(|record| record.membership) {
+            Some(Membership::Join) => return Ok(()),
+            // Once we have left a room, we would not hear of an unban.
+            Some(Membership::Ban) if room.is_some() => {
+                return Err(MatrixError::forbidden("You are banned from this room"));
+            }
+            _ => {}
+        }
+        if let Some(room) = room.filter(is_resident) {
+            match vouch_for(&self.rooms, &room, user, user.server_name()).await {
+                Ok(word) => {
+                    content.extend(word);
+                    let join = Draft::membership(user, user, Membership::Join, content);
+                    return self.patience.send(&room, join, None).await.map(drop);
+                }
+                Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
+                Err(_) => via.extend(room.read(servers_with_power).await?),
+            }
+        }
+        Ok(self.remote.join(id, user, &via, content).await?)
+    }
+
+    pub(super) async fn knock(
+        &self,
+        id: &RoomId,
+        user: &UserId,
+        via: Vec<OwnedServerName>,
+        reason: Option<String>,
+    ) -> Result<()> {
+        let content = self.introduction(user, reason).await?;
+        let Some(room) = self.rooms.get(id).filter(is_resident) else {
+            return Ok(self.remote.knock(id, user, &via, content).await?);
+        };
+        let knock = Draft::membership(user, user, Membership::Knock, content);
+        self.patience.send(&room, knock, None).await.map(drop)
+    }
+
+    /// Also rejects an invite or takes back a knock.
+    pub(super) async fn leave(
+        &self,
+        id: &RoomId,
+        user: &UserId,
+        reason: Option<String>,
+    ) -> Result<()> {
+        let record = self.record(id, user).await?.ok_or_else(not_in_room)?;
+        let content = texts([("reason", reason)]);
+        let room = match record.membership {
+            Membership::Leave | Membership::Ban => return Ok(()),
+            Membership::Join => self.rooms.get(id),
+            Membership::Invite | Membership::Knock => {
+                self.rooms.get(id).filter(|room| is_resident(room) && record.outside.is_none())
+            }
+        };
+        let Some(room) = room else { return Ok(self.remote.leave(id, user, &[], content).await?) };
+        let leave = Draft::membership(user, user, Membership::Leave, content);
+        self.patience.send(&room, leave, None).await.map(drop)
+    }
+
+    pub(super) async fn forget(&self, id: &RoomId, user: &UserId) -> Result<()> {
+        let Some(record) = self.record(id, user).await? else { return Ok(()) };
+        if !matches!(record.membership, Membership::Leave | Membership::Ban) {
+            return Err(MatrixError::bad_request(ErrorCode::Unknown, "Leave the room first"));
+        }
+        let mut batch = Batch::default();
+        batch.forget_membership(user, id, record.position);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    /// Makes `target` leave, provided that their membership is one of `from`. A kick and an unban
+    /// make the same event, and neither must be mistaken for the other.
+    pub(super) async fn remove(
+        &self,
+        id: &RoomId,
+        sender: &UserId,
+        target: &UserId,
+        from: &[Membership],
+        reason: Option<String>,
+    ) -> Result<()> {
+        let room = find_joined(&self.rooms, id, sender).await?;
+        let entry = self.patience.lookup(&room, Slot::member(target)).await?;
+        let current = entry.and_then(|entry| entry.membership).unwrap_or(Membership::Leave);
+        if !from.contains(&current) {
+            let why = format!("The user's membership is `{}`", current.as_str());
+            return Err(MatrixError::forbidden(why));
+        }
+        let content = texts([("reason", reason)]);
+        let removal = Draft::membership(sender, target, Membership::Leave, content);
+        self.patience.send(&room, removal, None).await.map(drop)
+    }
+
+    /// Sends any member event into a room that one of our users is in.
+    pub(super) async fn set(&self, room: &Room, mut draft: Draft) -> Result<OwnedEventId> {
+        if !is_resident(room) {
+            require_joined(room, &draft.sender).await?;
+        }
+        // We sign the event, so this would pass for our word.
+        draft.content.remove(AUTHORISER);
+        let target = draft.state_key.as_deref().and_then(|key| <&UserId>::try_from(key).ok());
+        let target = target.ok_or_else(|| MatrixError::bad_json("That is not a user ID"))?;
+        let is_invite = draft.content.get("membership").and_then(|m| m.as_str()) == Some("invite");
+        if !is_invite || target.server_name() == draft.sender.server_name() {
+            return self.patience.set_state(room, draft).await;
+        }
+        // The invite must cite the target's membership, which may have been omitted.
+        self.patience.lookup(room, Slot::member(target)).await?;
+        Ok(self.remote.invite(room, draft).await?)
+    }
+
+    /// Brings the user's member event in each of their rooms up to date with their profile.
+    pub(crate) async fn announce_profile(&self, user: &UserId) -> Result<()> {
+        for id in self.joined_rooms(user).await? {
+            let Some(room) = self.rooms.get(&id) else { continue };
+            // One room's rules must not keep the new name from the others.
+            if let Err(error) = self.announce_profile_in(&room, user).await {
+                tracing::warn!(room = %id, %user, "a profile was not announced: {error}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn announce_profile_in(&self, room: &Room, user: &UserId) -> Result<()> {
+        let slot = Slot::member(user);
+        loop {
+            let old = room.read(move |view| view.status().state.known().event(view, slot)).await?;
+            let Some(old) = old.filter(|old| old.membership() == Some(Membership::Join)) else {
+                return Ok(());
+            };
+            let content = self.introduction(user, None).await?;
+            let draft = Draft::membership(user, user, Membership::Join, content);
+            // A plain send would undo a leave that came in between.
+            if old.content_as().as_ref() == Some(&draft.content)
+                || room.replace(old.index, draft).await?.is_some()
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(super) async fn joined_rooms(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
+        let user = user.to_owned();
+        let records = self.store.read(move |store| store.memberships(&user)).await?;
+        let joined = records.into_iter().filter(|record| record.membership == Membership::Join);
+        Ok(joined.map(|record| record.room_id).collect())
+    }
+
+    /// What a member event says of a user: their profile, if they are one of ours.
+    pub(super) async fn introduction(
+        &self,
+        user: &UserId,
+        reason: Option<String>,
+    ) -> Result<CanonicalJsonObject> {
+        let user = user.to_owned();
+        let profile = self.store.read(move |store| store.profile(&user)).await?.unwrap_or_default();
+        Ok(texts([
+            ("displayname", profile.displayname),
+            ("avatar_url", profile.avatar_url.map(String::from)),
+            ("reason", reason),
+        ]))
+    }
+
+    async fn record(&self, id: &RoomId, user: &UserId) -> Result<Option<MembershipRecord>> {
+        let (id, user) = (id.to_owned(), user.to_owned());
+        Ok(self.store.read(move |store| store.membership(&user, &id)).await?)
+    }
+}
+
+/// Whether we can judge a newcomer ourselves. A partial state may have omitted their ban.
+fn is_resident(room: &Room) -> bool {
+    let status = room.status();
+    status.local_members > 0 && !status.state.is_partial()
+}
+
+fn may_be_granted_elsewhere(refusal: &MatrixError) -> bool {
+    matches!(refusal.errcode(), ErrorCode::UnableToAuthorizeJoin | ErrorCode::UnableToGrantJoin)
+}
+
+/// The servers that are likeliest to be able to vouch for a restricted join.
+fn servers_with_power(view: &View) -> Result<Vec<OwnedServerName>> {
+    let status = view.status();
+    let create = status.state.event(view, StateEventType::RoomCreate)?;
+    let levels = status.state.event(view, StateEventType::RoomPowerLevels)?;
+    let levels: Value = levels.and_then(|event| event.content_as()).unwrap_or_default();
+    let listed = levels["users"].as_object().into_iter().flat_map(|users| users.keys());
+    let listed = listed.filter_map(|user| <&UserId>::try_from(user.as_str()).ok());
+    let servers = create.iter().map(|event| event.sender()).chain(listed).map(UserId::server_name);
+    Ok(servers.filter(|server| status.audience.contains(server)).map(Into::into).collect())
+}

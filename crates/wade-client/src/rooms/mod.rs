@@ -1,0 +1,76 @@
+//! Making rooms, coming and going, speaking in them and reading them.
+
+mod aliases;
+mod create;
+mod history;
+mod members;
+mod memberships;
+mod patience;
+mod send;
+mod state;
+
+use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId, UserId};
+use serde_json::value::RawValue;
+use wade_http::{MatrixError, Result, Routes};
+use wade_rooms::{Room, Rooms};
+
+pub(crate) use self::{aliases::Directory, memberships::Memberships, patience::Patience};
+use crate::services::Services;
+
+/// JSON parsers give up at about 128 levels, and an answer wraps content in several more.
+const MAX_NESTING: usize = 100;
+
+pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    let areas = [
+        aliases::routes,
+        create::routes,
+        history::routes,
+        members::routes,
+        send::routes,
+        state::routes,
+    ];
+    areas.into_iter().fold(routes, |routes, area| area(routes))
+}
+
+/// A room that is not here gets the same answer as one that is closed to the user.
+fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
+    rooms.get(id).ok_or_else(not_in_room)
+}
+
+async fn find_joined(rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
+    let room = find(rooms, id)?;
+    require_joined(&room, user).await?;
+    Ok(room)
+}
+
+async fn require_joined(room: &Room, user: &UserId) -> Result<()> {
+    let user = user.to_owned();
+    room.read(move |view| view.is_joined(&user)).await?.then_some(()).ok_or_else(not_in_room)
+}
+
+fn not_in_room() -> MatrixError {
+    MatrixError::forbidden("You are not in this room")
+}
+
+/// A client's JSON as an event's content, which must be canonical: no floats, no huge integers.
+fn content_from(json: &RawValue) -> Result<CanonicalJsonObject> {
+    let content: CanonicalJsonObject =
+        serde_json::from_str(json.get()).map_err(MatrixError::bad_json)?;
+    if content.values().any(|value| nesting(value) >= MAX_NESTING) {
+        return Err(MatrixError::bad_json("The content is nested too deeply"));
+    }
+    Ok(content)
+}
+
+fn nesting(value: &CanonicalJsonValue) -> usize {
+    match value {
+        CanonicalJsonValue::Array(items) => 1 + items.iter().map(nesting).max().unwrap_or(0),
+        CanonicalJsonValue::Object(fields) => 1 + fields.values().map(nesting).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+/// Content made of those of `fields` that are given.
+fn texts<const N: usize>(fields: [(&str, Option<String>); N]) -> CanonicalJsonObject {
+    fields.into_iter().filter_map(|(name, text)| Some((name.to_owned(), text?.into()))).collect()
+}

@@ -1,0 +1,111 @@
+//! Sending messages, redactions and state.
+
+use ruma::{
+    EventId, OwnedEventId, OwnedTransactionId,
+    api::client::{
+        message::send_message_event::v3 as send_message, redact::redact_event::v3 as redact,
+        state::send_state_event::v3 as send_state,
+    },
+    events::{StateEventType, TimelineEventType},
+};
+use wade_graph::{AuthEvents, Draft, Slot};
+use wade_http::{MatrixError, Result, Routes};
+use wade_rooms::{ClientTransaction, Room, Rooms, View};
+
+use super::{Directory, Memberships, Patience, content_from, find, texts};
+use crate::{services::Services, session::Session};
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(send_message).serve(redact).serve(send_state)
+}
+
+async fn send_message(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    request: send_message::Request,
+) -> Result<send_message::Response> {
+    let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
+    let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
+    let draft = Draft { sender: session.user_id, kind: kind.into(), state_key: None, content };
+    let room = find(&rooms, &request.room_id)?;
+    Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
+}
+
+async fn redact(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    request: redact::Request,
+) -> Result<redact::Response> {
+    let transaction = transaction(&session, format!("redact/{}", request.event_id), request.txn_id);
+    let draft = Draft {
+        sender: session.user_id,
+        kind: TimelineEventType::RoomRedaction,
+        state_key: None,
+        content: texts([("redacts", Some(request.event_id.into())), ("reason", request.reason)]),
+    };
+    let room = find(&rooms, &request.room_id)?;
+    Ok(redact::Response::new(send(patience, &room, draft, transaction).await?))
+}
+
+async fn send_state(
+    (rooms, patience, directory, memberships): (Rooms, Patience, Directory, Memberships),
+    session: Session,
+    request: send_state::Request,
+) -> Result<send_state::Response> {
+    let draft = Draft {
+        sender: session.user_id,
+        kind: request.event_type.into(),
+        state_key: Some(request.state_key),
+        content: content_from(request.body.json())?,
+    };
+    let room = find(&rooms, &request.room_id)?;
+    check_state_kind(&draft.kind)?;
+    if draft.kind == TimelineEventType::RoomCanonicalAlias {
+        directory.check_canonical(&room, &draft).await?;
+    }
+    Ok(send_state::Response::new(match draft.kind {
+        TimelineEventType::RoomMember => memberships.set(&room, draft).await?,
+        _ => patience.set_state(&room, draft).await?,
+    }))
+}
+
+/// A redaction with a state key would pass by [`check_redaction`], and still redact.
+pub(super) fn check_state_kind(kind: &TimelineEventType) -> Result<()> {
+    match kind {
+        TimelineEventType::RoomRedaction => Err(MatrixError::bad_json("A redaction is not state")),
+        _ => Ok(()),
+    }
+}
+
+fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> ClientTransaction {
+    let Session { user_id: user, device_id: device } = session.clone();
+    ClientTransaction { user, device, scope, id }
+}
+
+async fn send(
+    patience: Patience,
+    room: &Room,
+    mut draft: Draft,
+    transaction: ClientTransaction,
+) -> Result<OwnedEventId> {
+    if draft.kind == TimelineEventType::RoomRedaction {
+        draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
+    }
+    patience.send(room, draft, Some(transaction)).await
+}
+
+/// Other servers apply any redaction of ours to any of our users' events, so only we can stop
+/// one of our users from redacting another.
+fn check_redaction(view: &View, draft: &Draft) -> Result<()> {
+    let target = draft.content.get("redacts").and_then(|id| id.as_str()?.try_into().ok());
+    let target: &EventId =
+        target.ok_or_else(|| MatrixError::bad_json("`redacts` must be an event ID"))?;
+    let is_own = view.find(target)?.is_some_and(|target| target.sender() == draft.sender);
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let powers = AuthEvents::select(view, view.status().state, &slots, &AuthEvents::default())?;
+    if is_own || powers.may_redact(view.version(), &draft.sender) {
+        Ok(())
+    } else {
+        Err(MatrixError::forbidden("You may redact only your own events"))
+    }
+}

@@ -1,0 +1,157 @@
+//! Reading a room's state and members. No list is ever made from a partial state (ruling 7).
+
+use ruma::api::{
+    Direction,
+    client::{
+        membership::{get_member_events::v3 as members, joined_members::v3 as joined_members},
+        state::{
+            get_state_event_for_key::v3::{self as get_one, StateEventFormat},
+            get_state_events::v3 as get_all,
+        },
+    },
+};
+use serde::Serialize;
+use serde_json::value::to_raw_value;
+use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot};
+use wade_http::{JsonStream, MatrixError, Result, Routes};
+use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
+
+use super::{Patience, find, find_joined, not_in_room};
+use crate::{
+    reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
+    services::Services,
+    session::Session,
+};
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(get_one).serve(get_all).serve(members).serve(joined_members)
+}
+
+async fn get_one(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    request: get_one::Request,
+) -> Result<get_one::Response> {
+    let room = find(&rooms, &request.room_id)?;
+    let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
+    let mark = reach(&room, &session, None).await?;
+    let state = match room.read(move |view| mark.state.lookup(view, slot)).await? {
+        Lookup::Unknown => full_state(patience, &room, &session, None).await?.0,
+        Lookup::Found(_) | Lookup::Absent => mark.state.known(),
+    };
+    room.read(move |view| {
+        let event = state.event(view, slot)?;
+        let event = event.ok_or_else(|| MatrixError::not_found("The room has no such state"))?;
+        let event = Viewer::new(view, session)?.present(event, Context::Alone)?;
+        Ok(get_one::Response::new(match request.format {
+            StateEventFormat::Event => to_raw_value(&event).map_err(MatrixError::internal)?,
+            _ => event.content().to_owned(),
+        }))
+    })
+    .await
+}
+
+async fn get_all(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    request: get_all::Request,
+) -> Result<JsonStream> {
+    let room = find(&rooms, &request.room_id)?;
+    let state = full_state(patience, &room, &session, None).await?;
+    Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
+}
+
+async fn members(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    members::Request { room_id, at, membership, not_membership, .. }: members::Request,
+) -> Result<JsonStream> {
+    #[derive(Serialize)]
+    struct Response {
+        chunk: Listing,
+    }
+    let is_wanted = move |entry: &Entry| {
+        let actual = entry.membership.map(Membership::as_str);
+        membership.as_ref().is_none_or(|only| actual == Some(only.as_str()))
+            && not_membership.as_ref().is_none_or(|not| actual != Some(not.as_str()))
+    };
+    let room = find(&rooms, &room_id)?;
+    let state = full_state(patience, &room, &session, Token::parse(at.as_deref())?).await?;
+    Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
+}
+
+async fn joined_members(
+    (rooms, patience): (Rooms, Patience),
+    session: Session,
+    request: joined_members::Request,
+) -> Result<JsonStream> {
+    #[derive(Serialize)]
+    struct Response {
+        joined: JoinedMembers,
+    }
+    let room = find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    let state = full_state(patience, &room, &session, None).await?;
+    let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
+    let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);
+    Ok(stream(Response { joined }))
+}
+
+async fn list(
+    room: &Room,
+    state: FullState,
+    within: Prefix,
+    is_wanted: impl Fn(&Entry) -> bool + Send + 'static,
+) -> Result<Listing> {
+    room.read(move |view| {
+        let mut events = Vec::new();
+        for entry in state.entries(view, within) {
+            events.extend(Some(entry?).filter(&is_wanted).map(|entry| entry.event));
+        }
+        Ok(Listing::new(view, events, Context::Alone))
+    })
+    .await
+}
+
+/// Where the room stood at `at`, or as late as the user may know.
+async fn reach(room: &Room, session: &Session, at: Option<Token>) -> Result<Mark> {
+    let session = session.clone();
+    room.read(move |view| {
+        let reach = Viewer::new(view, session)?.reach()?.ok_or_else(not_in_room)?;
+        let asked = at.map(|at| at.mark(view)).transpose()?.flatten();
+        Ok(asked.filter(|asked| asked.log_end < reach.log_end).unwrap_or(reach))
+    })
+    .await
+}
+
+async fn full_state(
+    patience: Patience,
+    room: &Room,
+    session: &Session,
+    at: Option<Token>,
+) -> Result<FullState> {
+    if let Some(state) = reach(room, session, at).await?.state.full() {
+        return Ok(state);
+    }
+    patience.full_state(room).await?;
+    // The correction may have changed what the user may know.
+    let mark = reach(room, session, at).await?;
+    match mark.state.full() {
+        Some(state) => Ok(state),
+        None => Ok(room.read(move |view| settled_at(view, mark.log_end)).await?),
+    }
+}
+
+/// A mark made during partial state stays partial, but the events beside it have been settled.
+fn settled_at(view: &View, place: LogIndex) -> Result<FullState, Error> {
+    let settled = |range, direction| -> Result<_, Error> {
+        let Some(entry) = view.log(range, direction, Display::Live, 1)?.pop() else {
+            return Ok(None);
+        };
+        Ok(view.standing(entry.event.index)?.settled)
+    };
+    let state = match settled(LogIndex::MIN..place, Direction::Backward)? {
+        Some(previous) => Some(previous.after),
+        None => settled(place..LogIndex::MAX, Direction::Forward)?.map(|next| next.before),
+    };
+    state.map(FullState).ok_or(Error::PartialState)
+}

@@ -1,0 +1,113 @@
+//! The shape of the answer. ruma's has no place for our own fields, and would hold every event.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedEventId, OwnedRoomId};
+use serde::Serialize;
+use serde_json::Value;
+
+use super::{Style, summary::Summary};
+use crate::reading::{ClientEvent, Listing, Token};
+
+#[derive(Serialize)]
+pub(super) struct Response {
+    pub next_batch: Token,
+    pub rooms: Sections,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Sections {
+    pub join: BTreeMap<OwnedRoomId, RoomEntry>,
+    pub invite: BTreeMap<OwnedRoomId, Preview>,
+    pub knock: BTreeMap<OwnedRoomId, Preview>,
+    pub leave: BTreeMap<OwnedRoomId, RoomEntry>,
+}
+
+impl Sections {
+    pub(super) fn is_empty(&self) -> bool {
+        let Self { join, invite, knock, leave } = self;
+        join.is_empty() && invite.is_empty() && knock.is_empty() && leave.is_empty()
+    }
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Preview {
+    InviteState { events: Vec<Value> },
+    KnockState { events: Vec<Value> },
+}
+
+#[derive(Serialize)]
+pub(super) struct RoomEntry {
+    pub timeline: TimelineSection,
+    #[serde(flatten)]
+    pub state: StateSection,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub summary: Option<Summary>,
+    #[serde(
+        rename = "org.riverbendcommons.partial_state",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub partial_state: Option<bool>,
+    #[serde(
+        rename = "org.riverbendcommons.withdrawn",
+        skip_serializing_if = "Withdrawn::is_empty"
+    )]
+    pub withdrawn: Withdrawn,
+}
+
+#[derive(Serialize)]
+pub(super) struct TimelineSection {
+    pub events: Vec<TimelineEvent>,
+    pub limited: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prev_batch: Option<Token>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum TimelineEvent {
+    InLog(ClientEvent),
+    /// The end of an invite or a knock, in a room whose graph we do not hold.
+    Outside(Value),
+}
+
+#[derive(Serialize)]
+pub(super) enum StateSection {
+    #[serde(rename = "state")]
+    Before { events: StateEvents },
+    #[serde(rename = "state_after")]
+    After { events: StateEvents },
+    #[serde(rename = "org.matrix.msc4222.state_after")]
+    UnstableAfter { events: StateEvents },
+}
+
+impl StateSection {
+    pub(super) fn new(style: Style, events: StateEvents) -> Self {
+        match style {
+            Style::StateBefore => Self::Before { events },
+            Style::StateAfter => Self::After { events },
+            Style::UnstableStateAfter => Self::UnstableAfter { events },
+        }
+    }
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(super) enum StateEvents {
+    Held(Box<Listing>),
+    Outside(Vec<Value>),
+}
+
+/// What no standard field can say: that an event is taken back, or that a state key is gone.
+#[derive(Default, Serialize)]
+pub(super) struct Withdrawn {
+    pub events: Vec<OwnedEventId>,
+    pub state: Vec<(String, String)>,
+}
+
+impl Withdrawn {
+    pub(super) fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.state.is_empty()
+    }
+}

@@ -1,0 +1,167 @@
+//! One room's entry.
+
+use wade_graph::{Membership, Slot};
+use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
+use wade_store::StreamPosition;
+
+use super::{
+    Ask, Style,
+    given::GivenInRoom,
+    response::{RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn},
+    state::StateUpdate,
+    summary::Summary,
+    timeline::Timeline,
+};
+use crate::reading::{Context, Listing, Token, Viewer, allows_event};
+
+/// The stretch of a room's life that an entry covers.
+pub(super) struct Window<'a> {
+    pub ask: &'a Ask,
+    pub viewer: Viewer,
+    pub start: Start,
+    pub end: Mark,
+}
+
+/// What the client has of the room already.
+#[derive(Clone, Copy)]
+pub(super) enum Start {
+    /// Everything up to this mark.
+    Following(Mark),
+    /// No state. But the user may have been in the room before, somewhere ahead of `log_end`.
+    Returning {
+        log_end: LogIndex,
+        departure: Option<Mark>,
+    },
+    Afresh,
+}
+
+impl Start {
+    fn of(view: &View, ask: &Ask, record: &MembershipRecord, at: Option<Mark>) -> Result<Self> {
+        let Some(mark) = at else { return Ok(Self::Afresh) };
+        let membership = mark.state.known_membership(view, &ask.session.user_id)?;
+        Ok(if membership == Some(Membership::Join) && !is_held_back(ask, mark) {
+            Self::Following(mark)
+        } else {
+            let departure = record.departure.filter(|left| left.log_end <= mark.log_end);
+            Self::Returning { log_end: mark.log_end, departure }
+        })
+    }
+
+    pub(super) fn followed(self) -> Option<Mark> {
+        match self {
+            Self::Following(mark) => Some(mark),
+            Self::Returning { .. } | Self::Afresh => None,
+        }
+    }
+}
+
+/// A client that asks for all members gets the room when it is full (ruling 7).
+fn is_held_back(ask: &Ask, mark: Mark) -> bool {
+    mark.state.is_partial() && !ask.is_lazy()
+}
+
+fn mark_at_since(view: &View, ask: &Ask) -> Result<Option<Mark>> {
+    Ok(ask.since.map(|since| view.mark(since)).transpose()?.flatten())
+}
+
+/// `None` if there is nothing to say.
+pub(super) fn joined(
+    view: &View,
+    ask: &Ask,
+    record: &MembershipRecord,
+    now: StreamPosition,
+    given: &mut GivenInRoom,
+) -> Result<Option<RoomEntry>> {
+    let Some(end) = view.mark(now)?.filter(|&end| !is_held_back(ask, end)) else { return Ok(None) };
+    let at_since = mark_at_since(view, ask)?;
+    if at_since == Some(end) && !ask.full_state {
+        return Ok(None);
+    }
+    let start = Start::of(view, ask, record, at_since)?;
+    let window = Window { ask, viewer: Viewer::new(view, ask.session.clone())?, start, end };
+
+    let timeline = Timeline::of(&window)?;
+    let summary = Summary::of(&window)?;
+    let heroes = summary.iter().flat_map(|summary| summary.heroes()).map(Slot::member);
+    let state = StateUpdate::of(&window, &timeline, heroes, given)?;
+    let has_state = !state.events.is_empty();
+
+    let mut entry = window.entry(timeline, state, now)?;
+    let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
+    entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
+    entry.summary = summary;
+    let is_news = has_state
+        || !entry.timeline.events.is_empty()
+        || entry.timeline.limited
+        || !entry.withdrawn.is_empty()
+        || end.state.is_partial() != was_partial;
+    Ok(is_news.then_some(entry))
+}
+
+/// The room up to where the user left it, and then the member event that keeps them out.
+pub(super) fn left(
+    view: &View,
+    ask: &Ask,
+    record: &MembershipRecord,
+    now: StreamPosition,
+) -> Result<RoomEntry> {
+    let at_since = mark_at_since(view, ask)?;
+    let seen = at_since.map_or(LogIndex::MIN, |mark| mark.log_end);
+    let start = Start::of(view, ask, record, at_since)?;
+    let viewer = Viewer::new(view, ask.session.clone())?;
+    let is_untold = |left: &Mark| left.log_end > seen || start.followed().is_some();
+
+    let (window, mut timeline, mut state);
+    if let Some(end) = record.departure.filter(|left| is_untold(left) || ask.full_state) {
+        window = Window { ask, viewer, start, end };
+        timeline = Timeline::of(&window)?;
+        state = StateUpdate::of(&window, &timeline, [], &mut GivenInRoom::default())?;
+    } else {
+        // An invite or a knock has ended, or a ban has followed a leave.
+        let end = Mark { log_end: seen, state: view.status().state };
+        window = Window { ask, viewer, start, end };
+        (timeline, state) = (Timeline::empty(seen), StateUpdate::default());
+    }
+
+    let last = record.event_id.as_deref().map(|id| view.find(id)).transpose()?.flatten();
+    if let Some(last) = last.filter(|last| !timeline.has(last.index)) {
+        // What the state said of the user at their departure is out of date.
+        let outdated = window.end.state.known().get(view, Slot::member(&ask.session.user_id))?;
+        state.events.retain(|&event| outdated.is_none_or(|outdated| outdated.event != event));
+        let entry = view.log_entry(last.index)?.filter(|entry| entry.place >= window.end.log_end);
+        let entry = entry.filter(|entry| entry.place >= seen);
+        let entry = entry.filter(|entry| allows_event(&ask.filter.timeline, &entry.event));
+        if entry.is_none() || ask.style != Style::StateBefore {
+            state.events.push(last.index);
+        }
+        timeline.entries.extend(entry);
+    }
+    window.entry(timeline, state, now)
+}
+
+impl Window<'_> {
+    fn entry(
+        &self,
+        timeline: Timeline,
+        state: StateUpdate,
+        now: StreamPosition,
+    ) -> Result<RoomEntry> {
+        let Self { ask, viewer, .. } = self;
+        let present = |event| viewer.present(event, Context::InRoom).map(TimelineEvent::InLog);
+        let events = timeline.entries.into_iter().map(|entry| present(entry.event));
+        let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
+        let listing = Box::new(listing.filtered(ask.filter.state.clone()));
+        let withdrawn = ask.since.map(|since| viewer.view.withdrawn(since, now)).transpose()?;
+        Ok(RoomEntry {
+            timeline: TimelineSection {
+                events: events.collect::<Result<_>>()?,
+                limited: timeline.limited,
+                prev_batch: Some(Token::Place(timeline.start)),
+            },
+            state: StateSection::new(ask.style, StateEvents::Held(listing)),
+            summary: None,
+            partial_state: self.end.state.is_partial().then_some(true),
+            withdrawn: Withdrawn { events: withdrawn.unwrap_or_default(), state: state.removed },
+        })
+    }
+}

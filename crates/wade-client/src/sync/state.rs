@@ -1,0 +1,179 @@
+//! What a client must be told for its state to become the room's.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use wade_graph::{Change, Entry, EventIndex, Graph, Prefix, RoomState, Slot, State};
+use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
+
+use super::{Style, given::GivenInRoom, room::Window, timeline::Timeline};
+
+#[derive(Default)]
+pub(super) struct StateUpdate {
+    pub events: Vec<EventIndex>,
+    /// The types and state keys that the client may have, and the room no longer does.
+    pub removed: Vec<(String, String)>,
+}
+
+impl StateUpdate {
+    /// `heroes` are members whom a lazy-loading client needs besides the timeline's senders.
+    pub(super) fn of(
+        window: &Window,
+        timeline: &Timeline,
+        heroes: impl IntoIterator<Item = Slot>,
+        given: &mut GivenInRoom,
+    ) -> Result<Self> {
+        let mut plan = Plan::new(window, timeline)?;
+        let ask = window.ask;
+        // Within these, the states are alike but for what happened, so a diff costs little.
+        let unbroken = window.start.followed().filter(|start| {
+            start.state.is_partial() == window.end.state.is_partial()
+                && start.log_end.stay() == window.end.log_end.stay()
+        });
+        let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
+        plan.add_changes(if unbroken.is_some() { Prefix::ALL } else { scope })?;
+        if ask.full_state {
+            plan.add_all(scope)?;
+        }
+        if ask.is_lazy() {
+            let mut wanted = Vec::from_iter(heroes);
+            if unbroken.is_none() || ask.full_state {
+                *given = GivenInRoom::default();
+                wanted.push(Slot::member(&ask.session.user_id));
+            }
+            let was_partial = |start: &Mark| start.state.is_partial() && unbroken.is_none();
+            if let Some(start) = window.start.followed().filter(was_partial) {
+                plan.correct_members(start)?;
+            }
+            plan.add_members(timeline, wanted, given)?;
+        }
+        plan.finish(timeline)
+    }
+}
+
+struct Plan<'w> {
+    window: &'w Window<'w>,
+    view: &'w View,
+    /// What the client has, or would have if it did not load lazily.
+    base: State,
+    end: RoomState,
+    /// The slots that the timeline itself will fill, each with what it held until then.
+    in_timeline: HashMap<Slot, Option<EventIndex>>,
+    events: Vec<EventIndex>,
+    removed: BTreeMap<Slot, EventIndex>,
+}
+
+impl<'w> Plan<'w> {
+    fn new(window: &'w Window<'w>, timeline: &Timeline) -> Result<Self> {
+        let view = &window.viewer.view;
+        let mut in_timeline = HashMap::new();
+        if window.ask.style == Style::StateBefore {
+            for LogEntry { event, state, .. } in timeline.entries.iter().rev() {
+                let Some(slot) = event.slot() else { continue };
+                let before = state.known().get(view, slot)?.map(|entry| entry.event);
+                // The log remembers provisional states too.
+                let standing = before.map(|event| view.standing(event)).transpose()?;
+                let is_sound = standing.is_some_and(|standing| !standing.is_rejected());
+                in_timeline.insert(slot, before.filter(|_| is_sound));
+            }
+        }
+        Ok(Self {
+            window,
+            view,
+            base: window.start.followed().map_or(State::EMPTY, |mark| mark.state.known()),
+            end: window.end.state,
+            in_timeline,
+            events: Vec::new(),
+            removed: BTreeMap::new(),
+        })
+    }
+
+    fn add_changes(&mut self, scope: Prefix) -> Result<()> {
+        self.base.visit_diff(self.view, self.end.known(), scope, &mut |change: Change| {
+            self.replace(change.slot, change.old.map(|old| old.event), change.new);
+        })
+    }
+
+    fn add_all(&mut self, scope: Prefix) -> Result<()> {
+        for entry in self.end.known().entries(self.view, scope) {
+            let entry = entry?;
+            self.replace(entry.slot, None, Some(entry));
+        }
+        Ok(())
+    }
+
+    /// Tells a client that has `old` in `slot` that the room has `new` there.
+    fn replace(&mut self, slot: Slot, old: Option<EventIndex>, new: Option<Entry>) {
+        match (self.to_tell(slot, new), old) {
+            (Some(told), _) if Some(told) != old => self.events.push(told),
+            (_, Some(old)) if new.is_none() => drop(self.removed.insert(slot, old)),
+            _ => {}
+        }
+    }
+
+    fn to_tell(&self, slot: Slot, at_end: Option<Entry>) -> Option<EventIndex> {
+        self.in_timeline.get(&slot).copied().unwrap_or(at_end.map(|entry| entry.event))
+    }
+
+    /// During partial state the client was given members of that state, and members that senders
+    /// cited. Both are few beside the full state, which is never walked.
+    fn correct_members(&mut self, start: Mark) -> Result<()> {
+        let stay = LogIndex::start_of(start.log_end.stay())..start.log_end;
+        let mut suspects = Vec::new();
+        for (slot, event) in self.view.cited_members(stay)? {
+            // Where the partial state had an entry, the client was given that one.
+            if self.base.get(self.view, slot)?.is_none() {
+                suspects.push((slot, event));
+            }
+        }
+        for entry in self.base.entries(self.view, Prefix::MEMBERS) {
+            suspects.push(entry.map(|entry| (entry.slot, entry.event))?);
+        }
+        for (slot, event) in suspects {
+            self.replace(slot, Some(event), self.end.known().get(self.view, slot)?);
+        }
+        Ok(())
+    }
+
+    /// The members whom a lazy-loading client needs in order to show this answer.
+    fn add_members(
+        &mut self,
+        timeline: &Timeline,
+        wanted: Vec<Slot>,
+        given: &mut GivenInRoom,
+    ) -> Result<()> {
+        let senders = timeline.entries.iter().rev().map(|entry| &entry.event);
+        let senders = senders.map(|event| (Slot::member(event.sender()), Some(event)));
+        let mut seen = HashSet::new();
+        for (slot, spoke) in senders.chain(wanted.into_iter().map(|slot| (slot, None))) {
+            if !seen.insert(slot) {
+                continue;
+            }
+            let at_end = self.end.known().get(self.view, slot)?;
+            let member = match spoke.filter(|_| at_end.is_none() && self.end.is_partial()) {
+                Some(event) => self.window.viewer.cited_member(event)?.map(|cited| cited.index),
+                None => self.to_tell(slot, at_end),
+            };
+            if let Some(member) = member
+                && (self.removed.remove(&slot).is_some() | given.give(member))
+            {
+                self.events.push(member);
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self, timeline: &Timeline) -> Result<StateUpdate> {
+        // A member whom the timeline is about is not always among the changes, or the senders.
+        if self.window.ask.style != Style::StateBefore {
+            for slot in timeline.entries.iter().filter_map(|entry| entry.event.slot()) {
+                self.replace(slot, None, self.end.known().get(self.view, slot)?);
+            }
+        }
+        let key = |&event| {
+            let event = self.view.event(event)?;
+            Ok((event.kind().to_string(), event.state_key().unwrap_or_default().to_owned()))
+        };
+        let removed = self.removed.values().map(key).collect::<Result<_>>()?;
+        Ok(StateUpdate { events: self.events, removed })
+    }
+}

@@ -1,0 +1,63 @@
+//! What a client needs to name a room without its member list.
+
+use ruma::{OwnedUserId, UserId, events::StateEventType};
+use serde::Serialize;
+use serde_json::Value;
+use wade_graph::{FullState, Graph, Prefix, Slot};
+use wade_rooms::Result;
+
+use super::room::Window;
+
+const HEROES: usize = 5;
+
+#[derive(Serialize)]
+pub(super) struct Summary {
+    #[serde(rename = "m.heroes", skip_serializing_if = "Option::is_none")]
+    heroes: Option<Vec<OwnedUserId>>,
+    #[serde(rename = "m.joined_member_count")]
+    joined: u32,
+    #[serde(rename = "m.invited_member_count")]
+    invited: u32,
+}
+
+impl Summary {
+    /// `None` if the client has it already, and during partial state (ruling 7).
+    pub(super) fn of(window: &Window) -> Result<Option<Self>> {
+        let is_same = window.start.followed().is_some_and(|start| start.state == window.end.state);
+        let Some(state) = window.end.state.full().filter(|_| !is_same || window.ask.full_state)
+        else {
+            return Ok(None);
+        };
+        let is_named = has(window, StateEventType::RoomName, "name")?
+            || has(window, StateEventType::RoomCanonicalAlias, "alias")?;
+        let heroes = if is_named { None } else { Some(heroes(window, state)?) };
+        let counts = state.member_counts(&window.viewer.view)?;
+        Ok(Some(Self { heroes, joined: counts.joined, invited: counts.invited }))
+    }
+
+    pub(super) fn heroes(&self) -> impl Iterator<Item = &UserId> {
+        self.heroes.iter().flatten().map(AsRef::as_ref)
+    }
+}
+
+fn has(window: &Window, kind: StateEventType, field: &str) -> Result<bool> {
+    let event = window.end.state.event(&window.viewer.view, kind)?;
+    let content: Value = event.and_then(|event| event.content_as()).unwrap_or_default();
+    Ok(content[field].as_str().is_some_and(|text| !text.is_empty()))
+}
+
+/// Some of the others who are in the room or invited to it, or else some of those who were.
+fn heroes(window: &Window, state: FullState) -> Result<Vec<OwnedUserId>> {
+    let (view, own) = (&window.viewer.view, Slot::member(&window.ask.session.user_id));
+    let mut members = state.some_present(view, HEROES + 1)?;
+    if members.iter().all(|member| member.slot == own) {
+        members = state.entries(view, Prefix::MEMBERS).take(HEROES + 1).collect::<Result<_>>()?;
+    }
+    members.retain(|member| member.slot != own);
+    members.sort_by_key(|member| member.event);
+    let mut heroes = Vec::new();
+    for member in members.iter().take(HEROES) {
+        heroes.extend(view.event(member.event)?.target().map(UserId::to_owned));
+    }
+    Ok(heroes)
+}

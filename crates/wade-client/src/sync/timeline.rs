@@ -1,0 +1,96 @@
+//! The newest events of a window, none of which the device has been shown before.
+
+use std::collections::HashSet;
+
+use ruma::api::Direction;
+use wade_graph::{EventIndex, Membership};
+use wade_rooms::{Display, LogEntry, LogIndex, Result};
+
+use super::{
+    Style,
+    room::{Start, Window},
+};
+use crate::reading::{Page, Scan};
+
+const DEFAULT_LIMIT: usize = 10;
+const MAX_LIMIT: usize = 10_000;
+
+pub(super) struct Timeline {
+    /// Oldest first.
+    pub entries: Vec<LogEntry>,
+    pub limited: bool,
+    /// Where `/messages` goes on from.
+    pub start: LogIndex,
+}
+
+impl Timeline {
+    pub(super) fn empty(start: LogIndex) -> Self {
+        Self { entries: Vec::new(), limited: false, start }
+    }
+
+    pub(super) fn of(window: &Window) -> Result<Self> {
+        let Window { ask, viewer, start, end } = window;
+        let wanted_from = start.followed().map_or(LogIndex::MIN, |mark| mark.log_end);
+        let shown_until = match *start {
+            Start::Returning { departure: Some(departure), .. } => departure.log_end,
+            _ => wanted_from,
+        };
+        // Whatever happened between two stays is not in the log, so no timeline spans both.
+        let stay = end.log_end.stay();
+        let floor = shown_until.max(LogIndex::start_of(stay));
+
+        let filter = &ask.filter.timeline;
+        let limit = filter.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
+        let (direction, display, limit) =
+            (Direction::Backward, Display::Live, limit.min(MAX_LIMIT));
+        let Page { mut entries, rest } =
+            viewer.page(floor..end.log_end, Scan { direction, display, filter, limit })?;
+        entries.reverse();
+        let has_earlier = wanted_from < floor
+            && (viewer.view.gap(stay)?.is_some()
+                || !viewer.view.log(wanted_from..floor, direction, Display::Quiet, 1)?.is_empty());
+
+        let start = entries.first().map_or(end.log_end, |first| first.place);
+        let mut timeline = Self { entries, limited: rest.is_some() || has_earlier, start };
+        timeline.cut_after(timeline.last_farewell(window));
+        if ask.style == Style::StateBefore {
+            timeline.cut_after(timeline.last_loser(window)?);
+        }
+        Ok(timeline)
+    }
+
+    pub(super) fn has(&self, event: EventIndex) -> bool {
+        self.entries.iter().any(|entry| entry.event.index == event)
+    }
+
+    fn cut_after(&mut self, at: Option<usize>) {
+        if let Some(last) = at.and_then(|at| self.entries.drain(..=at).next_back()) {
+            (self.limited, self.start) = (true, last.place.next());
+        }
+    }
+
+    /// A room that the user left was shown up to their leave or ban, if that came before `since`.
+    fn last_farewell(&self, window: &Window) -> Option<usize> {
+        let Start::Returning { log_end, .. } = window.start else { return None };
+        self.entries.iter().rposition(|LogEntry { place, event, .. }| {
+            *place < log_end
+                && event.target() == Some(&window.ask.session.user_id)
+                && matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
+        })
+    }
+
+    /// A client without `state_after` gives the timeline the last word on the state. So it cannot
+    /// be shown an event that would keep a slot which resolution gave to another.
+    fn last_loser(&self, window: &Window) -> Result<Option<usize>> {
+        let mut overwritten = HashSet::new();
+        for (at, LogEntry { event, .. }) in self.entries.iter().enumerate().rev() {
+            if let Some(slot) = event.slot().filter(|&slot| overwritten.insert(slot)) {
+                let winner = window.end.state.known().get(&window.viewer.view, slot)?;
+                if winner.is_none_or(|winner| winner.event != event.index) {
+                    return Ok(Some(at));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
