@@ -14,6 +14,7 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tempfile::NamedTempFile;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -32,6 +33,38 @@ pub struct Site {
 }
 
 impl Site {
+    /// Serves `router` on a free port until the runtime ends.
+    pub async fn open(
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+        router: Router,
+    ) -> Self {
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let config = rustls::ServerConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate], key)
+            .unwrap();
+        let acceptor = TlsAcceptor::from(Arc::new(config));
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let site = Self { address: listener.local_addr().unwrap(), connections: Arc::default() };
+        let connections = site.connections.clone();
+        tokio::spawn(async move {
+            while let Ok((tcp, _)) = listener.accept().await {
+                connections.fetch_add(1, Ordering::SeqCst);
+                let (tls, service) =
+                    (acceptor.accept(tcp), TowerToHyperService::new(router.clone()));
+                tokio::spawn(async move {
+                    let io = TokioIo::new(tls.await.ok()?);
+                    http1::Builder::new().serve_connection(io, service).await.ok()
+                });
+            }
+        });
+        site
+    }
+
     pub fn port(&self) -> u16 {
         self.address.port()
     }
@@ -65,29 +98,6 @@ impl Authority {
         let key = KeyPair::generate().unwrap();
         let params = CertificateParams::new([name.to_owned()]).unwrap();
         let certificate = params.signed_by(&key, &self.issuer).unwrap();
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let config = rustls::ServerConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_no_client_auth()
-            .with_single_cert(vec![certificate.into()], key.into())
-            .unwrap();
-        let acceptor = TlsAcceptor::from(Arc::new(config));
-
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let site = Site { address: listener.local_addr().unwrap(), connections: Arc::default() };
-        let connections = site.connections.clone();
-        tokio::spawn(async move {
-            while let Ok((tcp, _)) = listener.accept().await {
-                connections.fetch_add(1, Ordering::SeqCst);
-                let (tls, service) =
-                    (acceptor.accept(tcp), TowerToHyperService::new(router.clone()));
-                tokio::spawn(async move {
-                    let io = TokioIo::new(tls.await.ok()?);
-                    http1::Builder::new().serve_connection(io, service).await.ok()
-                });
-            }
-        });
-        site
+        Site::open(certificate.into(), key.into(), router).await
     }
 }

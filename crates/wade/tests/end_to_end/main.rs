@@ -9,3 +9,4 @@ mod harness;
 mod importing;
 mod interop;
 mod operating;
+mod serving;

@@ -18,6 +18,7 @@ mod client;
 mod gate;
 mod port;
 mod process;
+mod puppet;
 mod server;
 mod user;
 mod world;
@@ -29,6 +30,7 @@ pub(crate) use self::{
     gate::Gate,
     port::Port,
     process::Process,
+    puppet::Puppet,
     server::Server,
     user::{PASSWORD, User},
     world::World,

@@ -1,0 +1,171 @@
+use std::sync::{Arc, OnceLock};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    routing::{get, put},
+};
+use http::{HeaderMap, StatusCode};
+use ruma::{
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
+    api::federation::membership::{create_join_event, prepare_join_event},
+    serde::Base64,
+    signatures::{hash_and_sign_event, sign_json},
+};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
+use tokio::sync::watch;
+use wade_graph::{Identity, RoomVersion, Unverified};
+use wade_net::{FederationRequest, Limits, Settings, Transport, testing::Site};
+
+use super::{Answer, PATIENCE, World, patiently};
+
+/// A peer whose every request the test writes, and which records the events pushed to it.
+pub(crate) struct Puppet {
+    pub identity: Arc<Identity>,
+    transport: Transport,
+    inbox: watch::Sender<Inbox>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    events: Vec<Value>,
+    is_down: bool,
+    refused: usize,
+}
+
+impl Puppet {
+    pub(crate) async fn new(world: &World) -> Self {
+        // The name has the port in it, which is known only once the router is listening.
+        let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
+        let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
+        let router = Router::new()
+            .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
+            .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()));
+        let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
+        let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
+        let name = Site::open(certificate, key, router).await.address.to_string();
+
+        let identity = Identity::from_seed(name.parse().unwrap(), "1".into(), &rand::random());
+        keys.set(key_document(&identity)).unwrap();
+        Self::with_identity(world, identity, inbox)
+    }
+
+    /// One that has this one's name and key ID, and another key.
+    pub(crate) fn impostor(&self, world: &World) -> Self {
+        let identity = Identity::from_seed(self.name().parse().unwrap(), "1".into(), &[0; 32]);
+        Self::with_identity(world, identity, watch::Sender::default())
+    }
+
+    fn with_identity(world: &World, identity: Identity, inbox: watch::Sender<Inbox>) -> Self {
+        let settings = Settings {
+            extra_ca: vec![world.authority()],
+            allow_ips: vec!["127.0.0.1/32".parse().unwrap()],
+            ..Settings::default()
+        };
+        let identity = Arc::new(identity);
+        Self { transport: Transport::new(identity.clone(), settings).unwrap(), identity, inbox }
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        self.identity.server_name.as_str()
+    }
+
+    /// Its one user.
+    pub(crate) fn user(&self) -> OwnedUserId {
+        format!("@puppet:{}", self.name()).parse().unwrap()
+    }
+
+    pub(crate) async fn ask(&self, server: &str, request: impl FederationRequest) -> Answer {
+        let limits = Limits { timeout: PATIENCE, ..Limits::default() };
+        let outcome = self.transport.send_raw(server.try_into().unwrap(), request, limits).await;
+        let (status, body) = match outcome {
+            Ok(answer) => (answer.status(), answer.into_body()),
+            Err(wade_net::Error::Refused(refusal)) => (refusal.status, refusal.body),
+            Err(error) => panic!("{server} did not answer: {error}"),
+        };
+        let body = serde_json::from_slice(&body).unwrap();
+        Answer { status: status.as_u16(), headers: HeaderMap::new(), body }
+    }
+
+    /// Signs the `event` of an answer to `make_join` or its like.
+    pub(crate) fn sign(&self, template: &Value) -> (OwnedEventId, Box<RawValue>) {
+        let version: RoomVersion = template["room_version"].as_str().unwrap().parse().unwrap();
+        let mut event = serde_json::from_value(template["event"].clone()).unwrap();
+        let (key, rules) = (&self.identity.key_pair, &version.rules().redaction);
+        hash_and_sign_event(self.name(), key, &mut event, rules).unwrap();
+        let json = to_raw_value(&event).unwrap();
+        (Unverified::parse(version, &json).unwrap().id().to_owned(), json)
+    }
+
+    pub(crate) async fn make_join(&self, room: &str, via: &str) -> Answer {
+        let mut request = prepare_join_event::v1::Request::new(room.parse().unwrap(), self.user());
+        request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+        self.ask(via, request).await
+    }
+
+    /// The `send_join` for a template, with members omitted.
+    pub(crate) fn send_join(&self, room: &str, template: &Value) -> create_join_event::v2::Request {
+        let (id, event) = self.sign(template);
+        let mut request = create_join_event::v2::Request::new(room.parse().unwrap(), id, event);
+        request.omit_members = true;
+        request
+    }
+
+    /// Returns the answer to `send_join`.
+    pub(crate) async fn join(&self, room: &str, via: &str) -> Value {
+        let template = self.make_join(room, via).await.ok();
+        self.ask(via, self.send_join(room, &template)).await.ok()
+    }
+
+    /// Refuses transactions until [`Self::come_back`].
+    pub(crate) fn go_down(&self) {
+        self.inbox.send_modify(|inbox| inbox.is_down = true);
+    }
+
+    pub(crate) fn come_back(&self) {
+        self.inbox.send_modify(|inbox| inbox.is_down = false);
+    }
+
+    pub(crate) async fn refuses_a_transaction(&self) {
+        let mut inbox = self.inbox.subscribe();
+        patiently("a transaction comes", inbox.wait_for(|inbox| inbox.refused > 0)).await.unwrap();
+    }
+
+    /// Waits for an event that is `wanted`, and returns all that were pushed so far.
+    pub(crate) async fn is_pushed(&self, wanted: impl Fn(&Value) -> bool) -> Vec<Value> {
+        let mut inbox = self.inbox.subscribe();
+        let arrival = inbox.wait_for(|inbox| inbox.events.iter().any(&wanted));
+        patiently("an event is pushed", arrival).await.unwrap().events.clone()
+    }
+}
+
+fn key_document(identity: &Identity) -> Value {
+    let key: Base64 = Base64::new(identity.verify_key().as_bytes().to_vec());
+    let mut document: CanonicalJsonObject = serde_json::from_value(json!({
+        "server_name": identity.server_name,
+        "valid_until_ts": u64::from(MilliSecondsSinceUnixEpoch::now().0) + 86_400_000,
+        "verify_keys": { identity.key_id(): { "key": key } },
+    }))
+    .unwrap();
+    sign_json(identity.server_name.as_str(), &identity.key_pair, &mut document).unwrap();
+    json!(document)
+}
+
+async fn receive(
+    State(inbox): State<watch::Sender<Inbox>>,
+    Json(transaction): Json<Value>,
+) -> (StatusCode, Json<Value>) {
+    let mut status = StatusCode::OK;
+    inbox.send_modify(|inbox| {
+        if inbox.is_down {
+            (status, inbox.refused) = (StatusCode::BAD_GATEWAY, inbox.refused + 1);
+        } else {
+            inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
+        }
+    });
+    (status, Json(json!({ "pdus": {} })))
+}

@@ -1,0 +1,155 @@
+use ruma::{
+    RoomVersionId,
+    api::federation::membership::{
+        RawStrippedState, create_invite, create_knock_event, create_leave_event,
+        prepare_join_event, prepare_knock_event, prepare_leave_event,
+    },
+};
+use serde_json::{Value, json, value::to_raw_value};
+
+use super::{Scene, strings_at};
+use crate::harness::Puppet;
+
+#[tokio::test]
+async fn a_named_room_is_joined_with_or_without_its_members() {
+    for version in ["10", "11", "12"] {
+        let options = json!({ "preset": "public_chat", "name": "Pier", "room_version": version });
+        let Scene { world, hub, ada, room, peer } = Scene::with_room(options).await;
+        let bob = hub.user("bob").await;
+        bob.join(&room, hub.name()).await;
+
+        let partial = peer.join(&room, hub.name()).await;
+        assert_eq!(partial["members_omitted"], true);
+        assert_eq!(partial["servers_in_room"], json!([hub.name()]));
+        assert!(!strings_at(&partial["state"], "/type").contains(&"m.room.member"));
+        assert_eq!(strings_at(&partial["auth_chain"], "/state_key"), [&ada.id]);
+
+        let (second, before) = (Puppet::new(&world).await, ada.state(&room).await);
+        let mut request = second.send_join(&room, &second.make_join(&room, hub.name()).await.ok());
+        request.omit_members = false;
+        let full = second.ask(hub.name(), request.clone()).await.ok();
+        assert_eq!(full["state"].as_array().unwrap().len(), before.len());
+        assert!(strings_at(&full["state"], "/state_key").contains(&&*bob.id));
+        assert_eq!(second.ask(hub.name(), request).await.ok(), full, "a retry is harmless");
+    }
+}
+
+#[tokio::test]
+async fn a_nameless_room_comes_with_its_heroes() {
+    let Scene { hub, ada, room, peer, .. } = Scene::new().await;
+    let answer = peer.join(&room, hub.name()).await;
+    assert!(strings_at(&answer["state"], "/state_key").contains(&&*ada.id));
+}
+
+#[tokio::test]
+async fn no_template_is_made_for_whoever_may_not_join() {
+    let scene = Scene::new().await;
+    let Scene { hub, ada, room, peer, .. } = &scene;
+    peer.make_join("!unknown:elsewhere", hub.name()).await.refused(404, "M_NOT_FOUND");
+
+    let asking_for = |user| prepare_join_event::v1::Request::new(room.parse().unwrap(), user);
+    let too_old = peer.ask(hub.name(), asking_for(peer.user())).await;
+    assert_eq!(too_old.refused(400, "M_INCOMPATIBLE_ROOM_VERSION")["room_version"], "12");
+    peer.ask(hub.name(), asking_for(ada.id.parse().unwrap())).await.refused(403, "M_FORBIDDEN");
+
+    let before_the_ban = peer.make_join(room, hub.name()).await.ok();
+    scene.moderate("ban").await;
+    peer.make_join(room, hub.name()).await.refused(403, "M_FORBIDDEN");
+    peer.ask(hub.name(), peer.send_join(room, &before_the_ban)).await.refused(403, "M_FORBIDDEN");
+    assert_eq!(scene.membership_of(peer).await, "ban");
+}
+
+#[tokio::test]
+async fn a_bad_join_is_refused_and_changes_nothing() {
+    let Scene { world, hub, ada, room, peer } = Scene::new().await;
+    let (template, before) = (peer.make_join(&room, hub.name()).await.ok(), ada.state(&room).await);
+    let signed_with = |field: &str, value: Value| {
+        let mut template = template.clone();
+        template["event"][field] = value;
+        peer.send_join(&room, &template)
+    };
+    let altered_to = |content: Value| {
+        let mut request = peer.send_join(&room, &template);
+        let mut event: Value = serde_json::from_str(request.pdu.get()).unwrap();
+        event["content"]["displayname"] = content;
+        request.pdu = to_raw_value(&event).unwrap();
+        request
+    };
+
+    let bad_joins = [
+        (signed_with("type", json!("m.room.topic")), 400, "M_BAD_JSON"),
+        (signed_with("content", json!({ "membership": "leave" })), 400, "M_BAD_JSON"),
+        (signed_with("state_key", json!(ada.id)), 400, "M_BAD_JSON"),
+        (signed_with("room_id", json!("!other:room")), 400, "M_BAD_JSON"),
+        (signed_with("sender", json!(ada.id)), 403, "M_FORBIDDEN"),
+        (signed_with("auth_events", json!([])), 403, "M_FORBIDDEN"),
+        (altered_to(json!("Not what was hashed")), 400, "M_BAD_JSON"),
+        (altered_to(json!(1.5)), 400, "M_BAD_JSON"),
+        (altered_to(json!("x".repeat(70_000))), 413, "M_TOO_LARGE"),
+        (peer.impostor(&world).send_join(&room, &template), 403, "M_FORBIDDEN"),
+    ];
+    for (request, status, errcode) in bad_joins {
+        peer.ask(hub.name(), request).await.refused(status, errcode);
+    }
+    assert_eq!(ada.state(&room).await, before);
+}
+
+#[tokio::test]
+async fn a_request_under_another_servers_name_is_unauthorized() {
+    let Scene { world, hub, room, peer, .. } = Scene::new().await;
+    peer.impostor(&world).make_join(&room, hub.name()).await.refused(401, "M_UNAUTHORIZED");
+    peer.make_join(&room, hub.name()).await.ok();
+}
+
+#[tokio::test]
+async fn a_user_knocks_and_thinks_better_of_it() {
+    let scene = Scene::with_room(json!({ "name": "Study" })).await;
+    let Scene { hub, ada, room, peer, .. } = &scene;
+    ada.set_state(room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+    let room_id = || room.parse().unwrap();
+
+    let mut make_knock = prepare_knock_event::v1::Request::new(room_id(), peer.user());
+    make_knock.ver = vec![RoomVersionId::V12];
+    let (id, knock) = peer.sign(&peer.ask(hub.name(), make_knock).await.ok());
+    let send_knock = create_knock_event::v1::Request::new(room_id(), id, knock);
+    let preview = &peer.ask(hub.name(), send_knock).await.ok()["knock_room_state"];
+    assert_eq!(strings_at(preview, "/content/name"), ["Study"]);
+    assert_eq!(scene.membership_of(peer).await, "knock");
+
+    let make_leave = prepare_leave_event::v1::Request::new(room_id(), peer.user());
+    let (id, leave) = peer.sign(&peer.ask(hub.name(), make_leave).await.ok());
+    peer.ask(hub.name(), create_leave_event::v2::Request::new(room_id(), id, leave)).await.ok();
+    assert_eq!(scene.membership_of(peer).await, "leave");
+}
+
+#[tokio::test]
+async fn an_invite_is_countersigned_and_shown_with_its_preview() {
+    let Scene { hub, ada, peer, .. } = Scene::new().await;
+    let room = format!("!theirs:{}", peer.name());
+    let invite_for = |user: &str| {
+        let event = json!({
+            "type": "m.room.member", "room_id": room, "sender": peer.user(), "state_key": user,
+            "content": { "membership": "invite" },
+            "auth_events": [], "prev_events": [], "depth": 5, "origin_server_ts": 1,
+        });
+        let (id, event) = peer.sign(&json!({ "room_version": "11", "event": event }));
+        let name = json!({
+            "type": "m.room.name", "state_key": "", "sender": peer.user(), "depth": 4,
+            "content": { "name": "Loft" },
+        });
+        let preview = [name, json!({ "type": 7 })]
+            .map(|event| RawStrippedState::Pdu(to_raw_value(&event).unwrap()));
+        let (room, version) = (room.parse().unwrap(), RoomVersionId::V11);
+        create_invite::v2::Request::new(room, id, version, event, preview.into())
+    };
+
+    peer.ask(hub.name(), invite_for("@ada:elsewhere")).await.refused(400, "M_INVALID_PARAM");
+    let mut unknown_version = invite_for(&ada.id);
+    unknown_version.room_version = RoomVersionId::V1;
+    peer.ask(hub.name(), unknown_version).await.refused(400, "M_INCOMPATIBLE_ROOM_VERSION");
+
+    let signed = peer.ask(hub.name(), invite_for(&ada.id)).await.ok();
+    assert!(signed["event"]["signatures"][hub.name()].is_object());
+    let shown = &ada.sync(None).await["rooms"]["invite"][&room]["invite_state"]["events"];
+    assert_eq!(strings_at(shown, "/content/name"), ["Loft"]);
+}
