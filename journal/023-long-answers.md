@@ -19,6 +19,6 @@ Level 1 of the backend that we already have takes nearly all the gain. It raised
 loopback to 3.5 and 5.1 s, where nothing is gained; on a small server's link it should bring nine
 minutes down to about three.
 
-Sixteen whole states are sent at once, two at most to one server, and the rest wait. They are not
+Sixteen whole states are sent at once, four at most to one server, and the rest wait. They are not
 refused, because Synapse abandons a resync after one round of errors. The answer to a partial
-`send_join` (446 KB here) takes no turn, since a user is waiting for it.
+`send_join` (446 KB here) never waits behind them, since a user is waiting for it.

@@ -13,14 +13,22 @@ use wade_graph::EventIndex;
 use wade_http::{JsonStream, MatrixError};
 use wade_rooms::View;
 
-/// Each takes a thread. They share the uplink, so more would only make all of them late.
-const MAX_STREAMS: usize = 16;
-const MAX_STREAMS_PER_SERVER: usize = 2;
+/// Of each [`Length`]. Every stream takes a thread, and whole states share the uplink, so more of
+/// them would only make all of them late.
+const MAX_STREAMS: [usize; 2] = [128, 16];
+const MAX_STREAMS_PER_SERVER: usize = 4;
+
+/// The two never wait for each other's turns.
+pub(super) enum Length {
+    /// It does not grow with the members, and a user or a live event is waiting for it.
+    Modest,
+    WholeState,
+}
 
 /// Takes long answers in turns, so that one slow reader cannot keep the others waiting.
 #[derive(Clone)]
 pub(crate) struct Streams {
-    turns: Arc<Semaphore>,
+    turns: [Arc<Semaphore>; 2],
     by_server: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
 }
 
@@ -29,20 +37,25 @@ pub(super) type Interrupted = Box<dyn std::error::Error + Send + Sync>;
 
 impl Streams {
     pub(crate) fn new() -> Self {
-        Self { turns: Semaphore::new(MAX_STREAMS).into(), by_server: Arc::default() }
+        Self { turns: MAX_STREAMS.map(|n| Semaphore::new(n).into()), by_server: Arc::default() }
     }
 
     /// Waits for a turn, and then has `write` produce the answer.
     pub(super) async fn answer(
         &self,
         server: &ServerName,
+        length: Length,
         write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
     ) -> wade_http::Result<JsonStream> {
         let own = self.turns_of(server).acquire_owned().await.map_err(MatrixError::internal)?;
-        let shared = self.turns.clone().acquire_owned().await.map_err(MatrixError::internal)?;
-        Ok(stream(move |out| {
+        let shared = self.turns[length as usize]
+            .clone()
+            .acquire_owned()
+            .await
+            .map_err(MatrixError::internal)?;
+        Ok(JsonStream::spawn(move |out| {
             let _turn = (own, shared);
-            write(out)
+            write(out).map_err(io::Error::other)
         }))
     }
 
@@ -55,13 +68,6 @@ impl Streams {
             turns
         })
     }
-}
-
-/// Has `write` produce an answer without waiting for a turn.
-pub(super) fn stream(
-    write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
-) -> JsonStream {
-    JsonStream::spawn(|out| write(out).map_err(io::Error::other))
 }
 
 /// Writes the JSON member `"name":[PDU,...]`.

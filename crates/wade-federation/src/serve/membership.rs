@@ -83,7 +83,7 @@ pub(crate) async fn send_join(
     let (room, join) = resident.admit(offer, &request.pdu).await?;
     let welcome = Welcome::prepare(&room, join).await?;
     if request.omit_members {
-        Ok(welcome.without_members(resident.identity.server_name.clone()))
+        welcome.without_members(&streams, resident.identity.server_name.clone()).await
     } else {
         welcome.in_full(&streams).await
     }

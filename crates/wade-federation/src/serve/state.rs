@@ -15,7 +15,7 @@ use wade_rooms::{Error, Rooms, View};
 
 use super::{
     Streams,
-    bulk::{Interrupted, stream, write_events},
+    bulk::{Interrupted, Length, write_events},
     gate::{Result, read_as_member},
 };
 use crate::Peer;
@@ -34,7 +34,7 @@ pub(crate) async fn state(
         write_events(out, "pdus", &view, events)?;
         Ok(write!(out, "}}")?)
     };
-    streams.answer(&origin, write).await
+    streams.answer(&origin, Length::WholeState, write).await
 }
 
 pub(crate) async fn state_ids(
@@ -52,22 +52,22 @@ pub(crate) async fn state_ids(
         write_ids(out, view.hashes(view.auth_chain(events)?)?.into_iter().map(Ok))?;
         Ok(write!(out, "]}}")?)
     };
-    streams.answer(&origin, write).await
+    streams.answer(&origin, Length::WholeState, write).await
 }
 
 pub(crate) async fn event_auth(
-    rooms: Rooms,
+    (rooms, streams): (Rooms, Streams),
     Peer(origin): Peer,
     request: event_auth::Request,
 ) -> wade_http::Result<JsonStream> {
     let find = move |view: &View, _: &_| Ok((view.clone(), held(view, &request.event_id)?.index));
     let (view, event) = read_as_member(&rooms, &request.room_id, &origin, find).await?;
-    // It takes no turn: a peer asks while a live event waits, and a chain is far from a whole state.
-    Ok(stream(move |out| {
+    let write = move |out: &mut dyn Write| {
         write!(out, "{{")?;
         write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
         Ok(write!(out, "}}")?)
-    }))
+    };
+    streams.answer(&origin, Length::Modest, write).await
 }
 
 async fn state_for(

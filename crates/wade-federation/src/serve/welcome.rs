@@ -10,7 +10,7 @@ use wade_rooms::{Room, View};
 
 use super::{
     Streams,
-    bulk::{Interrupted, stream, write_events},
+    bulk::{Interrupted, Length, write_events},
     gate::Result,
     state::{events_of, state_before},
 };
@@ -46,19 +46,24 @@ impl Welcome {
             write!(out, r#"{{"members_omitted":false,"#)?;
             self.finish(out, chain, state.iter().copied())
         };
-        streams.answer(&joiner, write).await
+        streams.answer(&joiner, Length::WholeState, write).await
     }
 
-    /// Its size follows the servers and the moderators, not the members, so it takes no turn.
-    pub(super) fn without_members(self, us: OwnedServerName) -> JsonStream {
-        stream(move |out| {
+    pub(super) async fn without_members(
+        self,
+        streams: &Streams,
+        us: OwnedServerName,
+    ) -> wade_http::Result<JsonStream> {
+        let joiner = self.join.sender().server_name().to_owned();
+        let write = move |out: &mut dyn Write| {
             let state = self.essentials()?;
             let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
             write!(out, r#"{{"members_omitted":true,"servers_in_room":"#)?;
             serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
             write!(out, ",")?;
             self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
-        })
+        };
+        streams.answer(&joiner, Length::Modest, write).await
     }
 
     fn finish(
