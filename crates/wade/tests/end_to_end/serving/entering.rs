@@ -8,7 +8,7 @@ use ruma::{
 use serde_json::{Value, json, value::to_raw_value};
 
 use super::{Scene, strings_at};
-use crate::harness::Puppet;
+use crate::harness::{Puppet, World};
 
 #[tokio::test]
 async fn a_named_room_is_joined_with_or_without_its_members() {
@@ -99,6 +99,14 @@ async fn a_request_under_another_servers_name_is_unauthorized() {
     let Scene { world, hub, room, peer, .. } = Scene::new().await;
     peer.impostor(&world).make_join(&room, hub.name()).await.refused(401, "M_UNAUTHORIZED");
     peer.make_join(&room, hub.name()).await.ok();
+}
+
+#[tokio::test]
+async fn a_request_signed_for_another_destination_is_unauthorized() {
+    let world = World::new();
+    let ((hub, _gate), peer) = tokio::join!(world.gated_wade(), Puppet::new(&world));
+    let not_its_name = hub.federation_address().to_string();
+    peer.make_join("!any:room", &not_its_name).await.refused(401, "M_UNAUTHORIZED");
 }
 
 #[tokio::test]
