@@ -35,7 +35,8 @@ impl Memberships {
     ) -> Result<()> {
         let mut content = self.introduction(user, reason).await?;
         let room = self.rooms.get(id).filter(|room| room.status().is_live());
-        match self.record(id, user).await?.map(|record| record.membership) {
+        let record = self.record(id, user).await?;
+        match record.as_ref().map(|record| record.membership) {
             Some(Membership::Join) => return Ok(()),
             // Once we have left a room, we would not hear of an unban.
             Some(Membership::Ban) if room.is_some() => {
@@ -43,7 +44,11 @@ impl Memberships {
             }
             _ => {}
         }
-        if let Some(room) = room.filter(is_resident) {
+        // An invite reaches its target before it reaches the room, and only the room's can be cited.
+        let invite_is_ahead = record.is_some_and(|record| {
+            record.membership == Membership::Invite && record.outside.is_some()
+        });
+        if let Some(room) = room.filter(|room| is_resident(room) && !invite_is_ahead) {
             match vouch_for(&self.rooms, &room, user, user.server_name()).await {
                 Ok(word) => {
                     content.extend(word);
