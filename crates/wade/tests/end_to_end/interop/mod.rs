@@ -32,7 +32,11 @@ macro_rules! in_every_setting {
     )*};
 }
 
-in_every_setting!(guests_join_with_partial_state, membership_and_moderation_cross_servers);
+in_every_setting!(
+    guests_join_with_partial_state,
+    membership_and_moderation_cross_servers,
+    a_split_room_resolves_alike
+);
 
 /// The server on which the rooms are created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,13 +49,13 @@ enum Host {
 struct Stage {
     host: Host,
     version: &'static str,
-    /// Before the host's federation port.
-    gate: Gate,
+    host_gate: Gate,
+    guests_gate: Gate,
     owner: Person,
     regular: Person,
     guest: Person,
     second_guest: Person,
-    _servers: (Server, Synapse, Gate),
+    _servers: (Server, Synapse),
 }
 
 impl Stage {
@@ -59,7 +63,7 @@ impl Stage {
         let world = World::new();
         let ((wade, wade_gate), (synapse, synapse_gate)) =
             tokio::join!(world.gated_wade(), Synapse::start(&world));
-        let (home, away, gate, away_gate) = match host {
+        let (home, away, host_gate, guests_gate) = match host {
             Host::Synapse => (synapse.client(), wade.client(), synapse_gate, wade_gate),
             Host::Wade => (wade.client(), synapse.client(), wade_gate, synapse_gate),
         };
@@ -74,12 +78,22 @@ impl Stage {
             Person::new(&world, away.clone(), "gus", one),
             Person::new(&world, away, "gwen", other),
         );
-        let _servers = (wade, synapse, away_gate);
-        Self { host, version, gate, owner, regular, guest, second_guest, _servers }
+        let _servers = (wade, synapse);
+        Self {
+            host,
+            version,
+            host_gate,
+            guests_gate,
+            owner,
+            regular,
+            guest,
+            second_guest,
+            _servers,
+        }
     }
 
     fn alias(&self, name: &str) -> String {
-        format!("#{name}:{}", self.gate.address())
+        format!("#{name}:{}", self.host_gate.address())
     }
 
     /// Each person speaks, and each reads what all four said.

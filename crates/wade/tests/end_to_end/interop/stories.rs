@@ -3,9 +3,10 @@
 use serde_json::{Value, json};
 
 use super::{Host, Stage, agree_on_state};
-use crate::harness::{Client, User, eventually};
+use crate::harness::{Client, User, escape, eventually};
 
 const PARTIAL_STATE: &str = "org.riverbendcommons.partial_state";
+const LEVELS: &str = "m.room.power_levels";
 
 fn public() -> Value {
     json!({ "join_rule": "public" })
@@ -17,17 +18,17 @@ pub(super) async fn guests_join_with_partial_state(mut stage: Stage) {
     stage.regular.joins(alias).await;
     // The join's answer has no reason to mention this member, so only the resync can.
     let lurker = User::register(Client::new(stage.owner.account.address()), "lurker").await;
-    lurker.join(room, &stage.gate.address().to_string()).await;
+    lurker.join(room, &stage.host_gate.address().to_string()).await;
     let history: Vec<_> = (1..=25).map(|n| format!("Old news, part {n}")).collect();
     for text in &history {
         stage.owner.says(room, text).await;
     }
 
-    stage.gate.hold("/state_ids/");
-    stage.gate.hold("/state/");
+    stage.host_gate.hold("/state_ids/");
+    stage.host_gate.hold("/state/");
     stage.guest.joins(alias).await;
-    assert!(stage.gate.is_asked("/send_join/").await.contains("omit_members=true"));
-    stage.gate.is_asked("/state_ids/").await;
+    assert!(stage.host_gate.is_asked("/send_join/").await.contains("omit_members=true"));
+    stage.host_gate.is_asked("/state_ids/").await;
     stage.second_guest.joins(alias).await;
     stage.everyone_talks(room, "shallow water").await;
 
@@ -38,7 +39,7 @@ pub(super) async fn guests_join_with_partial_state(mut stage: Stage) {
         assert_eq!(guest.sync(None).await["rooms"]["join"][room][PARTIAL_STATE], true);
     }
 
-    stage.gate.release();
+    stage.host_gate.release();
     let members = guest.get(&format!("/rooms/{room}/joined_members")).await.ok();
     assert!(members["joined"][&lurker.id].is_object(), "{members}");
     stage.owner.does("set_topic", json!({ "room": room, "topic": "Depth" })).await;
@@ -60,6 +61,44 @@ pub(super) async fn membership_and_moderation_cross_servers(mut stage: Stage) {
     let annex = &restricted_join(&mut stage, club).await;
     redactions(&mut stage, annex).await;
     removals(&mut stage, club).await;
+    knocking(&mut stage).await;
+}
+
+pub(super) async fn a_split_room_resolves_alike(mut stage: Stage) {
+    let room = &stage.owner.creates("delta", stage.version, public()).await;
+    let alias = &stage.alias("delta");
+    for person in [&mut stage.regular, &mut stage.guest, &mut stage.second_guest] {
+        person.joins(alias).await;
+    }
+    let (owner, moderator) = (stage.owner.account.clone(), stage.guest.account.clone());
+    let mut levels = owner.get(&format!("/rooms/{room}/state/{LEVELS}/")).await.ok();
+    levels["users"][&moderator.id] = 50.into();
+    owner.set_state(room, LEVELS, levels.clone()).await;
+    agree_on_state(room, &owner, &moderator).await;
+
+    // Out of each other's hearing, the moderator uses a power that the owner takes away.
+    stage.host_gate.hold("/send/");
+    stage.guests_gate.hold("/send/");
+    stage.guest.does_to("ban", &stage.regular, room).await;
+    stage.guest.does("set_topic", json!({ "room": room, "topic": "Mutiny" })).await;
+    levels["users"][&moderator.id] = 0.into();
+    owner.set_state(room, LEVELS, levels).await;
+    stage.owner.does("set_topic", json!({ "room": room, "topic": "Order" })).await;
+    // More than one transaction holds, with text that canonical JSON must get right.
+    for n in 0..60 {
+        owner.say(room, &format!("{n} \u{1f30a} \u{2028} \u{7f} \u{1} \" \\ /")).await;
+    }
+    owner.say(room, "That is all").await;
+    stage.host_gate.release();
+    stage.guests_gate.release();
+
+    for person in [&mut stage.guest, &mut stage.second_guest] {
+        person.reads(room, "That is all").await;
+        person.sees(room, "the topic", |view| view.topic.as_deref() == Some("Order")).await;
+    }
+    stage.everyone_talks(room, "the peace").await;
+    agree_on_state(room, &owner, &moderator).await;
+    knows_membership(&moderator, room, stage.regular.id(), "join").await;
 }
 
 async fn invitations(stage: &mut Stage, club: &str) {
@@ -115,15 +154,18 @@ async fn redactions(stage: &mut Stage, room: &str) {
 }
 
 async fn removals(stage: &mut Stage, club: &str) {
-    let Stage { host, owner, guest, second_guest, .. } = stage;
+    let Stage { host, guests_gate, owner, guest, second_guest, .. } = stage;
+    // The guests' server hears of the invite by itself before it hears of it as part of the room.
+    guests_gate.hold("/send/");
     owner.does_to("invite", second_guest, club).await;
     second_guest.becomes(club, "invite").await;
-    // Synapse shows an invitation before it has it in the room's state, and cannot accept it in
-    // between. That happens between two Synapses too.
+    // Wade can accept it in between. Synapse cannot, even from another Synapse.
     if *host == Host::Wade {
+        guests_gate.release();
         knows_membership(&guest.account, club, second_guest.id(), "invite").await;
     }
     second_guest.joins(club).await;
+    guests_gate.release();
     knows_membership(&owner.account, club, second_guest.id(), "join").await;
 
     owner.does_to("ban", second_guest, club).await;
@@ -144,6 +186,19 @@ async fn removals(stage: &mut Stage, club: &str) {
 
     guest.does("leave", json!({ "room": club })).await;
     knows_membership(&owner.account, club, guest.id(), "leave").await;
+}
+
+async fn knocking(stage: &mut Stage) {
+    let alias = escape(&stage.alias("study"));
+    let Stage { owner, guest, version, .. } = stage;
+    let study = &owner.creates("study", version, json!({ "join_rule": "knock" })).await;
+
+    guest.account.post(&format!("/knock/{alias}"), json!({})).await.ok();
+    knows_membership(&owner.account, study, guest.id(), "knock").await;
+    owner.does_to("invite", guest, study).await;
+    guest.becomes(study, "invite").await;
+    guest.joins(study).await;
+    agree_on_state(study, &owner.account, &guest.account).await;
 }
 
 /// Waits until `witness`'s server gives `user` this membership.
