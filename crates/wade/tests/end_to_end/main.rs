@@ -8,5 +8,6 @@ mod accounts;
 mod harness;
 mod importing;
 mod interop;
+mod joining;
 mod operating;
 mod serving;

@@ -1,0 +1,115 @@
+//! The ways into a room on another server, and the ways of being turned away.
+
+use serde_json::{Value, json};
+
+use super::public_room;
+use crate::harness::{Port, User, World, escape, eventually};
+
+/// Waits until a sync lists the room under `section`, and returns its entry.
+async fn is_listed(user: &User, section: &str, room: &str) -> Value {
+    let entry = |sync: &Value| sync["rooms"][section].get(room).cloned();
+    user.sync_until(&format!("the room is under {section}"), entry).await
+}
+
+async fn has_membership(witness: &User, room: &str, user: &User, membership: &str) {
+    let path = format!("/rooms/{room}/state/m.room.member/{}", escape(&user.id));
+    let check = async || (witness.get(&path).await.body["membership"] == membership).then_some(());
+    eventually(&format!("{} is {membership}", user.id), check).await;
+}
+
+async fn is_invited(user: &User, room: &str) -> bool {
+    user.sync(None).await["rooms"]["invite"].get(room).is_some()
+}
+
+#[tokio::test]
+async fn a_join_passes_over_servers_that_are_dead_silent_or_not_in_the_room() {
+    let world = World::new();
+    let (hub, (silent, gate), stranger, newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let dead = Port::reserve();
+    gate.hold("/");
+
+    let via = [&dead.address().to_string(), silent.name(), stranger.name(), hub.name()];
+    bob.join(&room, &via.join("&via=")).await;
+
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+}
+
+#[tokio::test]
+async fn a_refused_join_says_why_and_leaves_no_room_behind() {
+    let world = World::new();
+    let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), newcomer.user("bob"));
+    let private = ada.create_room(json!({ "preset": "private_chat" })).await;
+    let dead = Port::reserve().address().to_string();
+
+    bob.try_join(&private, &format!("{dead}&via={}", hub.name())).await.refused(403, "M_FORBIDDEN");
+    bob.try_join("!unknown:room", hub.name()).await.refused(404, "M_NOT_FOUND");
+    bob.try_join(&private, &dead).await.refused(502, "M_UNKNOWN");
+
+    assert_eq!(bob.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+}
+
+#[tokio::test]
+async fn a_restricted_room_is_joined_by_its_alias_on_the_residents_word() {
+    let world = World::new();
+    let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
+    let ((ada, lobby), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
+    let rules = json!({ "type": "m.room.join_rules", "content": { "join_rule": "restricted", "allow": allow } });
+    let room = ada.create_room(json!({ "room_alias_name": "den", "initial_state": [rules] })).await;
+    let alias = format!("#den:{}", hub.name());
+    bob.try_join(&alias, hub.name()).await.refused(403, "M_FORBIDDEN");
+
+    bob.join(&lobby, hub.name()).await;
+    assert_eq!(bob.join(&alias, hub.name()).await, room);
+
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+#[tokio::test]
+async fn a_knock_is_answered_by_an_invite_which_opens_the_door() {
+    let world = World::new();
+    let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "knock" })).await;
+
+    bob.post(&format!("/knock/{}?via={}", escape(&room), hub.name()), json!({})).await.ok();
+    assert!(is_listed(&bob, "knock", &room).await.to_string().contains("Workshop"));
+    has_membership(&ada, &room, &bob, "knock").await;
+
+    ada.post(&format!("/rooms/{room}/invite"), json!({ "user_id": bob.id })).await.ok();
+    assert!(is_listed(&bob, "invite", &room).await.to_string().contains("Workshop"));
+    bob.post(&format!("/rooms/{room}/join"), json!({})).await.ok();
+    ada.sees(&room, &bob.say(&room, "Thanks").await).await;
+}
+
+#[tokio::test]
+async fn an_invite_ends_when_it_is_rejected_or_taken_back_even_if_the_inviter_is_dead() {
+    let world = World::new();
+    let (mut hub, newcomer) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(hub.user("ada"), newcomer.user("bob"));
+    let room = ada.create_room(json!({ "preset": "private_chat" })).await;
+    let to_bob = async |action| {
+        ada.post(&format!("/rooms/{room}/{action}"), json!({ "user_id": bob.id })).await.ok();
+    };
+    let reject = async || bob.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+
+    to_bob("invite").await;
+    reject().await;
+    assert!(!is_invited(&bob, &room).await);
+    has_membership(&ada, &room, &bob, "leave").await;
+
+    to_bob("invite").await;
+    assert!(is_invited(&bob, &room).await);
+    to_bob("kick").await;
+    let is_gone = async || (!is_invited(&bob, &room).await).then_some(());
+    eventually("the invite is taken back", is_gone).await;
+
+    to_bob("invite").await;
+    hub.kill();
+    reject().await;
+    assert!(!is_invited(&bob, &room).await);
+}

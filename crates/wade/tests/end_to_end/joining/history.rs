@@ -1,0 +1,58 @@
+//! Events that were never pushed: those in a gap, and those from before the join.
+
+use std::collections::BTreeMap;
+
+use serde_json::json;
+
+use super::{Pen, pdu, public_room, push, scroll_back};
+use crate::harness::{Gate, Puppet, Server, User, World};
+
+/// Returns what was said, and the last event's ID.
+async fn count_to(end: usize, user: &User, room: &str) -> (Vec<String>, String) {
+    let (said, mut last) = (Vec::from_iter((1..=end).map(|n| n.to_string())), String::new());
+    for text in &said {
+        last = user.say(room, text).await;
+    }
+    (said, last)
+}
+
+#[tokio::test]
+async fn a_gap_that_its_origin_cannot_fill_is_filled_by_another_server() {
+    let world = World::new();
+    let (newcomer, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let from_hub = Gate::open(&world, newcomer.federation_address());
+    let mut hub = Server::new(&world);
+    hub.set("federation.hosts", BTreeMap::from([(newcomer.name(), from_hub.address())]));
+    hub.start().await;
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    bob.join(&room, hub.name()).await;
+
+    from_hub.hold("/send/");
+    let (mut said, last) = count_to(60, &ada, &room).await;
+    let answer = pen.message("Done?", &last);
+    push(&puppet, &newcomer, &[pdu(&answer)]).await.ok();
+
+    bob.sees(&room, answer.id().as_str()).await;
+    said.push("Done?".to_owned());
+    assert_eq!(scroll_back(&bob, &room).await, said);
+}
+
+#[tokio::test]
+async fn scrolling_back_fetches_as_much_history_as_the_room_shares() {
+    let world = World::new();
+    let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let show =
+        |to| ada.set_state(&room, "m.room.history_visibility", json!({ "history_visibility": to }));
+    ada.say(&room, "In the open").await;
+    show("joined").await;
+    ada.say(&room, "Between ourselves").await;
+    show("shared").await;
+    let (mut said, _) = count_to(130, &ada, &room).await;
+
+    bob.join(&room, hub.name()).await;
+
+    said.insert(0, "In the open".to_owned());
+    assert_eq!(scroll_back(&bob, &room).await, said);
+}

@@ -1,0 +1,97 @@
+//! Wade as the server that joins, and that must then keep up with the room.
+
+mod doors;
+mod history;
+mod resync;
+mod transactions;
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, TransactionId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+};
+use serde_json::{Value, json, value::to_raw_value};
+use wade_graph::{Citations, Draft, Identity, RoomVersion, Verified};
+
+use crate::harness::{Answer, Puppet, Server, User, escape};
+
+/// A public room with a name, so that a partial join learns of no member but the creator.
+async fn public_room(hub: &Server) -> (User, String) {
+    let ada = hub.user("ada").await;
+    let options = json!({ "preset": "public_chat", "name": "Workshop", "room_version": "12" });
+    let room = ada.create_room(options).await;
+    for name in ["dora", "emil", "fay"] {
+        hub.user(name).await.join(&room, hub.name()).await;
+    }
+    (ada, room)
+}
+
+/// Signs events as one user, citing the state as it was when the pen was made.
+#[derive(Clone)]
+struct Pen<'a> {
+    identity: &'a Identity,
+    sender: String,
+    room: String,
+    auth_events: Vec<String>,
+}
+
+impl<'a> Pen<'a> {
+    /// Joins the puppet's user to the room.
+    async fn of(puppet: &'a Puppet, hub: &Server, member: &User, room: &str) -> Self {
+        puppet.join(room, hub.name()).await;
+        let sender = puppet.user().to_string();
+        let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
+        let auth_events = state_ids(member, room, &cites).await;
+        Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events }
+    }
+
+    fn message(&self, text: &str, parent: &str) -> Verified {
+        self.event("m.room.message", None, json!({ "msgtype": "m.text", "body": text }), parent)
+    }
+
+    fn event(&self, kind: &str, state_key: Option<&str>, content: Value, parent: &str) -> Verified {
+        let draft = Draft {
+            sender: self.sender.parse().unwrap(),
+            kind: kind.into(),
+            state_key: state_key.map(str::to_owned),
+            content: serde_json::from_value(content).unwrap(),
+        };
+        let citations = Citations {
+            prev_events: vec![parent.parse().unwrap()],
+            auth_events: self.auth_events.iter().map(|id| id.parse().unwrap()).collect(),
+            depth: 1000,
+            origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
+        };
+        let room = self.room.as_str().try_into().unwrap();
+        draft.sign(RoomVersion::V12, Some(room), &citations, self.identity).unwrap()
+    }
+}
+
+async fn state_ids(member: &User, room: &str, slots: &[(&str, &str)]) -> Vec<String> {
+    let state = member.state(room).await;
+    slots.iter().map(|&(kind, key)| state[&(kind.to_owned(), key.to_owned())].clone()).collect()
+}
+
+async fn push(from: &Puppet, to: &Server, pdus: &[Value]) -> Answer {
+    let (origin, now) = (from.identity.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
+    let mut request = send::Request::new(TransactionId::new(), origin, now);
+    request.pdus = pdus.iter().map(|pdu| to_raw_value(pdu).unwrap()).collect();
+    from.ask(to.name(), request).await
+}
+
+fn pdu(event: &Verified) -> Value {
+    json!(event.json())
+}
+
+/// The bodies of all the messages that `user` can scroll back to, oldest first.
+async fn scroll_back(user: &User, room: &str) -> Vec<String> {
+    let (mut bodies, mut from) = (Vec::new(), String::new());
+    loop {
+        let page = user.get(&format!("/rooms/{room}/messages?dir=b&limit=50{from}")).await.ok();
+        let events = page["chunk"].as_array().unwrap().iter();
+        bodies.extend(events.filter_map(|event| event["content"]["body"].as_str()).map(Into::into));
+        match page["end"].as_str() {
+            Some(end) => from = format!("&from={}", escape(end)),
+            None => return bodies.into_iter().rev().collect(),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What becomes of the events that peers push.
+
+use std::fs;
+
+use ruma::serde::{Base64, base64::Standard};
+use serde_json::{Value, json};
+use wade_graph::Identity;
+
+use super::{Pen, pdu, public_room, push, scroll_back, state_ids};
+use crate::harness::{Puppet, Server, World};
+
+#[tokio::test]
+async fn bad_events_change_nothing_and_hold_up_no_good_one() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let parent = ada.say(&room, "First").await;
+    let before = ada.state(&room).await;
+
+    let spoiled = |text, spoil: fn(&mut Value)| {
+        let mut pdu = pdu(&pen.message(text, &parent));
+        spoil(&mut pdu);
+        pdu
+    };
+    let impostor = puppet.impostor(&world);
+    let forger = Pen { identity: &impostor.identity, ..pen.clone() };
+    let forged = forger.message("Forged", &parent);
+    let rejected = pen.event("m.room.name", Some(""), json!({ "name": "Mine" }), &parent);
+    let orphan = pen.message("Orphan", &format!("${}", "A".repeat(43)));
+    let good = pen.message("Good", &parent);
+    let pdus = [
+        json!("not an event"),
+        json!({ "room_id": room }),
+        spoiled("Malformed", |pdu| pdu["prev_events"] = 7.into()),
+        spoiled("Oversized", |pdu| pdu["content"]["body"] = "a".repeat(70_000).into()),
+        spoiled("Unsigned", |pdu| pdu["signatures"] = json!({})),
+        spoiled("Elsewhere", |pdu| pdu["room_id"] = "!unknown:room".into()),
+        pdu(&forged),
+        pdu(&rejected),
+        pdu(&orphan),
+        pdu(&good),
+    ];
+    let report = push(&puppet, &hub, &pdus).await.ok();
+
+    assert!(report["pdus"][forged.id().as_str()]["error"].is_string());
+    for taken in [&rejected, &orphan, &good] {
+        assert_eq!(report["pdus"][taken.id().as_str()], json!({}));
+    }
+    ada.say(&room, "Last").await;
+    assert_eq!(scroll_back(&ada, &room).await, ["First", "Good", "Last"]);
+    assert_eq!(ada.state(&room).await, before);
+}
+
+#[tokio::test]
+async fn nothing_is_taken_from_a_banned_server_or_an_overfull_transaction() {
+    let world = World::new();
+    let (hub, puppet) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let spam = pen.message("Spam", &ada.say(&room, "First").await);
+
+    push(&puppet, &hub, &vec![pdu(&spam); 51]).await.refused(400, "M_BAD_JSON");
+
+    let acl = json!({ "allow": ["*"], "allow_ip_literals": false });
+    ada.set_state(&room, "m.room.server_acl", acl).await;
+    let report = push(&puppet, &hub, &[pdu(&spam)]).await.ok();
+    assert!(report["pdus"][spam.id().as_str()]["error"].is_string());
+    assert_eq!(scroll_back(&ada, &room).await, ["First"]);
+}
+
+#[tokio::test]
+async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_key_is_back() {
+    let world = World::new();
+    let (mut hub, mut absent, relay) =
+        tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    absent.stop().await;
+    let (ada, room) = public_room(&hub).await;
+    let cites = [("m.room.power_levels", ""), ("m.room.join_rules", "")];
+    let (identity, sender) = (identity_of(&absent), format!("@hal:{}", absent.name()));
+    let auth_events = state_ids(&ada, &room, &cites).await;
+    let pen = Pen { identity: &identity, sender: sender.clone(), room: room.clone(), auth_events };
+    let parent = ada.say(&room, "Anyone?").await;
+    let join = pen.event("m.room.member", Some(&sender), json!({ "membership": "join" }), &parent);
+
+    let report = push(&relay, &hub, &[pdu(&join)]).await.ok();
+    assert_eq!(report["pdus"][join.id().as_str()], json!({}));
+    hub.kill();
+    absent.start().await;
+    hub.start().await;
+
+    ada.sees(&room, join.id().as_str()).await;
+}
+
+fn identity_of(server: &Server) -> Identity {
+    let file = fs::read_to_string(server.data_dir().join("signing.key")).unwrap();
+    let [_, version, seed] = Vec::from_iter(file.split_whitespace())[..] else { panic!("{file}") };
+    let seed = Base64::<Standard>::parse(seed).unwrap().into_inner().try_into().unwrap();
+    Identity::from_seed(server.name().parse().unwrap(), version.to_owned(), &seed)
+}
