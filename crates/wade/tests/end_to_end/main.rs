@@ -10,4 +10,6 @@ mod importing;
 mod interop;
 mod joining;
 mod operating;
+mod rooms;
 mod serving;
+mod syncing;

@@ -118,3 +118,10 @@ pub(crate) fn escape(text: &str) -> String {
     });
     escaped.collect()
 }
+
+/// The string at the JSON `pointer` in each item of `list` that has one.
+#[track_caller]
+pub(crate) fn texts(list: &Value, pointer: &str) -> Vec<String> {
+    let items = list.as_array().unwrap_or_else(|| panic!("not a list: {list}")).iter();
+    items.filter_map(|item| Some(item.pointer(pointer)?.as_str()?.to_owned())).collect()
+}

@@ -26,7 +26,7 @@ mod world;
 use std::time::Duration;
 
 pub(crate) use self::{
-    client::{Answer, Client, escape},
+    client::{Answer, Client, escape, texts},
     gate::Gate,
     port::Port,
     process::Process,

@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, ops::Deref};
 use ruma::TransactionId;
 use serde_json::{Value, json};
 
-use super::{Answer, Client, escape, patiently};
+use super::{Answer, Client, escape, patiently, texts};
 
 pub(crate) const PASSWORD: &str = "correct horse";
 
@@ -40,9 +40,29 @@ impl User {
         Self { client: client.with_token(&token), id, device_id, token }
     }
 
+    pub(crate) async fn on_another_device(&self) -> Self {
+        let identifier = json!({ "type": "m.id.user", "user": self.id });
+        let body =
+            json!({ "type": "m.login.password", "identifier": identifier, "password": PASSWORD });
+        Self::from_login(self, self.post("/login", body).await)
+    }
+
     /// Returns the room's ID.
     pub(crate) async fn create_room(&self, options: Value) -> String {
         self.post("/createRoom", options).await.text("room_id")
+    }
+
+    pub(crate) async fn create_public_room(&self) -> String {
+        self.create_room(json!({ "preset": "public_chat" })).await
+    }
+
+    pub(crate) async fn leave(&self, room: &str) {
+        self.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+    }
+
+    /// `action` is `invite`, `kick`, `ban` or `unban`.
+    pub(crate) async fn act(&self, room: &str, action: &str, target: &Self) -> Answer {
+        self.post(&format!("/rooms/{room}/{action}"), json!({ "user_id": target.id })).await
     }
 
     /// Joins a room by its ID or alias, through the server called `via`.
@@ -67,6 +87,35 @@ impl User {
     /// Sets the state of `event_type` under the empty key, and returns the event's ID.
     pub(crate) async fn set_state(&self, room: &str, event_type: &str, content: Value) -> String {
         self.put(&format!("/rooms/{room}/state/{event_type}"), content).await.text("event_id")
+    }
+
+    pub(crate) async fn set_topic(&self, room: &str, topic: &str) -> String {
+        self.set_state(room, "m.room.topic", json!({ "topic": topic })).await
+    }
+
+    /// Asks for one piece of state, by its type or by `type/state_key`.
+    pub(crate) async fn content(&self, room: &str, key: &str) -> Answer {
+        self.get(&format!("/rooms/{room}/state/{key}")).await
+    }
+
+    pub(crate) async fn event(&self, room: &str, event_id: &str) -> Answer {
+        self.get(&format!("/rooms/{room}/event/{event_id}")).await
+    }
+
+    /// Scrolls back as far as it goes, and returns the texts of the messages, oldest first.
+    pub(crate) async fn history(&self, room: &str) -> Vec<String> {
+        let (mut bodies, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(token) = from {
+            let page = self.get(&format!("/rooms/{room}/messages?dir=b&from={token}")).await.ok();
+            bodies.extend(texts(&page["chunk"], "/content/body"));
+            from = page["end"].as_str().map(str::to_owned);
+        }
+        bodies.reverse();
+        bodies
+    }
+
+    pub(crate) async fn token_now(&self) -> String {
+        self.get("/sync").await.text("next_batch")
     }
 
     /// The room's whole state, as event IDs by type and state key.

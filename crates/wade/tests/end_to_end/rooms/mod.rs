@@ -1,0 +1,7 @@
+//! What a user can do with rooms, apart from syncing them.
+
+mod aliases;
+mod creating;
+mod history;
+mod membership;
+mod sending;

@@ -1,0 +1,157 @@
+//! States that do not follow from the timeline, made by a peer that forks the graph.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, TransactionId,
+    api::federation::{
+        membership::{create_leave_event::v2 as send_leave, prepare_leave_event::v1 as make_leave},
+        transactions::send_transaction_message::v1 as send,
+    },
+    uint,
+};
+use serde_json::{Value, json};
+use wade_graph::{Citations, Draft, RoomVersion};
+
+use super::{
+    follower::{Follower, assert_all_catch_up, sync_all},
+    partial::Scene,
+};
+use crate::harness::{Puppet, Server, User, World, eventually};
+
+/// A peer's user with the power to set state, who cites whatever the test says.
+struct Moderator {
+    puppet: Puppet,
+    room: String,
+    join: String,
+    levels: String,
+}
+
+impl Moderator {
+    async fn appoint(world: &World, hub: &Server, owner: &User, room: &str) -> Self {
+        let puppet = Puppet::new(world).await;
+        puppet.join(room, hub.name()).await;
+        let users = json!({ "users": { puppet.user(): 50 } });
+        let levels = owner.set_state(room, "m.room.power_levels", users).await;
+        let join = owner.state(room).await[&("m.room.member".into(), puppet.user().into())].clone();
+        Self { puppet, room: room.to_owned(), join, levels }
+    }
+
+    /// Pushes a state event that follows `parent`, and returns its ID.
+    async fn set(&self, server: &Server, kind: &str, content: Value, parent: &str) -> String {
+        let draft = Draft {
+            sender: self.puppet.user(),
+            kind: kind.into(),
+            state_key: Some(String::new()),
+            content: serde_json::from_value(content).unwrap(),
+        };
+        let citations = Citations {
+            prev_events: vec![parent.parse().unwrap()],
+            auth_events: [&self.join, &self.levels].map(|id| id.parse().unwrap()).into(),
+            depth: 100,
+            // Resolution puts it before whatever it is concurrent with.
+            origin_server_ts: MilliSecondsSinceUnixEpoch(uint!(1)),
+        };
+        let (room, identity) = (self.room.as_str().try_into().ok(), &self.puppet.identity);
+        let event = draft.sign(RoomVersion::V12, room, &citations, identity).unwrap();
+        let origin = identity.server_name.clone();
+        let mut request =
+            send::Request::new(TransactionId::new(), origin, MilliSecondsSinceUnixEpoch::now());
+        request.pdus = vec![event.json().to_owned()];
+        self.puppet.ask(server.name(), request).await.ok();
+        event.id().to_string()
+    }
+}
+
+async fn until_held(user: &User, room: &str, event: &str) {
+    let is_held = async || (user.event(room, event).await.status == 200).then_some(());
+    eventually("the event has arrived", is_held).await;
+}
+
+#[tokio::test]
+async fn a_state_event_that_loses_in_resolution_misleads_no_client() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    let rival = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let mut followers = Follower::of_every_kind(&ada, &room).await;
+    let winner = ada.set_topic(&room, "Newer").await;
+    sync_all(&mut followers).await;
+
+    let loser = rival.set(&hub, "m.room.topic", json!({ "topic": "Older" }), &rival.levels).await;
+    until_held(&ada, &room, &loser).await;
+    let next = ada.say(&room, "Carry on").await;
+
+    assert_eq!(ada.state(&room).await[&("m.room.topic".into(), String::new())], winner);
+    for follower in &mut followers {
+        let is_cut = follower.field == "state";
+        assert_eq!(follower.sync().await["timeline"]["limited"], is_cut);
+        assert_eq!(
+            (follower.shown.contains(&loser), follower.shown.contains(&next)),
+            (!is_cut, true)
+        );
+        follower.assert_agrees_with_server().await;
+    }
+}
+
+#[tokio::test]
+async fn a_soft_failed_event_reaches_the_state_but_not_the_timeline() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    let leaver = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let leave = make_leave::Request::new(room.parse().unwrap(), leaver.puppet.user());
+    let (id, leave) = leaver.puppet.sign(&leaver.puppet.ask(hub.name(), leave).await.ok());
+    leaver
+        .puppet
+        .ask(hub.name(), send_leave::Request::new(room.parse().unwrap(), id, leave))
+        .await
+        .ok();
+    let mut followers = Follower::of_every_kind(&ada, &room).await;
+    sync_all(&mut followers).await;
+
+    let topic =
+        leaver.set(&hub, "m.room.topic", json!({ "topic": "Parting" }), &leaver.levels).await;
+
+    for follower in &mut followers {
+        let entry = follower.until(|_| true).await;
+        assert_eq!(entry["timeline"]["events"], json!([]));
+        assert!(follower.state.values().any(|event| *event == topic));
+        follower.assert_agrees_with_server().await;
+    }
+}
+
+#[tokio::test]
+async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    // This puts the rogue's old join among the auth events that a newcomer is given.
+    let avatar = rogue.set(&hub, "m.room.avatar", json!({}), &rogue.levels).await;
+    until_held(&ada, &room, &avatar).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let mut followers = Follower::of_every_kind(&bob, &room).await;
+    sync_all(&mut followers).await;
+
+    let parent = bob.say(&room, "Hello").await;
+    let name = rogue.set(&newcomer, "m.room.name", json!({ "name": "Spam" }), &parent).await;
+    let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &name).await;
+    until_held(&bob, &room, &topic).await;
+    sync_all(&mut followers).await;
+    for misled in followers.iter().filter(|follower| follower.is_lazy()) {
+        let believes = |event: &String| misled.state.values().any(|held| held == event);
+        assert!([&name, &topic, &rogue.join].into_iter().all(believes));
+    }
+
+    gate.release();
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    assert_all_catch_up(&mut followers).await;
+    for follower in &followers {
+        assert_eq!(follower.withdrawn, [name.clone(), topic.clone()].into());
+        assert_eq!(follower.shown.contains(&topic), follower.is_lazy());
+    }
+    bob.event(&room, &topic).await.refused(404, "M_NOT_FOUND");
+    let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
+    assert!(!history.to_string().contains("Spam"));
+}

@@ -1,0 +1,129 @@
+use serde_json::json;
+
+use super::follower::{Follower, PARTIAL, assert_all_catch_up, sync_all};
+use crate::harness::{Gate, Server, User, World, escape, texts};
+
+const REFUSAL: &str = "ORG.RIVERBENDCOMMONS.PARTIAL_STATE";
+
+/// A named room of Ada's and Cat's on a hub that keeps its full state back, and Bob elsewhere.
+pub(super) struct Scene {
+    pub world: World,
+    pub hub: Server,
+    pub gate: Gate,
+    pub newcomer: Server,
+    pub room: String,
+    pub ada: User,
+    pub cat: User,
+    pub bob: User,
+}
+
+impl Scene {
+    pub(super) async fn new(wait_s: u16) -> Self {
+        let world = World::new();
+        let mut newcomer = Server::new(&world);
+        newcomer.set("rooms.partial_state_wait_s", wait_s);
+        let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), newcomer.started());
+        gate.hold("/state");
+        let (ada, cat) = (hub.user("ada").await, hub.user("cat").await);
+        let room = ada.create_room(json!({ "preset": "public_chat", "name": "Weir" })).await;
+        cat.join(&room, hub.name()).await;
+        ada.say(&room, "Welcome").await;
+        let bob = newcomer.user("bob").await;
+        Self { world, hub, gate, newcomer, room, ada, cat, bob }
+    }
+}
+
+#[tokio::test]
+async fn a_lazy_client_reads_at_once_and_is_told_when_the_state_is_whole() {
+    let Scene { hub, gate, newcomer: _running, room, cat, bob, .. } = Scene::new(600).await;
+    bob.join(&room, hub.name()).await;
+    let mut follower = Follower::lazy(&bob, &room);
+    let entry = follower.sync().await;
+    assert_eq!((&entry[PARTIAL], entry.get("summary")), (&json!(true), None));
+    assert_eq!(entry["timeline"]["limited"], true);
+
+    cat.sees(&room, &bob.say(&room, "Hello").await).await;
+    let reply = cat.say(&room, "Hello yourself").await;
+    let entry = follower.until(|entry| entry.to_string().contains(&reply)).await;
+    assert_eq!(entry[PARTIAL], true);
+    assert!(texts(&entry["state"]["events"], "/state_key").contains(&cat.id));
+
+    gate.release();
+    let entry = follower.until(|entry| entry[PARTIAL] != true).await;
+    assert_eq!(entry[PARTIAL], false);
+    assert_eq!(entry["summary"]["m.joined_member_count"], 3);
+    assert_eq!(entry["state"]["events"], json!([]), "members it has no use for stay behind");
+    follower.assert_agrees_with_server().await;
+    bob.say(&room, "Once is enough").await;
+    assert_eq!(follower.sync().await.get(PARTIAL), None);
+}
+
+#[tokio::test]
+async fn an_eager_client_gets_the_room_when_it_is_whole() {
+    let Scene { hub, gate, newcomer: _running, room, bob, .. } = Scene::new(600).await;
+    let mut follower = Follower::eager(&bob, &room);
+    follower.sync().await;
+    bob.join(&room, hub.name()).await;
+    bob.say(&room, "Hello").await;
+    assert!(follower.sync().await.is_null());
+    assert!(Follower::eager(&bob, &room).sync().await.is_null());
+
+    let members = format!("/rooms/{room}/joined_members");
+    let release = async { gate.release() };
+    let (entry, members, ()) = tokio::join!(follower.until(|_| true), bob.get(&members), release);
+    assert_eq!(texts(&entry["timeline"]["events"], "/content/body"), ["Hello"]);
+    assert_eq!(members.ok()["joined"].as_object().unwrap().len(), 3);
+    follower.assert_agrees_with_server().await;
+}
+
+#[tokio::test]
+async fn what_needs_every_member_is_refused_and_the_rest_is_answered() {
+    let Scene { hub, gate, newcomer, room, ada, cat, bob, .. } = Scene::new(0).await;
+    bob.join(&room, hub.name()).await;
+    let at = bob.token_now().await;
+
+    let omitted = format!("state/m.room.member/{}", cat.id);
+    for path in ["members", "joined_members", "state", &omitted] {
+        let answer = bob.get(&format!("/rooms/{room}/{path}")).await;
+        assert!(answer.headers.contains_key("retry-after"));
+        answer.refused(503, REFUSAL);
+    }
+    bob.act(&room, "ban", &cat).await.refused(503, REFUSAL);
+    assert_eq!(bob.content(&room, "m.room.name").await.ok()["name"], "Weir");
+    bob.content(&room, "m.room.topic").await.refused(404, "M_NOT_FOUND");
+    bob.content(&room, &format!("m.room.member/{}", bob.id)).await.ok();
+    newcomer.user("eve").await.try_say(&room, "Let me in").await.refused(403, "M_FORBIDDEN");
+    let alias = format!("/directory/room/{}", escape(&format!("#weir:{}", newcomer.name())));
+    bob.put(&alias, json!({ "room_id": room })).await.ok();
+    assert_eq!(bob.get(&alias).await.ok()[PARTIAL], true);
+
+    gate.release();
+    Follower::eager(&bob, &room).until(|_| true).await;
+    let members = bob.get(&format!("/rooms/{room}/members?at={at}")).await.ok();
+    assert_eq!(members["chunk"].as_array().unwrap().len(), 3);
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+}
+
+#[tokio::test]
+async fn users_come_go_and_rename_during_partial_state_and_every_client_adds_up() {
+    let Scene { hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let dan = newcomer.user("dan").await;
+    let mut followers = Follower::of_every_kind(&bob, &room).await;
+    sync_all(&mut followers).await;
+
+    bob.join(&room, hub.name()).await;
+    sync_all(&mut followers).await;
+    dan.join(&room, hub.name()).await;
+    let name = json!({ "displayname": "Daniel" });
+    dan.put(&format!("/profile/{}/displayname", dan.id), name).await.ok();
+    bob.leave(&room).await;
+    sync_all(&mut followers).await;
+    ada.sees(&room, &dan.say(&room, "Bob has gone").await).await;
+    bob.join(&room, hub.name()).await;
+    bob.sees(&room, &ada.set_topic(&room, "Tides").await).await;
+    sync_all(&mut followers).await;
+
+    gate.release();
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    assert_all_catch_up(&mut followers).await;
+}
