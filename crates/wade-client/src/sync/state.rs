@@ -24,25 +24,24 @@ impl StateUpdate {
     ) -> Result<Self> {
         let mut plan = Plan::new(window, timeline)?;
         let ask = window.ask;
-        // Within these, the states are alike but for what happened, so a diff costs little.
-        let unbroken = window.start.followed().filter(|start| {
-            start.state.is_partial() == window.end.state.is_partial()
-                && start.log_end.stay() == window.end.log_end.stay()
-        });
+        let (start, end) = (window.start.followed(), window.end);
+        let same_stay = start.filter(|start| start.log_end.stay() == end.log_end.stay());
+        // Only then do the two states differ by what happened, and not by every omitted member.
+        let is_comparable =
+            same_stay.is_some_and(|start| start.state.is_partial() == end.state.is_partial());
         let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
-        plan.add_changes(if unbroken.is_some() { Prefix::ALL } else { scope })?;
+        plan.add_changes(if is_comparable { Prefix::ALL } else { scope })?;
         if ask.full_state {
             plan.add_all(scope)?;
         }
         if ask.is_lazy() {
+            if let Some(start) = start.filter(|start| start.state.is_partial() && !is_comparable) {
+                plan.correct_members(start)?;
+            }
             let mut wanted = Vec::from_iter(heroes);
-            if unbroken.is_none() || ask.full_state {
+            if same_stay.is_none() || ask.full_state {
                 *given = GivenInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
-            }
-            let was_partial = |start: &Mark| start.state.is_partial() && unbroken.is_none();
-            if let Some(start) = window.start.followed().filter(was_partial) {
-                plan.correct_members(start)?;
             }
             plan.add_members(timeline, wanted, given)?;
         }
