@@ -75,7 +75,7 @@ impl<'a> Bounds<'a> {
     }
 
     /// The users who were joined at some time, and whether each was throughout.
-    fn joined(&self) -> HashMap<&'a str, bool> {
+    pub(super) fn joined(&self) -> HashMap<&'a str, bool> {
         let (graph, last) = (&self.case.oracle.graph, &self.case.last_state);
         let is_joined = |state: &State, key| {
             state.get(key).is_some_and(|ix| graph[ix].event.joined().is_some())

@@ -49,6 +49,8 @@ pub(super) struct Timeline {
     older_events: HashSet<Id>,
     token: Option<(String, Time)>,
     tokens: HashSet<Id>,
+    /// When the server last refused the current token.
+    refused: Option<Time>,
 }
 
 impl Timeline {
@@ -69,6 +71,7 @@ impl Timeline {
         if let Some(failure) = &sync.failure {
             if let (Failure::Refused { status: 400, errcode }, Some((_, given))) =
                 (failure, &self.token)
+                && self.refused.replace(at).is_none()
                 && case.outages.disk_destroyed(&client.server, *given, *given).is_none()
             {
                 findings.violation(
@@ -77,6 +80,10 @@ impl Timeline {
                 );
             }
             return;
+        }
+        // A server on an old disk has gone back, and its stream passes the same tokens a second time.
+        if let Some(refused) = self.refused.take() {
+            findings.violation(Order, format!("at {at} {user} was let into a stream that had gone backwards, with a token refused at {refused}"));
         }
         if !self.tokens.insert(Id::of(&sync.next)) && sync.since.as_ref() != Some(&sync.next) {
             findings.violation(

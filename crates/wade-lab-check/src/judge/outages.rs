@@ -36,7 +36,7 @@ impl Outages {
     /// When the last outage between two servers ended, of those that touch `from..=until`.
     pub(crate) fn ended(&self, one: &str, other: &str, from: Time, until: Time) -> Option<Time> {
         let touching =
-            self.between(one, other).filter(|&(start, end)| start <= until && end >= from);
+            self.between(one, other).filter(|&(start, end)| start <= until && end > from);
         touching.map(|(_, end)| end).max()
     }
 

@@ -122,19 +122,28 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
     }
     for (&server, stays) in &case.stays {
         for stay in stays.iter().filter(|stay| stay.join.is_some()) {
-            judge_stay(case, streams, server, stay, findings);
+            let full = full_at(case, streams, server, stay);
+            judge_stay(case, streams, server, stay, full, findings);
+            judge_refused_sends(case, server, stay, full, findings);
         }
     }
     Ok(())
 }
 
-fn judge_stay(case: &Case, streams: &[Stream], server: &str, stay: &Stay, findings: &mut Findings) {
+fn judge_stay(
+    case: &Case,
+    streams: &[Stream],
+    server: &str,
+    stay: &Stay,
+    full: Option<Time>,
+    findings: &mut Findings,
+) {
     let probes =
         || case.history.probes.iter().filter(|it| it.server == server && stay.spans(it.sent));
     if probes().next().is_none() && stay.until == Time::NEVER {
         findings.doubt(format!("{server} joined, but was never asked for members or state"));
     }
-    let Some(full) = full_at(case, streams, server, stay) else { return };
+    let Some(full) = full else { return };
     let admitted = |probe: &&Probe| match &probe.outcome {
         Ok(answer) => answer.flagged,
         Err(failure) => matches!(failure, Failure::Refused { errcode, .. } if errcode == REFUSAL),
@@ -174,6 +183,37 @@ fn judge_stay(case: &Case, streams: &[Stream], server: &str, stay: &Stay, findin
             findings.violation(
                 Partial,
                 format!("{user} was never told that partial state had ended at {full}"),
+            );
+        }
+    }
+}
+
+/// Unknown is not absent: a server that joins again may not have heard that its other users are
+/// members, and must not tell them that they are not (rulings 4 and 5).
+fn judge_refused_sends(
+    case: &Case,
+    server: &str,
+    stay: &Stay,
+    full: Option<Time>,
+    findings: &mut Findings,
+) {
+    let partial = stay.from..full.unwrap_or(stay.until);
+    let mut joined = None;
+    for send in
+        case.history.sends.iter().filter(|it| it.server == server && partial.contains(&it.sent))
+    {
+        let user = send.user.as_str();
+        if matches!(send.outcome, Err(Failure::Refused { status: 403, .. }))
+            && stay.join.is_some_and(|join| join.user != user)
+            && joined.get_or_insert_with(|| Bounds::of(case, stay).joined()).get(user)
+                == Some(&true)
+        {
+            findings.violation(
+                Partial,
+                format!(
+                    "at {} {user}, a member throughout, was forbidden to send during partial state",
+                    send.done
+                ),
             );
         }
     }

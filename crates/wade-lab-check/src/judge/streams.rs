@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Error,
-    history::{Client, Record, Synced, Time},
+    history::{Client, Failure, Record, Synced, Time},
 };
 
 /// All that is remembered of one client.
@@ -22,7 +22,7 @@ pub(crate) struct Stream<'h> {
     pub flags: Flags,
     pub(super) view: View,
     timeline: Timeline,
-    /// When it was last answered, if it has ever passed a token and so is following the room.
+    /// When it was last answered, if it is following the room: it passed a token, and was not refused.
     pub(super) following: Option<Time>,
 }
 
@@ -35,7 +35,10 @@ impl Stream<'_> {
         findings: &mut Findings,
     ) -> Result<(), Error> {
         self.timeline.take(case, senders, self.client, sync, findings);
-        if sync.failure.is_some() {
+        if let Some(failure) = &sync.failure {
+            if matches!(failure, Failure::Refused { status: 400, .. }) {
+                self.following = None;
+            }
             return Ok(());
         }
         if sync.since.is_none() {

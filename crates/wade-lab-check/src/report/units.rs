@@ -27,6 +27,9 @@ pub(super) fn duration(duration: Duration) -> String {
 }
 
 pub(super) fn counts(counts: &BTreeMap<&str, u64>) -> String {
-    let counts = counts.iter().map(|(what, &number)| format!("{} {what}", count(number)));
+    let counts = counts.iter().map(|(what, &number)| match number {
+        1 => format!("{what}: 1"),
+        _ => format!("{} {what}", count(number)),
+    });
     counts.collect::<Vec<_>>().join(", ")
 }

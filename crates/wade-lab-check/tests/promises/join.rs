@@ -131,3 +131,12 @@ fn only_time_with_connectivity_counts_against_a_resync() {
     cut_from(&["hub", "far"]).assert_kept();
     cut_from(&["hub"]).assert_breaks(Promise::Join, "still without full state");
 }
+
+#[test]
+fn a_slow_join_is_not_excused_by_an_outage_that_had_just_ended() {
+    let mut story = slow_join();
+    story.joins[0].due = ms(1500);
+    story.joins[0].done = ms(4600);
+    story.fault(FaultKind::Kill, "newcomer", 1000, 1500);
+    story.assert_breaks(Promise::Join, "got in after");
+}

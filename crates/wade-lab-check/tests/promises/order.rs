@@ -77,3 +77,14 @@ fn a_token_that_does_not_survive_a_crash_is_caught() {
         .push(Synced { failure: Some(refusal(400, "M_UNKNOWN_POS")), ..next_sync(&story) }.into());
     story.assert_breaks(Order, "was refused with M_UNKNOWN_POS");
 }
+
+#[test]
+fn a_token_from_a_destroyed_disk_may_be_refused_but_must_stay_refused() {
+    let mut story = Story::honest();
+    story.fault(FaultKind::OldDisk { copied: ms(9550) }, "hub", 10_000, 11_000);
+    let failure = Some(refusal(400, "M_INVALID_PARAM"));
+    story.more.push(Synced { failure, ..next_sync(&story) }.into());
+    assert_eq!(story.judge().findings.promises[&Order].violations, 0);
+    story.more.push(next_sync(&story).into());
+    story.assert_breaks(Order, "a stream that had gone backwards");
+}

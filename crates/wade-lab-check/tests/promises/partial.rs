@@ -115,3 +115,13 @@ fn a_flag_that_is_never_lowered_is_caught() {
     story.syncs[NEWCOMER].iter_mut().for_each(|it| it.1.partial = Some(true));
     story.assert_breaks(Partial, "was never told");
 }
+
+#[test]
+fn a_member_forbidden_to_send_for_being_unknown_is_caught() {
+    let mut story = Story::honest();
+    let outcome = Err(refusal(403, "M_FORBIDDEN"));
+    story.sends.push(Sent { user: "@mallory:crowd".into(), outcome, ..story.sends[1].clone() });
+    story.assert_kept();
+    story.sends.last_mut().unwrap().user = "@user7:crowd".into();
+    story.assert_breaks(Partial, "a member throughout, was forbidden to send");
+}

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{sync::watch, task::JoinSet};
-use wade_lab_check::history::{Client, ClientId, Members, Recorder, Synced};
+use wade_lab_check::history::{Client, ClientId, Failure, Members, Recorder, Synced};
 use wade_lab_faults::HostId;
 
 use super::{ledger::Ledger, retry::Backoff};
@@ -21,6 +21,9 @@ use crate::{
 };
 
 const LONG_POLL: Duration = Duration::from_secs(30);
+/// How often a client offers a refused token before it starts afresh: about 20 s, long enough to find
+/// a server that takes the token for one of its own once its stream has caught up.
+const REFUSALS: u32 = 24;
 
 /// How a client was last shown the room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +86,7 @@ impl Observer {
             _ => StateField::State,
         };
         let mut since: Option<String> = None;
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut refusals) = (Backoff::default(), 0);
         loop {
             let answer = self.user.sync(self.members, field, since.as_deref(), LONG_POLL).await;
             let (client, at) = (self.id, self.recorder.now());
@@ -91,6 +94,11 @@ impl Observer {
             let answer = match answer {
                 Ok(answer) => answer,
                 Err(failure) => {
+                    refusals += u32::from(matches!(failure, Failure::Refused { status: 400, .. }));
+                    // The lazy client's latencies are the run's, so it does not dawdle.
+                    if refusals > if self.members == Members::Lazy { 0 } else { REFUSALS } {
+                        since = None;
+                    }
                     self.recorder.record(Synced { failure: Some(failure), ..synced });
                     backoff.wait().await;
                     continue;
@@ -105,7 +113,7 @@ impl Observer {
                 let partial = room.partial == Some(true);
                 self.sight.send_replace(if partial { Sight::Partial } else { Sight::Full });
             }
-            (since, backoff) = (Some(answer.next_batch), Backoff::default());
+            (since, backoff, refusals) = (Some(answer.next_batch), Backoff::default(), 0);
         }
     }
 }
