@@ -14,6 +14,8 @@ mod rooms;
 mod services;
 mod session;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

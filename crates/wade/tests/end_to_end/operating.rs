@@ -2,7 +2,9 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use crate::harness::{Port, Server, World};
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+
+use crate::harness::{Port, Server, World, escape};
 
 /// Starts a server that should refuse to, and returns its one line of complaint.
 fn complaint(server: &Server) -> String {
@@ -70,9 +72,18 @@ async fn the_signing_key_is_private_and_never_replaced() {
 }
 
 #[tokio::test]
-async fn sigterm_stops_the_server_cleanly_with_a_connection_open() {
+async fn sigterm_waits_for_neither_long_polls_nor_idle_connections() {
     let mut server = World::new().wade().await;
-    let _idle = tokio::net::TcpStream::connect(server.client().address()).await.unwrap();
-    let _handshaking = tokio::net::TcpStream::connect(server.federation_address()).await.unwrap();
+    let ada = server.user("ada").await;
+    let since = escape(&ada.get("/sync").await.text("next_batch"));
+    let _idle = TcpStream::connect(ada.address()).await.unwrap();
+    let _handshaking = TcpStream::connect(server.federation_address()).await.unwrap();
+    let mut polling = TcpStream::connect(ada.address()).await.unwrap();
+    let query = format!("since={since}&timeout=600000&access_token={}", ada.token);
+    let poll = format!("GET /_matrix/client/v3/sync?{query} HTTP/1.1\r\nHost: wade\r\n\r\n");
+    polling.write_all(poll.as_bytes()).await.unwrap();
+    ada.get("/account/whoami").await.ok();
+
     assert!(server.stop().await.success());
+    assert!(!server.log().contains("still busy"));
 }

@@ -65,6 +65,11 @@ impl Server {
         self.folder.join("data")
     }
 
+    /// Everything that it has logged, over all its runs.
+    pub(crate) fn log(&self) -> String {
+        fs::read_to_string(self.folder.join("wade.log")).unwrap()
+    }
+
     /// `wade <subcommand>` with this server's settings, ready for more arguments.
     pub(crate) fn command(&self, subcommand: &str) -> Command {
         let lines = self.settings.iter().map(|(name, value)| format!("{name} = {value}\n"));

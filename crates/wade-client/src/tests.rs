@@ -1,0 +1,105 @@
+//! Walks the route table, so that a route added tomorrow is tested too.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use http::{StatusCode, header};
+use ruma::{owned_server_name, user_id};
+use tempfile::TempDir;
+use tower::ServiceExt;
+use wade_federation::Federation;
+use wade_graph::Identity;
+use wade_http::Route;
+use wade_net::Transport;
+
+use super::*;
+use crate::session::Sessions;
+
+/// What may be asked without an access token: a method, and the start of a path after its version.
+const PUBLIC: [(&str, &str); 9] = [
+    ("GET", "/_matrix/client/versions"),
+    ("GET", "/_synapse/admin/v1/register"),
+    ("POST", "/_synapse/admin/v1/register"),
+    ("GET", "/register/"),
+    ("POST", "/register"),
+    ("GET", "/login"),
+    ("POST", "/login"),
+    ("GET", "/profile/"),
+    ("GET", "/directory/"),
+];
+
+struct Api {
+    router: Router,
+    table: Vec<Route>,
+    sessions: Sessions,
+    _folder: TempDir,
+}
+
+impl Api {
+    async fn start() -> Self {
+        let (folder, server_name) = (TempDir::new().unwrap(), owned_server_name!("a.test"));
+        let identity = Arc::new(Identity::from_seed(server_name.clone(), "1".into(), &[1; 32]));
+        let store = Store::open_in(folder.path()).unwrap();
+        let rooms = Rooms::open(store.clone(), identity.clone()).await.unwrap();
+        let transport = Transport::new(identity.clone(), Default::default()).unwrap();
+        let (spool, conduct) = (folder.path(), Default::default());
+        let federation =
+            Federation::start(identity, store.clone(), rooms.clone(), transport, spool, conduct);
+        let remote = federation.await.unwrap().remote();
+        let settings = Settings {
+            server_name,
+            registration: Registration::Open,
+            shared_secret: Some("hush".into()),
+            default_room_version: RoomVersion::V12,
+            partial_state_wait: Duration::ZERO,
+            rate_limits: RateLimits::Off,
+        };
+        let routes = routes(Services::new(settings, store.clone(), rooms, remote));
+        let (table, sessions) = (routes.table().to_vec(), Sessions::new(store));
+        Self { router: routes.into_router(), table, sessions, _folder: folder }
+    }
+
+    async fn ask(&self, route: &Route, token: &str, body: &'static str) -> StatusCode {
+        let segments = route.path.split('/').map(|segment| match segment {
+            "{user_id}" => "@ada:a.test",
+            "{room_id}" | "{room_id_or_alias}" => "!room:a.test",
+            "{room_alias}" => "%23room:a.test",
+            "{event_id}" => "$event",
+            argument if argument.starts_with('{') => "x",
+            literal => literal,
+        });
+        let request = http::Request::builder()
+            .method(&route.method)
+            .uri(segments.collect::<Vec<_>>().join("/"))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"));
+        self.router.clone().oneshot(request.body(Body::from(body)).unwrap()).await.unwrap().status()
+    }
+}
+
+fn is_public(route: &Route) -> bool {
+    let versioned = route.path.strip_prefix("/_matrix/client/");
+    let after_version = versioned.and_then(|path| path.get(path.find('/')?..));
+    let path = after_version.unwrap_or(route.path).trim_start_matches("/org.matrix.msc3231");
+    PUBLIC.iter().any(|(method, start)| route.method == *method && path.starts_with(start))
+}
+
+#[tokio::test]
+async fn only_the_public_routes_answer_a_stranger() {
+    let api = Api::start().await;
+    for route in api.table.iter().filter(|route| !is_public(route)) {
+        assert_eq!(api.ask(route, "forged", "{}").await, StatusCode::UNAUTHORIZED, "{route:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_route_fails_on_a_body_that_it_does_not_expect() {
+    let api = Api::start().await;
+    for route in &api.table {
+        for body in ["", "{", "{}", "[]", "null", r#"{"auth":{},"type":7}"#] {
+            // A new session each time, since one of the routes ends it.
+            let session = api.sessions.start(user_id!("@ada:a.test"), None, None).await.unwrap();
+            let status = api.ask(route, &session.access_token, body).await;
+            assert!(!status.is_server_error(), "{route:?} with {body:?}: {status}");
+        }
+    }
+}
