@@ -28,7 +28,9 @@ fn main() {
                         let users = (0..renames).map(|n| (repeat + 2 * n + side) * 7 % members);
                         users.fold(state, |state, user| room.join(state, user))
                     });
-                    timed(|| resolve(&mut room, version, &[left, right]))
+                    timed(|| {
+                        resolve(&room, version, &[left, right]).and_then(|r| r.write(&mut room))
+                    })
                 });
                 median(times.collect())
             };

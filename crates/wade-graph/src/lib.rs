@@ -15,6 +15,7 @@ mod keys;
 mod membership;
 mod pdu;
 mod receipt;
+mod reconcile;
 mod resolve;
 mod state;
 mod version;
@@ -29,7 +30,8 @@ pub use self::{
     membership::Membership,
     pdu::Pdu,
     receipt::{Body, MAX_PDU_BYTES, Malformed, Unverified, Verified},
-    resolve::resolve,
+    reconcile::{Trust, reconcile},
+    resolve::{Resolution, resolve},
     state::{
         Change, Digest, Edits, Entries, Entry, FullState, Lookup, Node, PartialState, Prefix,
         RoomState, Slot, State, Tally,

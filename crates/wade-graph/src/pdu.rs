@@ -167,6 +167,13 @@ impl Pdu {
         self.edited(|object| redact_in_place(object, &version.rules().redaction, None).is_ok())
     }
 
+    /// Whether a redaction may strip something from it that the authorization rules read.
+    pub fn loses_rules_when_redacted(&self) -> bool {
+        use TimelineEventType::{RoomCreate, RoomPowerLevels, RoomThirdPartyInvite};
+        matches!(self.kind(), RoomCreate | RoomPowerLevels | RoomThirdPartyInvite)
+            || self.membership() == Some(Membership::Invite)
+    }
+
     /// The same event with our signature added, as invites and restricted joins need.
     pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
         let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);

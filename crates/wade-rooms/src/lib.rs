@@ -28,6 +28,7 @@ mod import;
 mod news;
 mod room;
 mod rooms;
+mod scratch;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -43,7 +44,7 @@ pub use self::{
     engine::{Arrival, Backfilled, Gap, Members},
     error::{Error, Result},
     import::{Import, Imported},
-    room::{JoinAnswer, Room, Telling},
+    room::{Comparison, JoinAnswer, Room, Telling},
     rooms::Rooms,
     status::{Need, Resync, Status, Want},
     view::{LogEntry, Shown, View},

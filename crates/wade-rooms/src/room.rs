@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
 use tokio::sync::watch;
 use wade_graph::{
-    Draft, Edits, Event, EventHash, EventIndex, FullState, RoomVersion, State, Verified,
+    Draft, Edits, Event, EventHash, EventIndex, FullState, RoomVersion, State, Trust, Verified,
 };
 use wade_store::rooms::ClientTransaction;
 
@@ -14,6 +14,7 @@ use crate::{
     archive::Archive,
     engine::Engine,
     news::News,
+    view::Reconciled,
     writer::{Queue, Writer},
 };
 
@@ -45,6 +46,15 @@ pub enum Telling {
     Lacks(Vec<EventHash>),
     /// As `Lacks`, but so many that the whole state is better fetched.
     LacksMany,
+}
+
+/// What came of comparing a witness's state with the one that we were told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    /// In how many slots the two differ.
+    pub differing: usize,
+    /// In how many of those the witness proved us wrong. The room is then reviewed.
+    pub corrected: usize,
 }
 
 impl Room {
@@ -179,6 +189,33 @@ impl Room {
         Ok(Telling::Told)
     }
 
+    /// Checks the state that we were told before one of [`View::anchors`] against a second
+    /// server's, and corrects ours where that proves it wrong (ruling 9).
+    pub async fn compare(
+        &self,
+        anchor: EventIndex,
+        state: Vec<EventHash>,
+        trust: Trust,
+    ) -> Result<Result<Comparison, Telling>> {
+        loop {
+            self.until(|status| status.is_steady).await;
+            let events = state.clone();
+            let Reconciled { ours, differing, edits } =
+                match self.read(move |view| view.reconcile(anchor, events, trust)).await? {
+                    Ok(reconciled) => reconciled,
+                    Err(lacking) => return Ok(Err(lacking)),
+                };
+            let corrected = edits.len();
+            let new = self.write_state(ours, edits).await?;
+            // Another comparison may have corrected it meanwhile.
+            if new == ours
+                || self.writer.call(move |engine| engine.retell(anchor, ours, new)).await?
+            {
+                return Ok(Ok(Comparison { differing, corrected }));
+            }
+        }
+    }
+
     /// Lets the room turn full without an edge whose state nobody will tell. The edge and its
     /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
     pub async fn set_aside(&self, edge: OwnedEventId) -> Result<()> {
@@ -196,15 +233,18 @@ impl Room {
         reference: State,
         events: Vec<EventHash>,
     ) -> Result<Result<State, Telling>> {
-        let mut edits = match self.read(move |view| view.edits_towards(reference, events)).await? {
-            Ok(edits) => edits.into_iter(),
-            Err(lacking) => return Ok(Err(lacking)),
-        };
-        let mut state = reference;
+        Ok(match self.read(move |view| view.edits_towards(reference, events)).await? {
+            Ok(edits) => Ok(self.write_state(reference, edits).await?),
+            Err(lacking) => Err(lacking),
+        })
+    }
+
+    async fn write_state(&self, mut state: State, edits: Edits) -> Result<State> {
+        let mut edits = edits.into_iter();
         while edits.len() > 0 {
             let some: Edits = edits.by_ref().take(ENTRIES_PER_TURN).collect();
             state = self.writer.call(move |engine| engine.edit_state(state, some)).await?;
         }
-        Ok(Ok(state))
+        Ok(state)
     }
 }

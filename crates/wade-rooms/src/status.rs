@@ -35,6 +35,9 @@ pub struct Status {
     pub pending: usize,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
+    /// False while the state may yet change without any new event: during a review of earlier
+    /// verdicts, and while a deep fork is being resolved.
+    pub is_steady: bool,
 
     /// A full state that is likely to be close to whatever a peer tells us next.
     pub(crate) reference_state: State,

@@ -5,7 +5,12 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot, watch};
 use wade_graph::Identity;
 
-use crate::{Error, Result, Status, archive::Archive, engine::Engine, news::News};
+use crate::{
+    Error, Result, Status,
+    archive::Archive,
+    engine::{Engine, Merge},
+    news::News,
+};
 
 const QUEUE_LIMIT: usize = 256;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
@@ -65,6 +70,8 @@ pub(crate) struct Writer {
     identity: Arc<Identity>,
     news: Arc<News>,
     status: watch::Sender<Status>,
+    /// For handing back what was worked out elsewhere.
+    queue: mpsc::WeakSender<Box<dyn Job>>,
 }
 
 impl Writer {
@@ -72,7 +79,8 @@ impl Writer {
         let (queue, jobs) = mpsc::channel(QUEUE_LIMIT);
         let (status, watcher) = watch::channel(engine.status());
         let (archive, identity) = (engine.archive().clone(), engine.identity().clone());
-        tokio::spawn(Arc::new(Self { archive, identity, news, status }).run(engine, jobs));
+        let writer = Self { archive, identity, news, status, queue: queue.downgrade() };
+        tokio::spawn(Arc::new(writer).run(engine, jobs));
         (Queue(queue), watcher)
     }
 
@@ -103,13 +111,24 @@ impl Writer {
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Engine> {
         let load = || Engine::load(self.archive.clone(), self.identity.clone());
         let mut engine = engine.map_or_else(load, Ok)?;
-        engine.settle_some()?;
+        engine.review_some()?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_some()?;
         let concerned = engine.commit()?;
 
         let before = self.status.send_replace(engine.status());
         self.news.report(&self.archive.id, Some(&before), &self.status.borrow(), &concerned);
+        engine.merges_to_start().into_iter().for_each(|merge| self.start(merge));
         Ok(engine)
+    }
+
+    fn start(&self, merge: Merge) {
+        let (archive, Some(queue)) = (self.archive.clone(), self.queue.upgrade()) else { return };
+        tokio::spawn(async move {
+            let (store, inputs) = (archive.store.clone(), merge.clone());
+            let resolution = store.read(move |_| inputs.work_out(&archive)).await;
+            // A failure reloads the engine, which then asks again.
+            Queue(queue).call(move |engine| engine.merged(&merge, resolution?)).await
+        });
     }
 }

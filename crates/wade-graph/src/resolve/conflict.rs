@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crate::{Edits, Entry, EventIndex, Graph, GraphMut, Prefix, Slot, State};
+use crate::{Edits, Entry, EventIndex, Graph, Prefix, Resolution, Slot, State};
 
 pub(super) struct Conflict<'a> {
     states: &'a [State],
@@ -46,11 +46,11 @@ impl<'a> Conflict<'a> {
     }
 
     /// The last step: the replayed state, with the unconflicted state laid on top.
-    pub(super) fn settle<G: GraphMut>(
+    pub(super) fn settle<G: Graph>(
         &self,
-        graph: &mut G,
+        graph: &G,
         replayed: HashMap<Slot, Entry>,
-    ) -> Result<State, G::Error> {
+    ) -> Result<Resolution, G::Error> {
         let mut edits: Edits = self.slots.keys().map(|&slot| (slot, None)).collect();
         for (slot, entry) in replayed {
             if self.unconflicted(graph, slot)?.is_none() {
@@ -62,9 +62,9 @@ impl<'a> Conflict<'a> {
             edits.len() == self.slots.len()
                 && self.slots.iter().all(|(slot, entries)| entries[input] == edits[slot])
         };
-        match (0..self.inputs()).find(wins) {
-            Some(input) => Ok(self.states[input]),
-            None => self.states[0].edited(graph, edits),
-        }
+        Ok(match (0..self.inputs()).find(wins) {
+            Some(input) => self.states[input].into(),
+            None => Resolution { base: self.states[0], edits },
+        })
     }
 }

@@ -10,14 +10,33 @@ mod replay;
 use std::collections::HashSet;
 
 use self::conflict::Conflict;
-use crate::{GraphMut, RoomVersion, State};
+use crate::{Edits, Graph, GraphMut, RoomVersion, State};
+
+/// A state that has been worked out and not yet written, so that any thread can do the work.
+#[derive(Clone, Debug)]
+pub struct Resolution {
+    pub base: State,
+    pub edits: Edits,
+}
+
+impl Resolution {
+    pub fn write<G: GraphMut>(self, graph: &mut G) -> Result<State, G::Error> {
+        self.base.edited(graph, self.edits)
+    }
+}
+
+impl From<State> for Resolution {
+    fn from(base: State) -> Self {
+        Self { base, edits: Edits::new() }
+    }
+}
 
 /// Resolves `states` into one, which is one of them whenever it has the same entries.
-pub fn resolve<G: GraphMut>(
-    graph: &mut G,
+pub fn resolve<G: Graph>(
+    graph: &G,
     version: RoomVersion,
     states: &[State],
-) -> Result<State, G::Error> {
+) -> Result<Resolution, G::Error> {
     // Oldest first, so that of several equal states everyone comes to use the same root.
     let mut sorted = states.to_vec();
     sorted.sort_unstable();
@@ -29,7 +48,7 @@ pub fn resolve<G: GraphMut>(
         }
     }
     if distinct.len() < 2 {
-        return Ok(distinct.pop().unwrap_or(State::EMPTY));
+        return Ok(distinct.pop().unwrap_or(State::EMPTY).into());
     }
 
     let conflict = Conflict::between(graph, &distinct)?;

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph, State};
-use wade_store::rooms::Footing;
+use wade_store::rooms::{Footing, LogIndex};
 
 use super::{
     judge::{Basis, World},
     ledger::Ledger,
+    merge::Merge,
 };
 use crate::Result;
 
@@ -35,19 +36,19 @@ pub(super) struct Predecessors {
 }
 
 impl Predecessors {
-    /// `is_placed` may narrow the events that count as placed in `world`.
+    /// Only what is placed in `world` before `place` counts as placed.
     pub(super) fn of(
         ledger: &mut Ledger,
         world: World,
         event: &Event,
-        is_placed: impl Fn(EventIndex) -> bool,
+        place: LogIndex,
     ) -> Result<Self> {
         let mut found = Self::default();
         let (mut unvisited, mut seen) = (event.prev_events().to_vec(), HashSet::new());
         while let Some(id) = unvisited.pop() {
             let held = ledger.find_standing(&id)?;
-            match held.filter(|(index, standing)| {
-                world.judgement(standing).is_some() && is_placed(*index)
+            match held.filter(|(_, standing)| {
+                world.judgement(standing).is_some() && standing.place.is_some_and(|its| its < place)
             }) {
                 Some((index, standing)) if seen.insert(index) => {
                     found.placed.push(index);
@@ -75,7 +76,7 @@ impl Heads {
         self.tips.keys().copied()
     }
 
-    pub(super) fn states(&self) -> Vec<State> {
+    pub(super) fn merge(&self) -> Merge {
         self.tips.values().map(|&(state, _)| state).collect()
     }
 
@@ -99,6 +100,12 @@ impl Heads {
             self.own.retain(|index| !predecessors.placed.contains(index));
             self.own.insert(event);
         }
+    }
+
+    /// The least that a new event can cite, which merges no fork.
+    pub(super) fn to_follow(&self) -> Vec<EventIndex> {
+        let own = Vec::from_iter(self.own.iter().copied());
+        if own.is_empty() { self.to_cite().into_iter().take(1).collect() } else { own }
     }
 
     /// The parents for a new event. It cites no guess: if nobody could tell us the state there,

@@ -51,6 +51,7 @@ impl Engine {
         let Some((index, body)) = self.ledger.find_copy(event.id())? else { return Ok(None) };
         if body == Body::Stripped && event.body() == Body::Intact {
             self.ledger.restore(index, Pdu::clone(event))?;
+            self.reconsider_restored(index)?;
         }
         Ok(Some(index))
     }

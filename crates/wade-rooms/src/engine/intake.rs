@@ -73,7 +73,7 @@ impl Engine {
             let Some(id) = self.pending.next_ready() else { break };
             self.advance(&id)?;
         }
-        Ok(())
+        self.refresh_current()
     }
 
     /// Takes a pending event as far as it can go, and says what it waits for.
@@ -117,22 +117,30 @@ impl Engine {
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
+        // What it cites may have been cleared since, and no index leads from there to a message.
+        if self.ledger.standing(event.index)?.unsound && self.reassess(event)? {
+            self.cascade(event.index)?;
+        }
         let (world, standing) = (self.world(), self.ledger.standing(event.index)?);
         if world.judgement(&standing).is_some() {
             self.pending.remove(event.id());
             return Ok(());
         }
-        let derived = if self.is_join_parent(event) { None } else { self.derive(world, event)? };
-        if let Some(basis) = derived {
-            self.place(event, basis, arrival)?;
+        let parents = if self.is_join_parent(event) { None } else { self.parents(world, event)? };
+        if let Some(parents) = parents {
+            let Some(state) = self.resolve_if_cheap(&parents.states)? else {
+                self.merges.request(parents.states, Some(event.id().to_owned()));
+                return Ok(());
+            };
+            if self.partial.is_none() {
+                self.forget_told(event.index)?;
+            }
+            self.place(event, parents.resolved_to(state), arrival)?;
         } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
             self.place(event, Basis::firm(state), arrival)?;
-        } else if standing.unsound
-            && !self.pending.is_awaited(event.id())
-            && arrival == Arrival::Pushed
-        {
+        } else if standing.unsound && !self.pending.is_wanted(event.id()) {
             // Anyone can send these, so they are not worth a request until something cites them.
-            self.pending.remove(event.id());
+            event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
         } else if standing.told.is_some() || self.is_edge(event) && self.may_guess() {
             self.place_by_guess(event, origin, arrival)?;
         } else if self.is_edge(event) {

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{EventId, OwnedServerName, ServerName, events::StateEventType};
+use ruma::{EventId, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
+use wade_graph::{Event, EventIndex, Graph, Pdu, State, Verified};
 use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
 
 use super::{
@@ -12,10 +12,9 @@ use super::{
     heads::{Author, Heads},
     intake::Arrival,
     judge::{Basis, World},
-    settle::Settling,
     speakers::Speakers,
 };
-use crate::{Error, Result, Resync};
+use crate::{Error, Need, Result, Resync};
 
 /// What a resident said of the members.
 #[derive(Clone, Debug)]
@@ -80,6 +79,7 @@ impl Engine {
             Members::Omitted { servers_in_room } => servers_in_room.into_iter().collect(),
         };
         self.replace_audience(listed.into_iter().chain([resident]).collect(), |_| outbox_start);
+        self.review_from(self.progress.floor);
         self.resume_resync()?;
         self.announce()
     }
@@ -89,7 +89,11 @@ impl Engine {
         let stay = self.progress.log_end.stay() + 1;
         self.progress.log_end = LogIndex::start_of(stay);
         self.progress.horizon = first.depth();
-        self.progress.state = state;
+        self.progress.floor = self.progress.log_end;
+        (self.progress.review_start, self.review) = (None, None);
+        (self.rewind, self.reviewed_until) = (None, None);
+        self.set_current(state);
+        self.anchors.clear();
         *self.heads = Heads::default();
         self.behind.clear();
         self.pending.clear();
@@ -104,7 +108,7 @@ impl Engine {
         for (&edge, origin) in &partial.guessed {
             self.pending.edges.insert(self.ledger.event(edge)?.id().to_owned(), origin.clone());
         }
-        self.settling = Some(Settling::from(LogIndex::start_of(self.progress.log_end.stay())));
+
         self.resync = Some(Resync {
             join: join.id().to_owned(),
             join_parents: join.prev_events().to_vec(),
@@ -128,42 +132,55 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn tell(&mut self, id: &EventId, state: State) -> Result<()> {
-        let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
-        self.check_create(state)?;
-        self.ledger.amend(index, |standing| standing.told = standing.told.or(Some(state)))?;
-        self.pending.stop_waiting(&self.ledger.event(index)?.pdu);
-        self.pending.look_again(id);
-        if let Some(partial) = &mut *self.partial {
-            partial.last_told = state;
-        }
-        self.close_edge(index, id);
-        Ok(())
-    }
-
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
-        let Some(index) = self.ledger.find(id)? else { return Ok(()) };
-        let is_guessed = self.partial.as_ref().is_some_and(|p| p.guessed.contains_key(&index));
+        let Some(index) = self.ledger.find(id)?.filter(|&index| self.is_guessed(index)) else {
+            return Ok(());
+        };
         // Once the join is settled, its parents are edges like any other.
-        if is_guessed && !(self.may_guess() && self.is_join_parent(&self.ledger.event(index)?.pdu))
-        {
+        if !(self.may_guess() && self.is_join_parent(&self.ledger.event(index)?.pdu)) {
             self.close_edge(index, id);
         }
         Ok(())
     }
 
+    pub(super) fn is_guessed(&self, event: EventIndex) -> bool {
+        self.partial.as_ref().is_some_and(|partial| partial.guessed.contains_key(&event))
+    }
+
     pub(super) fn close_edge(&mut self, index: EventIndex, id: &EventId) {
         self.pending.edges.remove(id);
-        if let (Some(partial), Some(settling)) = (&mut *self.partial, &mut self.settling) {
+        if let Some(partial) = &mut *self.partial {
             partial.guessed.remove(&index);
-            settling.unblock();
         }
+        self.unblock_review();
     }
 
     /// Guessing ends once the join is settled, or a stream of new edges could keep the room
     /// partial for ever.
     pub(super) fn may_guess(&self) -> bool {
-        self.settling.as_ref().is_some_and(|settling| !settling.has_begun())
+        self.partial.is_some()
+            && self.reviewed_until.is_none_or(|until| until == self.progress.floor)
+    }
+
+    /// Ends partial state, once a review has settled all but the `unsettled` events.
+    pub(super) fn turn_full(&mut self, unsettled: &[EventIndex]) -> Result<()> {
+        let Some(partial) = self.partial.take() else { return Ok(()) };
+        self.resync = None;
+        let join = self.ledger.event(partial.join)?;
+        self.pending.stop_waiting(&join);
+        for &event in unsettled {
+            if self.ledger.standing(event)?.settled.is_none() {
+                self.withdraw(event)?;
+                let held = self.held_as_received(event)?;
+                self.pending.add(held, &partial.resident, Need::Parent, Arrival::Pushed);
+            }
+        }
+
+        let at_join = self.ledger.standing(join.index)?.settled.map_or(State::EMPTY, |j| j.after);
+        self.complete_audience(at_join, partial.outbox_start)?;
+        let reviewed = self.progress.log_end.0 - self.progress.floor.0;
+        tracing::info!(room = %self.archive().id, reviewed, set_aside = unsettled.len(), "the room has full state");
+        Ok(())
     }
 
     pub(super) fn place_by_guess(
@@ -176,7 +193,10 @@ impl Engine {
         // The room cannot turn full without the join's parents, so citing them risks nothing.
         let footing = if self.is_join_parent(event) { Footing::Join } else { Footing::Guess };
         self.place(event, Basis { state: partial.guess, footing }, arrival)?;
-        if self.full_state_before(event)?.is_some() {
+        let standing = self.ledger.standing(event.index)?;
+        if standing.state_before().is_some_and(|state| !state.is_partial())
+            || self.parents(World::Settled, event)?.is_some()
+        {
             self.close_edge(event.index, event.id());
         } else if let Some(partial) = &mut *self.partial {
             partial.guessed.insert(event.index, origin.to_owned());
@@ -202,14 +222,5 @@ impl Engine {
 
     pub(super) fn precedes_join(&self, event: &Event) -> bool {
         self.is_join_parent(event) || self.partial.as_ref().is_some_and(|p| event.index < p.join)
-    }
-
-    /// A state without the room's create event is not a state of this room.
-    fn check_create(&self, state: State) -> Result<()> {
-        let create = |state: State| state.get(&self.ledger, Slot::of(StateEventType::RoomCreate));
-        match (create(state)?, create(self.progress.state)?) {
-            (Some(told), known) if known.is_none_or(|known| known == told) => Ok(()),
-            _ => Err(Error::invalid("that state lacks the room's create event")),
-        }
     }
 }

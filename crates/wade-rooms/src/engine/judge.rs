@@ -1,16 +1,12 @@
 //! Check 5, that the state before an event allows it, under partial or under full state.
 
 use wade_graph::{
-    AuthEvents, Event, EventIndex, FullState, Graph, PartialState, Pdu, RoomState, State,
-    Unauthorized, resolve,
+    AuthEvents, Event, EventIndex, FullState, PartialState, Pdu, RoomState, State, Unauthorized,
 };
-use wade_store::rooms::{Footing, Judgement, Provisional, Standing, Verdict};
+use wade_store::rooms::{Footing, Judgement, LogIndex, Provisional, Standing, Verdict};
 
-use super::{Engine, join::PartialJoin};
+use super::{Engine, join::PartialJoin, merge::Merge};
 use crate::Result;
-
-/// A wide graph merges the same few sets of states again and again.
-const RESOLUTIONS_KEPT: usize = 256;
 
 /// Which of an event's two judgements is meant. States of different worlds are never resolved
 /// together: they would conflict in every omitted member.
@@ -20,7 +16,7 @@ pub(super) enum World {
     Settled,
 }
 
-/// The state before an event, and what it rests on.
+/// A state, and what it rests on.
 #[derive(Clone, Copy)]
 pub(super) struct Basis {
     pub(super) state: State,
@@ -30,6 +26,18 @@ pub(super) struct Basis {
 impl Basis {
     pub(super) fn firm(state: State) -> Self {
         Self { state, footing: Footing::Join }
+    }
+}
+
+/// The states after an event's parents, all of which are placed.
+pub(super) struct Parents {
+    pub(super) states: Merge,
+    footing: Footing,
+}
+
+impl Parents {
+    pub(super) fn resolved_to(&self, state: State) -> Basis {
+        Basis { state, footing: self.footing }
     }
 }
 
@@ -62,8 +70,14 @@ impl World {
 }
 
 impl Engine {
-    /// Judges a held event and records the judgement.
-    pub(super) fn judge(&mut self, world: World, event: &Event, basis: Basis) -> Result<Judgement> {
+    /// Judges a held event whose row is at `place`, and records the judgement.
+    pub(super) fn judge(
+        &mut self,
+        world: World,
+        event: &Event,
+        basis: Basis,
+        place: LogIndex,
+    ) -> Result<Judgement> {
         let before = basis.state;
         let standing = self.ledger.standing(event.index)?;
         // What came with the join's answer is behind the state that we would judge it by.
@@ -78,6 +92,12 @@ impl Engine {
         } else {
             Verdict::Accepted
         };
+        if let Some((earlier, _)) = world.judgement(&standing)
+            && (earlier.before, earlier.verdict) == (before, verdict)
+        {
+            return Ok(earlier);
+        }
+
         let after = match event.entry().filter(|_| verdict == Verdict::Accepted && !is_behind) {
             Some(entry) => before.with(&mut self.ledger, entry)?,
             None => before,
@@ -90,8 +110,11 @@ impl Engine {
             }
             World::Settled => standing.settled = Some(judgement),
         })?;
-        if world == World::Settled && verdict == Verdict::Rejected && !standing.unsound {
-            self.reject_citers(event.index)?;
+        if world == World::Settled {
+            self.note_reliance(event, place)?;
+            if standing.is_rejected() != (verdict == Verdict::Rejected) {
+                self.cascade(event.index)?;
+            }
         }
         Ok(judgement)
     }
@@ -118,25 +141,8 @@ impl Engine {
         Ok(if actual.same_as(&cited) { Ok(()) } else { actual.check(self.version, pdu) })
     }
 
-    /// What cites a rejected event is rejected too, even if it was stored first.
-    fn reject_citers(&mut self, rejected: EventIndex) -> Result<()> {
-        let mut unvisited = vec![(rejected, rejected)];
-        while let Some((cited, after)) = unvisited.pop() {
-            let citers = self.ledger.citers(cited, after)?;
-            unvisited.extend(citers.last().map(|&last| (cited, last)));
-            for citer in citers {
-                let standing = self.ledger.standing(citer)?;
-                if !standing.unsound && standing.settled.is_none() {
-                    self.ledger.amend(citer, |standing| standing.unsound = true)?;
-                    unvisited.push((citer, citer));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// The state before an event, from its parents. `None` unless all are placed in `world`.
-    pub(super) fn derive(&mut self, world: World, pdu: &Pdu) -> Result<Option<Basis>> {
+    /// `None` unless all of them are placed in `world`.
+    pub(super) fn parents(&mut self, world: World, pdu: &Pdu) -> Result<Option<Parents>> {
         let (mut states, mut footing) = (Vec::new(), Footing::Join);
         for parent in pdu.prev_events() {
             let found = self.ledger.find_standing(parent)?;
@@ -146,23 +152,12 @@ impl Engine {
             states.push(placed.0.after);
             footing = footing.max(placed.1);
         }
-        Ok(Some(Basis { state: self.resolve(states)?, footing }))
+        Ok(Some(Parents { states: states.into_iter().collect(), footing }))
     }
 
-    pub(super) fn resolve(&mut self, mut states: Vec<State>) -> Result<State> {
-        states.sort_unstable();
-        states.dedup();
-        if let [state] = states[..] {
-            return Ok(state);
-        }
-        if let Some(&resolved) = self.resolutions.get(&states) {
-            return Ok(resolved);
-        }
-        let resolved = resolve(&mut self.ledger, self.version, &states)?;
-        if self.resolutions.len() == RESOLUTIONS_KEPT {
-            self.resolutions.clear();
-        }
-        self.resolutions.insert(states, resolved);
-        Ok(resolved)
+    /// The state before an event, from its parents, whatever it costs.
+    pub(super) fn derive_now(&mut self, world: World, pdu: &Pdu) -> Result<Option<Basis>> {
+        let Some(parents) = self.parents(world, pdu)? else { return Ok(None) };
+        Ok(Some(parents.resolved_to(self.resolve_now(&parents.states)?)))
     }
 }

@@ -54,7 +54,7 @@ impl Loader {
     }
 
     fn is_rooted(&mut self, event: &Event) -> Result<bool> {
-        Ok(!event.prev_events().is_empty() && self.engine.derive(World::Settled, event)?.is_some())
+        Ok(!event.prev_events().is_empty() && self.engine.parents(World::Settled, event)?.is_some())
     }
 
     fn skip_run(&mut self) -> Result<()> {
@@ -74,17 +74,21 @@ impl Loader {
 
     fn place(&mut self, event: &Event) -> Result<()> {
         let engine = &mut self.engine;
-        let derived = engine.derive(World::Settled, event)?.filter(|_| self.skipped.is_empty());
+        let derived = engine.derive_now(World::Settled, event)?.filter(|_| self.skipped.is_empty());
         let is_first = engine.progress.log_end == LogIndex::MIN;
         let basis = match derived.filter(|_| !is_first) {
             Some(basis) => basis,
             None => {
-                let so_far =
-                    engine.edit_state(engine.progress.state, std::mem::take(&mut self.skipped))?;
+                let current = if is_first {
+                    State::EMPTY
+                } else {
+                    engine.resolve_now(&engine.heads.merge())?
+                };
+                let so_far = engine.edit_state(current, std::mem::take(&mut self.skipped))?;
                 if is_first {
                     engine.begin_stay(event, so_far)?;
                 }
-                engine.progress.state = so_far;
+                engine.set_current(so_far);
                 engine.progress.horizon = engine.progress.horizon.max(event.depth());
                 *engine.heads = Heads::default();
                 engine.behind.clear();
@@ -105,7 +109,11 @@ impl Loader {
     pub(crate) fn finish(&mut self) -> Result<(State, u64)> {
         self.place_run()?;
         let engine = &mut self.engine;
-        let state = engine.progress.state;
+        let state = engine.resolve_now(&engine.heads.merge())?;
+        engine.set_current(state);
+        engine.progress.floor = engine.progress.log_end;
+        (engine.progress.review_start, engine.rewind) = (None, None);
+        engine.checkpoint_if_due(engine.progress.floor, None);
         engine.replace_audience(engine.servers_in(state)?, |_| OutboxIndex::default());
         engine.announce()?;
         engine.register();

@@ -12,7 +12,7 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
-use super::{Engine, intake::Arrival, judge::Basis};
+use super::{Engine, intake::Arrival, judge::Basis, merge::Merge};
 use crate::{Error, Result};
 
 pub(crate) fn create_event(
@@ -97,13 +97,35 @@ impl Engine {
         if draft.kind == TimelineEventType::RoomCreate {
             return Err(wade_graph::Unauthorized("a room is created only once".to_owned()).into());
         }
-        let world = self.world();
-        let (mut parents, mut states) = (Vec::new(), Vec::new());
-        for index in self.heads.to_cite() {
-            states.extend(world.judgement(&self.ledger.standing(index)?).map(|(j, _)| j.after));
-            parents.push(self.ledger.event(index)?);
+        let all = self.heads.to_cite();
+        let merge = self.merge_of(&all)?;
+        if self.resolve_if_cheap(&merge)?.is_none() && !self.chase.is_hopeless() {
+            // A deep fork is being resolved. Meanwhile our users carry on along their own side.
+            let own_side = self.build_after(&self.heads.to_follow(), draft, now);
+            if !matches!(own_side, Err(Error::Unauthorized(_))) {
+                return own_side;
+            }
         }
-        let before = self.resolve(states)?;
+        self.build_after(&all, draft, now)
+    }
+
+    fn merge_of(&mut self, parents: &[EventIndex]) -> Result<Merge> {
+        let world = self.world();
+        let standings = parents.iter().map(|&parent| self.ledger.standing(parent));
+        let standings = standings.collect::<Result<Vec<_>>>()?;
+        Ok(standings.iter().filter_map(|s| Some(world.judgement(s)?.0.after)).collect())
+    }
+
+    fn build_after(
+        &mut self,
+        parents: &[EventIndex],
+        draft: &Draft,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<Verified> {
+        let (world, merge) = (self.world(), self.merge_of(parents)?);
+        let before = self.resolve_now(&merge)?;
+        let parents = parents.iter().map(|&parent| self.ledger.event(parent));
+        let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
         let slots = draft.auth_slots(self.version)?;
         let cited = self.auth_events_in(world.knowing(source), &slots)?;
@@ -159,7 +181,7 @@ impl Engine {
             return Err(Error::PartialState);
         }
         let auth = self.held_authorizers(&event)?;
-        let Some(basis) = self.derive(world, &event)? else {
+        let Some(basis) = self.derive_now(world, &event)? else {
             return Err(Error::invalid("the event follows events that this server does not have"));
         };
         self.check_cited(&event, &auth)??;

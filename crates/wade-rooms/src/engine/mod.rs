@@ -1,9 +1,11 @@
 //! The logic of one room. It has no clock, socket or task: it is called, and then told to commit.
 //!
 //! Follow a peer's event through [`intake`], [`hold`], [`judge`] and [`place`]. Our own users'
-//! start in [`local`]. A stay begins in [`join`] and turns full in [`settle`].
+//! start in [`local`]. A stay begins in [`join`] and turns full in [`review`].
 
 mod announce;
+mod cascade;
+mod current;
 mod heads;
 mod history;
 mod hold;
@@ -13,11 +15,13 @@ mod judge;
 mod ledger;
 mod loader;
 mod local;
+mod merge;
 mod note;
 mod pending;
 mod place;
-mod settle;
+mod review;
 mod speakers;
+mod witness;
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -30,16 +34,24 @@ use wade_store::{
 };
 
 use self::{
+    current::Chase,
     heads::{Behind, Heads},
     join::PartialJoin,
     judge::World,
     ledger::Ledger,
+    merge::Merges,
     note::Note,
     pending::Pending,
-    settle::Settling,
+    review::Review,
     speakers::Speakers,
 };
-pub(crate) use self::{history::gap_note, loader::Loader, local::create_event};
+pub(crate) use self::{
+    history::gap_note,
+    loader::Loader,
+    local::create_event,
+    merge::Merge,
+    witness::{ANCHORS_NOTE, Anchors},
+};
 pub use self::{
     history::{Backfilled, Gap},
     intake::Arrival,
@@ -57,15 +69,20 @@ pub(crate) struct Engine {
     behind: Note<Behind>,
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
+    anchors: Note<Anchors>,
     gaps: HashMap<u32, Note<Gap>>,
     audience: Audience,
     pending: Pending,
 
     /// What can be worked out again after a restart.
-    settling: Option<Settling>,
+    review: Option<Review>,
+    /// Where the review must begin again, and how far it has come.
+    rewind: Option<LogIndex>,
+    reviewed_until: Option<LogIndex>,
     resync: Option<Resync>,
     speakers: Speakers,
-    resolutions: HashMap<Vec<State>, State>,
+    merges: Merges,
+    chase: Chase,
     local_members: u32,
 
     /// The last mark that was committed, and the state that memberships and audience reflect.
@@ -73,16 +90,22 @@ pub(crate) struct Engine {
     announced: RoomState,
     /// What this commit brings.
     concerned: Vec<OwnedUserId>,
+    has_withdrawn: bool,
     transactions: HashMap<ClientTransaction, EventIndex>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// The resolution of the heads' states.
+    /// See [`current`].
     state: State,
+    is_interim: bool,
     log_end: LogIndex,
     outbox_end: OutboxIndex,
     horizon: u64,
+    /// No review goes back beyond this: the start of the stay, or the end of an import.
+    floor: LogIndex,
+    /// Where the review that is under way began.
+    review_start: Option<LogIndex>,
 }
 
 impl Engine {
@@ -98,17 +121,22 @@ impl Engine {
             version: archive.version,
             heads: Note::load(&archive, "heads")?,
             behind: Note::load(&archive, "behind")?,
+            anchors: Note::load(&archive, ANCHORS_NOTE)?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
             pending: store.pending(room)?.into_iter().collect(),
-            settling: None,
+            review: None,
+            rewind: progress.review_start,
+            reviewed_until: None,
             resync: None,
             speakers: Speakers::forgotten(),
-            resolutions: HashMap::new(),
+            merges: Merges::default(),
+            chase: Chase::default(),
             local_members: state.known_on(&archive, &identity.server_name)?.joined,
             marked: marked.unwrap_or((StreamPosition::default(), mark)),
             announced: state,
             concerned: Vec::new(),
+            has_withdrawn: false,
             transactions: HashMap::new(),
             progress,
             partial,
@@ -135,7 +163,7 @@ impl Engine {
 
     /// Whether there is more to do without any new input.
     pub(crate) fn has_work(&self) -> bool {
-        self.pending.has_ready() || self.settling.as_ref().is_some_and(Settling::can_go_on)
+        self.pending.has_ready() || self.can_review() || self.needs_chase()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
@@ -145,7 +173,7 @@ impl Engine {
     /// Returns once everything is on disk, with the users whose memberships changed.
     pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
         let mark = self.mark();
-        let is_news = mark != self.marked.1;
+        let is_news = std::mem::take(&mut self.has_withdrawn) || mark != self.marked.1;
         let Ledger { archive, batch, .. } = &mut self.ledger;
         if is_news {
             batch.add_mark(archive.number, mark);
@@ -154,6 +182,7 @@ impl Engine {
         self.heads.save(archive, batch);
         self.behind.save(archive, batch);
         self.partial.save(archive, batch);
+        self.anchors.save(archive, batch);
         self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
         self.pending.save(archive.number, batch);
 
@@ -179,6 +208,7 @@ impl Engine {
             edges: self.pending.edges.clone(),
             pending: self.pending.len(),
             resync: self.resync.clone(),
+            is_steady: self.progress.review_start.is_none() && !self.progress.is_interim,
             reference_state: reference_state.unwrap_or(self.progress.state),
         }
     }

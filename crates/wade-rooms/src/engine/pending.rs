@@ -38,6 +38,7 @@ pub(super) struct Waiting {
     pub(super) origin: OwnedServerName,
     pub(super) need: Need,
     pub(super) arrival: Arrival,
+    is_wanted: bool,
     is_ready: bool,
     is_saved: bool,
 }
@@ -60,8 +61,9 @@ impl Pending {
         self.events.get(id)
     }
 
-    pub(super) fn is_awaited(&self, id: &EventId) -> bool {
-        self.waiters.contains_key(id)
+    /// Whether another event needs this pending one.
+    pub(super) fn is_wanted(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|waiting| waiting.is_wanted)
     }
 
     /// Adds an event, or improves on the copy that is waiting, and has it looked at.
@@ -77,12 +79,21 @@ impl Pending {
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
             *self.by_origin.entry(origin.to_owned()).or_default() += 1;
             let (event, origin) = (event.clone(), origin.to_owned());
-            Waiting { event, origin, need, arrival, is_ready: false, is_saved: false }
+            Waiting {
+                event,
+                origin,
+                need,
+                arrival,
+                is_wanted: false,
+                is_ready: false,
+                is_saved: false,
+            }
         });
         if event.body() == Body::Intact {
             waiting.event = event;
         }
         waiting.need = waiting.need.max(need);
+        waiting.is_wanted |= arrival == Arrival::Fetched;
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
             self.unsaved.push(id.clone());
@@ -117,8 +128,8 @@ impl Pending {
     pub(super) fn want(&mut self, awaited: &EventId, want: Want) {
         self.wait(&want.wanted_by, awaited);
         if let Some(waiting) = self.events.get_mut(awaited) {
-            if waiting.need < want.need {
-                waiting.need = want.need;
+            if waiting.need < want.need || !waiting.is_wanted {
+                (waiting.need, waiting.is_wanted) = (waiting.need.max(want.need), true);
                 self.look_again(awaited);
             }
         } else if self.wants.get(awaited).is_none_or(|known| known.need < want.need) {

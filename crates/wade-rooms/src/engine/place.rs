@@ -1,7 +1,7 @@
 //! Giving an event its place: a judgement, a row in the log, and perhaps a say in the state.
 
 use wade_graph::{Event, EventIndex};
-use wade_store::rooms::{Display, Judgement, LogRow, Verdict};
+use wade_store::rooms::{Display, Judgement, LogIndex, LogRow, Verdict};
 
 use super::{
     Engine,
@@ -19,14 +19,14 @@ impl Engine {
         basis: Basis,
         arrival: Arrival,
     ) -> Result<Judgement> {
-        let world = self.world();
-        let judgement = self.judge(world, event, basis)?;
-        let display = match judgement.verdict {
-            Verdict::Accepted if !self.soft_fails(event, judgement)? => {
-                self.display(event, arrival)
-            }
-            _ => Display::Hidden,
-        };
+        let (world, place) = (self.world(), self.progress.log_end);
+        if world == World::Settled {
+            self.checkpoint_if_due(place, None);
+        }
+        let judgement = self.judge(world, event, basis, place)?;
+        let is_shown =
+            judgement.verdict == Verdict::Accepted && !self.soft_fails(event, judgement)?;
+        let display = if is_shown { self.display(event, arrival) } else { Display::Hidden };
         if self.append(event.index, display)? == Display::Live {
             self.speakers.shown(event);
         }
@@ -34,6 +34,7 @@ impl Engine {
         self.ledger.amend(event.index, |standing| standing.presumed_past = presumed_past)?;
         if judgement.verdict == Verdict::Accepted && !presumed_past {
             self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;
+            self.update_current(event, judgement, is_shown)?;
             self.confirm(event)?;
         }
         self.pending.placed(event.id());
@@ -87,7 +88,7 @@ impl Engine {
 
     fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let world = self.world();
-        let predecessors = Predecessors::of(&mut self.ledger, world, event, |_| true)?;
+        let predecessors = Predecessors::of(&mut self.ledger, world, event, LogIndex::MAX)?;
         if !predecessors.unplaced.is_empty() {
             self.behind.extend(&predecessors.unplaced);
         }
@@ -96,7 +97,7 @@ impl Engine {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);
         }
-        self.progress.state = self.resolve(self.heads.states())?;
+
         Ok(())
     }
 

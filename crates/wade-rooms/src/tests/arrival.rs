@@ -2,7 +2,10 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
-use super::{for_seeds, random, server::Server};
+use super::{
+    for_seeds, random,
+    server::{Haste, Server},
+};
 use crate::Display;
 
 #[test]
@@ -14,17 +17,25 @@ fn any_arrival_order_gives_the_verdicts_and_state_of_whole_state_resolution() {
             random::grow(&mut model, rng, 0);
         }
         let mut server = Server::founding(store, "watcher", &model);
+        server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
         let mut order = model.order.clone();
+        order.extend(model.order.iter().filter(|_| rng.random_bool(0.3)).cloned());
         order.shuffle(rng);
-        for id in order {
-            server.push(&model, &id);
+        for (at, id) in order.iter().enumerate() {
+            // Of two copies of an event, the first is stripped.
+            if order[at + 1..].contains(id) {
+                server.push_stripped(&model, id);
+            } else {
+                server.push(&model, id);
+            }
             match rng.random_range(0..30) {
                 0 => server.restart(),
                 1 => server.fetch_all(&model),
+                2..10 => server.take_a_turn(),
                 _ => {}
             }
         }
-        server.fetch_all(&model);
+        server.resync(&model);
         server.assert_agrees(&model);
 
         let shown = server.shown(Display::Live);

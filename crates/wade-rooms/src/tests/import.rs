@@ -29,7 +29,7 @@ fn open(store: &Store, model: &Model) -> Server {
     let (room, store) = (room.unwrap(), store.clone());
     let (number, id, version) = (room.number, room.id, room.version);
     let archive = Archive { number, id, version, store, caches: Arc::default() };
-    Server { engine: Engine::load(archive, Arc::new(identity(server_name!("hub")))).unwrap() }
+    Engine::load(archive, Arc::new(identity(server_name!("hub")))).unwrap().into()
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The engine against a model of the room that keeps whole states and resolves them with ruma.
 
 mod arrival;
+mod forks;
 mod import;
 mod model;
 mod oracle;
@@ -8,6 +9,7 @@ mod partial;
 mod random;
 mod server;
 mod stories;
+mod witnesses;
 
 /// Runs `test` on `usual` seeds, or on as many as `WADE_SEEDS` says, spread over the cores.
 fn for_seeds(usual: u64, test: impl Fn(&wade_store::Store, u64) + Sync) {

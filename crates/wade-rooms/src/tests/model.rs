@@ -1,6 +1,6 @@
 //! The room as the rest of the federation has it: any graph, with the truth about each event.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, ServerName, UInt,
@@ -86,6 +86,15 @@ impl Model {
 
     pub(super) fn current(&self) -> WholeState {
         self.oracle.resolve_after(&self.heads())
+    }
+
+    /// An event's place in [`Self::order`], which reads better in a failure than its ID.
+    pub(super) fn number(&self, id: &EventId) -> usize {
+        self.order.iter().position(|other| other == id).unwrap()
+    }
+
+    pub(super) fn numbers(&self, state: &WholeState) -> BTreeSet<usize> {
+        state.values().map(|id| self.number(id)).collect()
     }
 
     /// Adds an event on top of everything.

@@ -11,7 +11,7 @@ use super::{
     for_seeds,
     model::{FOUNDER, Model, draft, member, message},
     random,
-    server::Server,
+    server::{Haste, Server},
 };
 use crate::Display;
 
@@ -26,6 +26,7 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
         let mut server = Server::new(store, "newcomer", &model);
         server.join(&model, &join);
 
+        server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
         let joined_at = model.order.len();
         let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
         for step in 0..80 {
@@ -43,6 +44,9 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
                 }
                 11 if rng.random_bool(0.3) => server.restart(),
                 _ => {}
+            }
+            if rng.random_bool(0.3) {
+                server.take_a_turn();
             }
             let new = server.shown(Display::Live).into_iter().filter(|id| !synced.contains(id));
             synced.extend(Vec::from_iter(new));
@@ -73,7 +77,7 @@ fn is_in(model: &Model, id: &OwnedEventId) -> bool {
 }
 
 /// A join that cites only some of the heads, if the room lets Ada in.
-fn ragged_join(model: &mut Model, rng: &mut StdRng) -> Option<OwnedEventId> {
+pub(super) fn ragged_join(model: &mut Model, rng: &mut StdRng) -> Option<OwnedEventId> {
     let heads = model.heads();
     let count = rng.random_range(1..=heads.len());
     let mut parents: Vec<_> = heads.sample(rng, count).cloned().collect();

@@ -37,6 +37,9 @@ pub(super) fn grow(model: &mut Model, rng: &mut StdRng, known_from: usize) -> Ow
         if model.order.iter().skip(known_from).any(|id| *id == parent.id) && rng.random_bool(0.5) {
             preferred = vec![parent.id.clone()];
         }
+    } else if rng.random_bool(0.15) {
+        // Not even an ancestor, so it may be judged only after the event that cites it.
+        preferred.extend(model.order.iter().skip(known_from).rev().take(4).cloned());
     }
     let (clock, draft) = (model.clock, any_draft(model, rng));
     model.clock = (clock + rng.random_range(0..100)).saturating_sub(70) / 10 * 10;
@@ -60,7 +63,11 @@ fn any_draft(model: &Model, rng: &mut StdRng) -> Draft {
         9..12 => {
             let mut users = json!({USERS[1]: 90, USERS[2]: 70, USERS[4]: 50});
             users[*USERS[1..].choose(rng).unwrap()] = json!([0, 50, 60].choose(rng));
-            model.levels(moderator, users)
+            let mut levels = model.levels(moderator, users);
+            // The rules read this, and a redaction strips it.
+            let notifications = json!({"room": ([50, 50, 95].choose(rng))});
+            levels.content.insert("notifications".into(), notifications.try_into().unwrap());
+            levels
         }
         12 => {
             let rule = ["public", "public", "invite"].choose(rng);

@@ -9,7 +9,7 @@ use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt, api::Direction,
     owned_server_name,
 };
-use wade_graph::{Body, Draft, EventHash, Prefix, State, Verified};
+use wade_graph::{Body, Draft, EventHash, Graph, Prefix, State, Trust, Unverified, Verified};
 use wade_store::{
     Store,
     rooms::{RoomNumber, Verdict},
@@ -19,10 +19,31 @@ use super::{
     model::{Model, identity},
     oracle::WholeState,
 };
-use crate::{Arrival, Display, LogIndex, Members, Result, View, archive::Archive, engine::Engine};
+use crate::{
+    Arrival, Display, LogIndex, Members, Result, View,
+    archive::Archive,
+    engine::{Engine, Merge},
+};
 
 pub(super) struct Server {
     pub(super) engine: Engine,
+    pub(super) haste: Haste,
+    merging: Vec<Merge>,
+    pub(super) merges_worked_out: usize,
+}
+
+/// How much background work gets done between one input and the next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Haste {
+    UntilIdle,
+    /// Only what the test asks for with [`Server::take_a_turn`].
+    OneTurn,
+}
+
+impl From<Engine> for Server {
+    fn from(engine: Engine) -> Self {
+        Self { engine, haste: Haste::UntilIdle, merging: Vec::new(), merges_worked_out: 0 }
+    }
 }
 
 impl Server {
@@ -36,7 +57,7 @@ impl Server {
             caches: Arc::default(),
         };
         let identity = Arc::new(identity(<&ServerName>::try_from(name).unwrap()));
-        Self { engine: Engine::load(archive, identity).unwrap() }
+        Engine::load(archive, identity).unwrap().into()
     }
 
     /// A server that has been there since the create event, and has nothing else yet.
@@ -63,21 +84,57 @@ impl Server {
         self.run();
     }
 
-    /// Takes turns as the writer does, until there is nothing left to do.
+    /// Ends a turn as the writer does, and takes more until there is nothing left to do.
     pub(super) fn run(&mut self) {
         loop {
             self.engine.advance_some().unwrap();
             self.engine.commit().unwrap();
-            if !self.engine.has_work() {
+            self.merging.extend(self.engine.merges_to_start());
+            let is_idle = !self.engine.has_work() && self.merging.is_empty();
+            if is_idle || self.haste == Haste::OneTurn {
                 return;
             }
-            self.engine.settle_some().unwrap();
+            self.turn();
+        }
+    }
+
+    pub(super) fn take_a_turn(&mut self) {
+        self.turn();
+        self.run();
+    }
+
+    /// Begins a turn, in which one merge comes back from the background.
+    fn turn(&mut self) {
+        self.engine.review_some().unwrap();
+        if let Some(merge) = self.merging.pop() {
+            let resolution = merge.work_out(self.engine.archive()).unwrap();
+            self.engine.merged(&merge, resolution).unwrap();
+            self.merges_worked_out += 1;
+        }
+    }
+
+    /// Compares each anchor's state with what `witness` says it is.
+    pub(super) fn compare(
+        &mut self,
+        model: &Model,
+        trust: Trust,
+        witness: impl Fn(&EventId) -> WholeState,
+    ) {
+        for anchor in self.view().anchors().unwrap() {
+            let state = witness(anchor.id());
+            self.hold(model, state.values().cloned());
+            let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
+            let found = self.view().reconcile(anchor.index, hashes, trust).unwrap().unwrap();
+            let new = self.engine.edit_state(found.ours, found.edits).unwrap();
+            assert!(self.engine.retell(anchor.index, found.ours, new).unwrap());
+            self.run();
         }
     }
 
     pub(super) fn restart(&mut self) {
         let archive = Archive { caches: Arc::default(), ..self.engine.archive().clone() };
         self.engine = Engine::load(archive, self.engine.identity().clone()).unwrap();
+        self.merging.clear();
         self.run();
     }
 
@@ -85,7 +142,13 @@ impl Server {
         self.receive(model[id].event.clone(), Arrival::Pushed);
     }
 
-    pub(super) fn receive(&mut self, event: Verified, arrival: Arrival) {
+    pub(super) fn push_stripped(&mut self, model: &Model, id: &EventId) {
+        let version = model.oracle.version;
+        let stripped = Unverified::parse(version, model[id].event.redacted(version).json());
+        self.receive(stripped.unwrap().vouch(), Arrival::Pushed);
+    }
+
+    fn receive(&mut self, event: Verified, arrival: Arrival) {
         let origin = event.sender().server_name().to_owned();
         self.engine.receive(vec![event], &origin, arrival).unwrap();
         self.run();
@@ -108,13 +171,19 @@ impl Server {
     }
 
     pub(super) fn tell(&mut self, model: &Model, id: &EventId) {
-        let state = self.make_state(model, &model[id].before);
+        self.tell_as(model, id, &model[id].before);
+    }
+
+    pub(super) fn tell_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
+        let state = self.make_state(model, state);
         self.engine.tell(id, state).unwrap();
         self.run();
     }
 
     /// Answers every want and tells the state at every edge.
     pub(super) fn resync(&mut self, model: &Model) {
+        self.haste = Haste::UntilIdle;
+        self.run();
         self.fetch_all(model);
         while let Some((edge, _)) = self.engine.status().edges.get_min() {
             self.tell(model, edge);
@@ -159,16 +228,20 @@ impl Server {
         let (view, status) = (self.view(), self.engine.status());
         for id in &model.order {
             let Some(event) = view.find(id).unwrap() else { continue };
-            let Some(settled) = view.standing(event.index).unwrap().settled else { continue };
-            assert_eq!(
-                settled.verdict == Verdict::Accepted,
-                model[id].accepted,
-                "{}",
-                event.json()
-            );
-            assert_eq!(self.whole(model, settled.after), model[id].after, "after {}", event.json());
+            let standing = view.standing(event.index).unwrap();
+            let Some(settled) = standing.settled else { continue };
+            let (number, before) = (model.number(id), self.whole(model, settled.before));
+            assert_eq!(model.numbers(&before), model.numbers(&model[id].before), "before {number}");
+            assert_eq!(settled.verdict == Verdict::Accepted, model[id].accepted, "event {number}");
         }
-        assert_eq!(status.pending, 0);
-        assert_eq!(self.whole(model, status.state.full().unwrap().0), model.current());
+        assert!(status.wants.is_empty() && status.edges.is_empty() && status.is_steady);
+        let heads = status.heads.iter().map(|&head| model.number(view.event(head).unwrap().id()));
+        assert_eq!(
+            model.numbers(&self.whole(model, status.state.full().unwrap().0)),
+            model.numbers(&model.current()),
+            "the heads are {:?} and should be {:?}",
+            Vec::from_iter(heads),
+            Vec::from_iter(model.heads().iter().map(|head| model.number(head))),
+        );
     }
 }

@@ -2,14 +2,14 @@
 
 use ruma::{OwnedEventId, server_name, user_id};
 use serde_json::json;
-use wade_graph::{Membership, RoomVersion, Slot, Unverified};
+use wade_graph::{Membership, RoomVersion, Slot};
 use wade_store::{Store, StreamPosition, rooms::OutboxIndex};
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
     server::Server,
 };
-use crate::{Arrival, Display, Error};
+use crate::{Display, Error};
 
 const ADA: &str = "@ada:newcomer";
 const MALLORY: &str = "@mallory:rogue";
@@ -251,11 +251,7 @@ fn an_intact_copy_replaces_a_stripped_one() {
     let mut story = story();
     let mut server = story.present_throughout();
     let id = story.model.add(message(FOUNDER, "hello"));
-    let stripped = story.model[&id].event.redacted(RoomVersion::V12);
-    server.receive(
-        Unverified::parse(RoomVersion::V12, stripped.json()).unwrap().vouch(),
-        Arrival::Pushed,
-    );
+    server.push_stripped(&story.model, &id);
     assert!(!server.view().holds(&id).unwrap());
 
     server.push(&story.model, &id);

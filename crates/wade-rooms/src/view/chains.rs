@@ -1,19 +1,60 @@
 //! Whole states and auth chains, for giving to peers and for taking from them.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use roaring::RoaringBitmap;
 use ruma::api::Direction;
-use wade_graph::{Edits, Entry, EventHash, EventIndex, Prefix, Slot, State};
+use wade_graph::{
+    Edits, Entry, Event, EventHash, EventIndex, Graph, Prefix, Slot, State, Trust, reconcile,
+};
 use wade_store::rooms::{Display, LogIndex};
 
-use crate::{Result, Telling, View};
+use crate::{
+    Error, Result, Telling, View,
+    engine::{ANCHORS_NOTE, Anchors},
+    scratch::Scratch,
+};
 
 const BULK: usize = 1024;
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
 
+pub(crate) struct Reconciled {
+    pub(crate) ours: State,
+    pub(crate) differing: usize,
+    /// What a witness has proved `ours` to need.
+    pub(crate) edits: Edits,
+}
+
 impl View {
+    /// The events of this stay before which the state is a peer's word. Every other state is
+    /// derived from theirs. The oldest come first and should be compared first: a lie about one
+    /// can make us reject events that the true state at a later one has.
+    pub fn anchors(&self) -> Result<Vec<Arc<Event>>> {
+        let anchors = self.archive.store.room_note::<Anchors>(self.archive.number, ANCHORS_NOTE)?;
+        let anchors = anchors.into_iter().flatten().map(|index| self.event(index));
+        let mut anchors = anchors.collect::<Result<Vec<_>>>()?;
+        anchors.sort_by_key(|anchor| anchor.depth());
+        Ok(anchors)
+    }
+
+    pub(crate) fn reconcile(
+        &self,
+        anchor: EventIndex,
+        theirs: Vec<EventHash>,
+        trust: Trust,
+    ) -> Result<Result<Reconciled, Telling>> {
+        let ours =
+            self.standing(anchor)?.told.ok_or_else(|| Error::invalid("that is no anchor"))?;
+        let towards_theirs = match self.edits_towards(ours, theirs)? {
+            Ok(edits) => edits,
+            Err(lacking) => return Ok(Err(lacking)),
+        };
+        let (differing, scratch) = (towards_theirs.len(), &mut Scratch::over(&self.archive));
+        let theirs = ours.edited(scratch, towards_theirs)?;
+        let edits = reconcile(scratch, self.version(), ours, theirs, trust)?;
+        Ok(Ok(Reconciled { ours, differing, edits }))
+    }
     /// Everything that `events` cite as auth events, directly or not, in ascending order.
     pub fn auth_chain(
         &self,

@@ -13,6 +13,7 @@ use wade_store::{
     rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
 };
 
+pub(crate) use self::chains::Reconciled;
 pub use self::redaction::Shown;
 use crate::{Error, Gap, Result, Status, archive::Archive, engine::gap_note};
 

@@ -157,6 +157,9 @@ impl Batch {
     }
 
     pub fn add_withdrawal(&mut self, room: RoomNumber, event: &EventId) {
-        self.push_at_position("INSERT INTO withdrawals VALUES (?1, ?2, ?3)", params![room, event]);
+        self.push_at_position(
+            "INSERT INTO withdrawals VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING",
+            params![room, event],
+        );
     }
 }

@@ -22,9 +22,11 @@ pub struct Standing {
     /// The judgement under partial state. It is kept beside the final one, so that the room can
     /// go on using partial states until the last provisional event is settled.
     pub provisional: Option<Provisional>,
-    /// The judgement under full state, which is final.
+    /// The judgement under full state.
     pub settled: Option<Judgement>,
     pub place: Option<LogIndex>,
+    /// The first row whose settled judgement relied on it as an auth event.
+    pub first_cited: Option<LogIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +60,7 @@ pub enum Footing {
 }
 
 impl Standing {
-    /// Whether it is rejected for good.
+    /// Whether it is rejected under full state.
     pub fn is_rejected(&self) -> bool {
         self.unsound || self.settled.is_some_and(|settled| settled.verdict == Verdict::Rejected)
     }

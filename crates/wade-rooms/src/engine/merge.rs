@@ -1,0 +1,158 @@
+//! Resolving states: at once if it is cheap, and otherwise on another thread.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use quick_cache::unsync::Cache;
+use ruma::OwnedEventId;
+use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Resolution, State, resolve};
+
+use super::{Engine, ledger::Ledger};
+use crate::{Error, Result, archive::Archive, scratch::Scratch};
+
+/// A wide graph merges the same few sets of states again and again.
+const RESOLUTIONS_KEPT: usize = 1024;
+/// How many events and nodes a resolution may read on the writer's thread: a millisecond or two.
+/// The tests' rooms are tiny, so there it is set where they take both ways.
+const READS_AT_ONCE: u32 = if cfg!(test) { 150 } else { 3000 };
+const RUNNING_AT_ONCE: usize = 2;
+
+/// States to be resolved, sorted and distinct.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Merge(Vec<State>);
+
+impl FromIterator<State> for Merge {
+    fn from_iter<I: IntoIterator<Item = State>>(states: I) -> Self {
+        let mut states = Vec::from_iter(states);
+        states.sort_unstable();
+        states.dedup();
+        Self(states)
+    }
+}
+
+impl Merge {
+    /// The work itself, for any thread. The states must have been committed.
+    pub(crate) fn work_out(&self, archive: &Archive) -> Result<Resolution> {
+        resolve(&Scratch::over(archive), archive.version, &self.0)
+    }
+}
+
+pub(super) struct Merges {
+    known: Cache<Merge, State>,
+    /// Every merge that is queued or running, with the pending events that wait for it.
+    awaited: BTreeMap<Merge, Vec<OwnedEventId>>,
+    queued: VecDeque<Merge>,
+}
+
+impl Default for Merges {
+    fn default() -> Self {
+        Self {
+            known: Cache::new(RESOLUTIONS_KEPT),
+            awaited: BTreeMap::new(),
+            queued: VecDeque::new(),
+        }
+    }
+}
+
+impl Merges {
+    /// Has `merge` worked out in the background, and `waiter` looked at again afterwards.
+    pub(super) fn request(&mut self, merge: Merge, waiter: Option<OwnedEventId>) {
+        if !self.awaited.contains_key(&merge) {
+            self.queued.push_back(merge.clone());
+        }
+        self.awaited.entry(merge).or_default().extend(waiter);
+    }
+
+    pub(super) fn known(&self, merge: &Merge) -> Option<State> {
+        if let [state] = merge.0[..] { Some(state) } else { self.known.get(merge).copied() }
+    }
+
+    /// For when an event's content has changed, and with it what resolves to what.
+    pub(super) fn forget(&mut self) {
+        self.known.clear();
+    }
+}
+
+impl Engine {
+    /// `None` if it would hold up the room.
+    pub(super) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
+        let known = self.merges.known(merge);
+        if known.is_some() || self.merges.awaited.contains_key(merge) {
+            return Ok(known);
+        }
+        let metered = Metered { ledger: &self.ledger, reads_left: Cell::new(READS_AT_ONCE) };
+        match resolve(&metered, self.version, &merge.0) {
+            Ok(resolution) => self.remember(merge, resolution).map(Some),
+            Err(Stop::Exhausted) => Ok(None),
+            Err(Stop::Failed(error)) => Err(error),
+        }
+    }
+
+    pub(super) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
+        match self.merges.known(merge) {
+            Some(state) => Ok(state),
+            None => self.remember(merge, resolve(&self.ledger, self.version, &merge.0)?),
+        }
+    }
+
+    /// The merges to [work out](Merge::work_out) now. Call it after a commit.
+    pub(crate) fn merges_to_start(&mut self) -> Vec<Merge> {
+        let Merges { awaited, queued, .. } = &mut self.merges;
+        let free = RUNNING_AT_ONCE.saturating_sub(awaited.len() - queued.len());
+        queued.drain(..free.min(queued.len())).collect()
+    }
+
+    pub(crate) fn merged(&mut self, merge: &Merge, resolution: Resolution) -> Result<()> {
+        let state = self.remember(merge, resolution)?;
+        // After a reload, it may have been queued anew while it ran.
+        self.merges.queued.retain(|queued| queued != merge);
+        for waiter in self.merges.awaited.remove(merge).into_iter().flatten() {
+            self.pending.look_again(&waiter);
+        }
+        self.unblock_review();
+        self.catch_up_current(merge, state)
+    }
+
+    fn remember(&mut self, merge: &Merge, resolution: Resolution) -> Result<State> {
+        let state = resolution.write(&mut self.ledger)?;
+        self.merges.known.insert(merge.clone(), state);
+        Ok(state)
+    }
+}
+
+/// Counting reads catches every way of being expensive: wide conflicts and long chains alike.
+struct Metered<'a> {
+    ledger: &'a Ledger,
+    reads_left: Cell<u32>,
+}
+
+enum Stop {
+    Exhausted,
+    Failed(Error),
+}
+
+impl Metered<'_> {
+    fn read<T>(&self, read: impl FnOnce(&Ledger) -> Result<T>) -> Result<T, Stop> {
+        self.reads_left.set(self.reads_left.get().checked_sub(1).ok_or(Stop::Exhausted)?);
+        read(self.ledger).map_err(Stop::Failed)
+    }
+}
+
+impl Graph for Metered<'_> {
+    type Error = Stop;
+
+    fn event(&self, index: EventIndex) -> Result<Arc<Event>, Stop> {
+        self.read(|ledger| ledger.event(index))
+    }
+
+    fn node(&self, id: NodeId) -> Result<Arc<Node>, Stop> {
+        self.read(|ledger| ledger.node(id))
+    }
+
+    fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Stop> {
+        self.read(|ledger| ledger.citers(cited, after))
+    }
+}

@@ -1,0 +1,69 @@
+//! The states that peers tell us, and putting them right when another peer proves them wrong.
+
+use std::collections::BTreeSet;
+
+use ruma::{EventId, events::StateEventType};
+use wade_graph::{EventIndex, Graph, Slot, State};
+use wade_store::rooms::LogIndex;
+
+use super::Engine;
+use crate::{Error, Result};
+
+pub(crate) const ANCHORS_NOTE: &str = "anchors";
+
+/// The events of this stay whose state is a peer's word. All else is derived from them.
+pub(crate) type Anchors = BTreeSet<EventIndex>;
+
+impl Engine {
+    pub(crate) fn tell(&mut self, id: &EventId, state: State) -> Result<()> {
+        let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
+        self.check_create(state)?;
+        let standing = self.ledger.standing(index)?;
+        // What we have worked out ourselves, or been told before, changes only by `retell`.
+        if standing.told.is_none() && standing.settled.is_none() {
+            self.ledger.amend(index, |standing| standing.told = Some(state))?;
+            self.anchors.insert(index);
+        }
+        self.pending.stop_waiting(&self.ledger.event(index)?.pdu);
+        self.pending.look_again(id);
+        if let Some(partial) = &mut *self.partial {
+            partial.last_told = state;
+        }
+        self.close_edge(index, id);
+        Ok(())
+    }
+
+    /// Replaces the state that we were told, unless it is no longer `old`.
+    pub(crate) fn retell(&mut self, anchor: EventIndex, old: State, new: State) -> Result<bool> {
+        let standing = self.ledger.standing(anchor)?;
+        if standing.told != Some(old) {
+            return Ok(false);
+        }
+        self.check_create(new)?;
+        self.ledger.amend(anchor, |standing| standing.told = Some(new))?;
+        if standing.settled.is_some() {
+            // A parent of the join counts from the join's row, which is before its own.
+            let is_old = self.ledger.event(anchor)?.depth() < self.progress.horizon;
+            self.review_from(standing.place.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
+        }
+        Ok(true)
+    }
+
+    /// Drops a peer's word where the event's parents have turned up after all.
+    pub(super) fn forget_told(&mut self, event: EventIndex) -> Result<()> {
+        if self.anchors.contains(&event) {
+            self.anchors.remove(&event);
+            self.ledger.amend(event, |standing| standing.told = None)?;
+        }
+        Ok(())
+    }
+
+    /// A state without the room's create event is not a state of this room.
+    pub(super) fn check_create(&self, state: State) -> Result<()> {
+        let create = |state: State| state.get(&self.ledger, Slot::of(StateEventType::RoomCreate));
+        match (create(state)?, create(self.progress.state)?) {
+            (Some(told), known) if known.is_none_or(|known| known == told) => Ok(()),
+            _ => Err(Error::invalid("that state lacks the room's create event")),
+        }
+    }
+}
