@@ -29,7 +29,7 @@ impl Token {
             Self::Place(log_end) => {
                 let next = view.log(log_end..LogIndex::MAX, Direction::Forward, Display::Hidden, 1);
                 let state = next?.pop().map_or(view.status().state, |entry| entry.state);
-                Ok(Some(Mark { log_end, state }))
+                Ok(Some(Mark { log_end, state, withdrawals: 0 }))
             }
         }
     }

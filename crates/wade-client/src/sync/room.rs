@@ -118,7 +118,7 @@ pub(super) fn left(
         state = StateUpdate::of(&window, &timeline, [], &mut GivenInRoom::default())?;
     } else {
         // An invite or a knock has ended, or a ban has followed a leave.
-        let end = Mark { log_end: seen, state: view.status().state };
+        let end = Mark { log_end: seen, state: view.status().state, withdrawals: 0 };
         window = Window { ask, viewer, start, end };
         (timeline, state) = (Timeline::empty(seen), StateUpdate::default());
     }

@@ -88,6 +88,10 @@ impl Engine {
             self.ledger.amend(event.index, |standing| standing.unsound = true)?;
         }
         self.pending.held(event.id());
+        // The join is not pending, so it would not notice that its parent came as an outlier.
+        if self.is_join_parent(&event) {
+            self.want_join_parents()?;
+        }
         Ok(event)
     }
 

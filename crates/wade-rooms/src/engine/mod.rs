@@ -90,7 +90,7 @@ pub(crate) struct Engine {
     announced: RoomState,
     /// What this commit brings.
     concerned: Vec<OwnedUserId>,
-    has_withdrawn: bool,
+
     transactions: HashMap<ClientTransaction, EventIndex>,
 }
 
@@ -100,6 +100,7 @@ struct Progress {
     state: State,
     is_interim: bool,
     log_end: LogIndex,
+    withdrawals: u64,
     outbox_end: OutboxIndex,
     horizon: u64,
     /// No review goes back beyond this: the start of the stay, or the end of an import.
@@ -115,7 +116,7 @@ impl Engine {
         let progress: Note<Progress> = Note::load(&archive, "progress")?;
         let partial: Note<Option<PartialJoin>> = Note::load(&archive, "partial join")?;
         let state = World::of(&partial).knowing(progress.state);
-        let mark = Mark { log_end: progress.log_end, state };
+        let mark = Mark { log_end: progress.log_end, state, withdrawals: progress.withdrawals };
         let marked = store.mark(room, StreamPosition(u64::MAX))?;
         let mut engine = Self {
             version: archive.version,
@@ -136,7 +137,7 @@ impl Engine {
             marked: marked.unwrap_or((StreamPosition::default(), mark)),
             announced: state,
             concerned: Vec::new(),
-            has_withdrawn: false,
+
             transactions: HashMap::new(),
             progress,
             partial,
@@ -173,7 +174,7 @@ impl Engine {
     /// Returns once everything is on disk, with the users whose memberships changed.
     pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
         let mark = self.mark();
-        let is_news = std::mem::take(&mut self.has_withdrawn) || mark != self.marked.1;
+        let is_news = mark != self.marked.1;
         let Ledger { archive, batch, .. } = &mut self.ledger;
         if is_news {
             batch.add_mark(archive.number, mark);
@@ -223,7 +224,8 @@ impl Engine {
     }
 
     fn mark(&self) -> Mark {
-        Mark { log_end: self.progress.log_end, state: self.state() }
+        let Progress { log_end, withdrawals, .. } = *self.progress;
+        Mark { log_end, state: self.state(), withdrawals }
     }
 
     fn local_prefix(&self) -> Prefix {

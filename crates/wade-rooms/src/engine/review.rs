@@ -211,7 +211,7 @@ impl Engine {
             self.ledger.set_log_row(LogRow { display: Display::Hidden, ..row });
             let (room, event) = (self.archive().number, self.ledger.event(event)?);
             self.ledger.batch.add_withdrawal(room, event.id());
-            self.has_withdrawn = true;
+            self.progress.withdrawals += 1;
         }
         Ok(())
     }

@@ -321,3 +321,14 @@ fn a_rejected_event_cannot_make_a_head_of_something_long_past() {
     assert_eq!(server.engine.status().heads.len(), 1);
     server.assert_agrees(&story.model);
 }
+
+#[test]
+fn a_parent_of_the_join_that_arrives_as_an_outlier_still_becomes_an_edge() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+
+    server.hold(&story.model, [parent.clone()]);
+
+    assert!(server.engine.status().edges.contains_key(&parent));
+}

@@ -83,6 +83,8 @@ pub struct Mark {
     /// Just past the last row of the log.
     pub log_end: LogIndex,
     pub state: RoomState,
+    /// How many events have been withdrawn so far, which can change when nothing else does.
+    pub withdrawals: u64,
 }
 
 impl Store {
