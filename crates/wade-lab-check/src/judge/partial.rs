@@ -151,7 +151,15 @@ fn judge_stay(
     let refused = probes().filter(admitted).map(|probe| probe.sent).find(|&at| at > full);
     let flagged = changes(streams, server, Completeness::Partial)
         .find(|&at| stay.spans(at) && at > full + IN_FLIGHT);
-    if let Some(at) = refused.or(flagged) {
+    // One client's syncs come in order, so between them no allowance is needed.
+    let ours = || streams.iter().filter(|it| it.client.server == server);
+    let reflagged = (ours().flat_map(|stream| stream.flags.changes.windows(2)))
+.find(|pair| matches!(pair, [(at, Completeness::Full), (then, Completeness::Partial)] if stay.spans(*at) && stay.spans(*then)))
+.map(|pair| pair[1].0);
+    let forgotten = case.outages.disk_destroyed(server, full, full).unwrap_or(Time::NEVER);
+    if let Some(at) =
+        [refused, flagged, reflagged].into_iter().flatten().min().filter(|&at| at < forgotten)
+    {
         findings.violation(
             Partial,
             format!(
@@ -161,9 +169,7 @@ fn judge_stay(
     }
 
     let mut possible = None;
-    for Stream { client, flags, following, .. } in
-        streams.iter().filter(|it| it.client.server == server)
-    {
+    for Stream { client, flags, following, .. } in ours() {
         let user = &client.user;
         let mut counts = flags.counts.iter().filter(|&&(at, _)| stay.spans(at));
         let mut impossible = |count| {

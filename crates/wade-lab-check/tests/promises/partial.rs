@@ -125,3 +125,11 @@ fn a_member_forbidden_to_send_for_being_unknown_is_caught() {
     story.sends.last_mut().unwrap().user = "@user7:crowd".into();
     story.assert_breaks(Partial, "a member throughout, was forbidden to send");
 }
+
+#[test]
+fn a_first_sync_that_lacks_the_flag_of_the_next_is_caught() {
+    let mut story = Story::honest();
+    story.sync(NEWCOMER, "join").1.partial = None;
+    story.probes.remove(0);
+    story.assert_breaks(Partial, "but called it partial at 2.350 s");
+}
