@@ -235,14 +235,6 @@ impl Scenario {
         Ok(())
     }
 
-    /// Changes the number of stand-ins, and their traffic with it.
-    pub(crate) fn scale_to(&mut self, servers: usize) {
-        let factor = servers as f64 / self.room.servers as f64;
-        self.room.servers = servers;
-        self.load.stand_in_messages *= factor;
-        self.load.stand_in_churn *= factor;
-    }
-
     pub(crate) fn joiners(&self) -> usize {
         self.joins.iter().map(|wave| wave.joiners).sum()
     }

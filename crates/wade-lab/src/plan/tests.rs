@@ -41,7 +41,7 @@ fn the_seed_alone_decides_what_happens() {
 #[test]
 fn a_storm_comes_in_clumps_within_a_minute_through_both_residents() {
     let mut storm = scenario("storm");
-    storm.scale_to(60);
+    storm.room.servers = 60;
     let Plan { joins, cast, scenario, .. } = plan(storm, 1);
 
     let mut times: Vec<_> = joins.iter().map(|join| join.at - scenario.joins[0].at).collect();

@@ -66,6 +66,14 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     Ok(lab.recorder.finish()?)
 }
 
+/// Plays the scenario for its timings alone. Without an audit, its history cannot be judged.
+pub(crate) async fn rehearse(lab: &Arc<Lab>, machines: &mut Machines) -> Result<()> {
+    let senders = stages::load(lab, machines).await?;
+    stages::settle(lab, machines, senders).await?;
+    lab.observers.dismiss_all();
+    Ok(lab.recorder.finish()?)
+}
+
 impl Lab {
     /// What is true of the whole run is recorded by its leader alone.
     fn leads(&self) -> bool {
