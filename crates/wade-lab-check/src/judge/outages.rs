@@ -33,25 +33,21 @@ impl Outages {
         })
     }
 
-    /// When the last outage between two servers ended, of those that touch `from..=until`.
-    pub(crate) fn ended(&self, one: &str, other: &str, from: Time, until: Time) -> Option<Time> {
-        let touching =
-            self.between(one, other).filter(|&(start, end)| start <= until && end > from);
-        touching.map(|(_, end)| end).max()
-    }
-
     pub(super) fn connected(&self, one: &str, other: &str, from: Time, until: Time) -> bool {
-        self.ended(one, other, from, until).is_none()
+        self.between(one, other).all(|(start, end)| until < start || end <= from)
     }
 
     /// For how much of `from..until` a server was connected to at least one of `peers`.
-    pub(super) fn connectivity(
+    pub(crate) fn connectivity(
         &self,
         server: &str,
         peers: &[&str],
         from: Time,
         until: Time,
     ) -> Duration {
+        if peers.iter().any(|peer| self.connected(server, peer, from, until)) {
+            return until.since(from);
+        }
         let spans = peers.iter().flat_map(|peer| self.between(server, peer));
         let mut changes: Vec<Time> =
             spans.flat_map(<[Time; 2]>::from).chain([from, until]).collect();

@@ -11,11 +11,11 @@ use crate::{
     oracle::Ix,
 };
 
-/// How one message spread.
+/// How one message spread. A server's clock stops while it is out of the sender's reach, and no longer.
 pub(super) struct Journey {
     pub due: Time,
-    /// Until the last reachable server showed it.
-    pub visible: Option<Duration>,
+    /// Until the last server showed it.
+    pub visible: Duration,
     /// The longest that a server went without showing it while it could have had it.
     pub stall: Duration,
 }
@@ -41,10 +41,8 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
 
     let (source, since) = made.source();
     let waits = real.chain(stand_ins).map(|(server, shown)| {
-        match case.outages.ended(server, source, made.due, shown) {
-            None => (Some(shown.since(made.due)), shown.since(since)),
-            Some(outage) => (None, shown.since(since.max(outage))),
-        }
+        let wait = |from| case.outages.connectivity(server, &[source], from, shown);
+        (wait(made.due), wait(since))
     });
     let (visible, stall) = waits.reduce(|one, other| (one.0.max(other.0), one.1.max(other.1)))?;
     Some(Journey { due: made.due, visible, stall })

@@ -107,7 +107,7 @@ impl<'h> Measurements<'h> {
             full_state: joined.map(|it| it.full.unwrap_or(case.end).since(it.join.due)).collect(),
             send: sends.iter().flatten().copied().collect(),
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
-            visible: journeys.iter().filter_map(|journey| journey.visible).collect(),
+            visible: journeys.iter().map(|journey| journey.visible).collect(),
             failover: latency::failovers(case).collect(),
             arrivals,
             journeys,
@@ -190,7 +190,7 @@ impl Report {
             figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),
             figure("Peak uplink", self.peak_uplink_mbit, "Mbit/s", "worst server, over 10 s"),
-            figure("Resident upload", self.resident_upload_mb, "MB", "busiest resident in a storm"),
+            figure("Resident upload", self.resident_upload_mb, "MB", "by the busier resident"),
         ];
         headlines.into_iter().flatten().collect()
     }

@@ -69,12 +69,14 @@ pub(crate) fn page(case: &Case, report: &Report, measured: &Measurements) -> Str
 fn headline(report: &Report) -> (&'static str, String) {
     let that_are =
         |verdict| Promise::ALL.into_iter().filter(move |&it| report.verdict(it) == verdict);
-    match (report.outcome, that_are("broken").count(), that_are("kept").count()) {
-        (Outcome::Violated, 1, _) => ("broken", "One promise was broken".into()),
+    let words =
+        |verdict| ["No", "One", "Two", "Three", "Four", "All five"][that_are(verdict).count()];
+    match (report.outcome, words("broken"), words("kept")) {
+        (Outcome::Violated, "One", _) => ("broken", "One promise was broken".into()),
         (Outcome::Violated, broken, _) => ("broken", format!("{broken} promises were broken")),
         (Outcome::Inconclusive, ..) => ("doubtful", "This run proves too little".into()),
-        (Outcome::Kept, _, 5) => ("kept", "All five promises held".into()),
-        (Outcome::Kept, _, kept) => ("kept", format!("The {kept} promises that were tried held")),
+        (Outcome::Kept, _, "All five") => ("kept", "All five promises held".into()),
+        (Outcome::Kept, _, kept) => ("kept", format!("{kept} promises were tried, and held")),
     }
 }
 

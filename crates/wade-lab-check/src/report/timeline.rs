@@ -73,9 +73,12 @@ impl Axis {
 }
 
 pub(super) fn timeline(case: &Case, measured: &Measurements) -> Option<Markup> {
-    let (start, end) = Some((case.start, case.end)).filter(|(start, end)| start < end)?;
+    let settle = case.history.start_of(Stage::Settle);
+    // A long wait for stragglers must not squeeze the load into a corner.
+    let end = settle.map_or(case.end, |at| case.end.min(at + at.since(case.start) / 8));
+    let (start, end) = Some((case.start, end)).filter(|(start, end)| start < end)?;
     let column = Duration::from_secs(end.since(start).as_secs() / COLUMNS + 1);
-    let axis = Axis { start, end, settle: case.history.start_of(Stage::Settle), column };
+    let axis = Axis { start, end, settle, column };
     let lanes = [traffic(&axis, case), latency(&axis, measured), joins(&axis, measured)];
     Some(html! {
         div.card.timeline {
@@ -120,7 +123,7 @@ fn latency(axis: &Axis, measured: &Measurements) -> Option<Markup> {
     let y = |duration| (1.0 - scale.place(duration)) * HEIGHT;
     let mut columns: BTreeMap<Time, Vec<Duration>> = BTreeMap::new();
     for journey in &measured.journeys {
-        columns.entry(axis.column_of(journey.due)).or_default().extend(journey.visible);
+        columns.entry(axis.column_of(journey.due)).or_default().push(journey.visible);
     }
     let columns = columns.into_iter().filter_map(|(at, samples)| {
         let samples = Samples::from_iter(samples);

@@ -46,12 +46,12 @@ fn a_stall_that_ends_in_a_gap_still_counts() {
 }
 
 #[test]
-fn a_stall_counts_only_from_the_end_of_an_outage() {
+fn an_outage_is_taken_out_of_a_wait_but_does_not_hide_it() {
     let mut story = Story::honest();
     story.sync(HUB, "second").0 = ms(8500);
-    story.fault(FaultKind::Pause, "hub", 2600, 8000);
+    story.fault(FaultKind::Pause, "hub", 4000, 8000);
     let report = story.judge();
-    assert_eq!((report.stall_ms, report.visible_ms.unwrap().max), (Some(500.0), 80.0));
+    assert_eq!((report.stall_ms, report.visible_ms.unwrap().max), (Some(1790.0), 1800.0));
 }
 
 #[test]
