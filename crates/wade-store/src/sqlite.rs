@@ -27,7 +27,8 @@ const READER_SETTINGS: &str = "
     PRAGMA cache_size = -1024;";
 
 pub struct Sqlite {
-    path: PathBuf,
+    /// `None` in memory, where the writer reads as well.
+    path: Option<PathBuf>,
     writer: Mutex<Connection>,
     /// The readers not in use. `None` is one that has not been needed yet.
     readers: Mutex<Vec<Option<Connection>>>,
@@ -37,14 +38,20 @@ pub struct Sqlite {
 impl Sqlite {
     pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
-            path: path.to_owned(),
+            path: Some(path.to_owned()),
             writer: Mutex::new(connect(path, WRITER_SETTINGS)?),
             readers: Mutex::new((0..MAX_READERS).map(|_| None).collect()),
             reader_returned: Condvar::new(),
         })
     }
 
+    /// A database that lasts as long as this value, for simulations.
+    pub fn in_memory() -> Result<Self> {
+        Ok(Self { path: None, ..Self::open(Path::new(":memory:"))? })
+    }
+
     fn with_reader<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+        let Some(path) = &self.path else { return read(&self.writer.lock()) };
         let mut idle = self.readers.lock();
         self.reader_returned.wait_while(&mut idle, |idle| idle.is_empty());
         let mut reader = idle.pop().flatten();
@@ -52,7 +59,7 @@ impl Sqlite {
 
         let outcome = match &reader {
             Some(reader) => read(reader),
-            None => connect(&self.path, READER_SETTINGS).and_then(|new| read(reader.insert(new))),
+            None => connect(path, READER_SETTINGS).and_then(|new| read(reader.insert(new))),
         };
         self.readers.lock().push(reader);
         self.reader_returned.notify_one();

@@ -1,20 +1,21 @@
 //! `converge`: the state is a function of the events held.
 
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rand::{RngExt, seq::SliceRandom};
 
 use super::{
-    for_seeds, random,
+    cases::for_seeds,
+    random,
     server::{Haste, Server},
 };
 use crate::Display;
 
 #[test]
 fn any_arrival_order_gives_the_verdicts_and_state_of_whole_state_resolution() {
-    for_seeds(300, |store, seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut model = random::room(rng, seed);
-        for _ in 0..40 {
-            random::grow(&mut model, rng, 0);
+    for_seeds(1500, |case| {
+        let (store, rng) = (&case.store, &mut case.rng());
+        let mut model = random::room(case);
+        for mut rng in case.steps(40) {
+            random::grow(&mut model, &mut rng, 0);
         }
         let mut server = Server::founding(store, "watcher", &model);
         server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];

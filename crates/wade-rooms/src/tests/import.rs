@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use rand::{SeedableRng, rngs::StdRng};
 use ruma::{OwnedEventId, server_name, user_id};
 use wade_graph::{Membership, RoomVersion};
 use wade_store::Store;
 
 use super::{
-    for_seeds,
+    cases::for_seeds,
     model::{FOUNDER, Model, identity, member, message, topic},
     random,
     server::Server,
@@ -34,10 +33,10 @@ fn open(store: &Store, model: &Model) -> Server {
 
 #[test]
 fn a_whole_graph_is_imported_as_if_it_had_been_received() {
-    for_seeds(60, |store, seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut model = random::room(rng, seed);
-        (0..30).for_each(|_| drop(random::grow(&mut model, rng, 0)));
+    for_seeds(200, |case| {
+        let store = &case.store;
+        let mut model = random::room(case);
+        case.steps(30).for_each(|mut rng| drop(random::grow(&mut model, &mut rng, 0)));
 
         let imported = import(store, lines(&model, |_| true)).unwrap();
 

@@ -8,7 +8,10 @@ use ruma::{
 use serde_json::{Value, json};
 use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Verified};
 
-use super::oracle::{Judged, Oracle, WholeState};
+use super::{
+    cases,
+    oracle::{Judged, Oracle, WholeState},
+};
 
 pub(super) const FOUNDER: &str = "@founder:hub";
 
@@ -150,5 +153,24 @@ impl<Id: std::borrow::Borrow<EventId> + ?Sized> std::ops::Index<&Id> for Model {
 
     fn index(&self, id: &Id) -> &Judged {
         &self.oracle.events[id.borrow()]
+    }
+}
+
+/// A failed test leaves the graph on which it failed.
+impl Drop for Model {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        let numbers = |ids: &[OwnedEventId]| Vec::from_iter(ids.iter().map(|id| self.number(id)));
+        let lines = self.order.iter().enumerate().map(|(number, id)| {
+            let Judged { event, accepted, .. } = &self[id];
+            let (parents, auth) = (numbers(event.prev_events()), numbers(event.auth_events()));
+            let (sender, kind, key) = (event.sender(), event.kind(), event.state_key());
+            let (time, content) = (event.origin_server_ts().0, event.content());
+            let verdict = if *accepted { "" } else { " REJECTED" };
+            format!("{number}: after {parents:?} citing {auth:?} at {time} {sender} {kind} {key:?} {content}{verdict}\n")
+        });
+        cases::LAST_FAILED_GRAPH.set(lines.collect());
     }
 }

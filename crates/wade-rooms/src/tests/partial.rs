@@ -2,13 +2,13 @@
 
 use std::collections::HashSet;
 
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_store::StreamPosition;
 
 use super::{
-    for_seeds,
+    cases::for_seeds,
     model::{FOUNDER, Model, draft, member, message},
     random,
     server::{Haste, Server},
@@ -19,9 +19,9 @@ const ADA: &str = "@ada:newcomer";
 
 #[test]
 fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
-    for_seeds(300, |store, seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut model = random::room(rng, seed);
+    for_seeds(1500, |case| {
+        let (store, rng) = (&case.store, &mut case.rng());
+        let mut model = random::room(case);
         let Some(join) = ragged_join(&mut model, rng) else { return };
         let mut server = Server::new(store, "newcomer", &model);
         server.join(&model, &join);
@@ -29,7 +29,8 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
         server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
         let joined_at = model.order.len();
         let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
-        for step in 0..80 {
+        for (step, mut rng) in case.steps(80).enumerate() {
+            let rng = &mut rng;
             let status = server.engine.status();
             match rng.random_range(0..12) {
                 0..5 => in_flight.push(random::grow(&mut model, rng, joined_at)),

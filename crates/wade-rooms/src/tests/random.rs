@@ -5,19 +5,23 @@ use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::{Draft, RoomVersion};
 
-use super::model::{FOUNDER, Model, draft, member, message, topic};
+use super::{
+    cases::Case,
+    model::{FOUNDER, Model, draft, member, message, topic},
+};
 
 const USERS: [&str; 7] =
     [FOUNDER, "@ann:hub", "@bea:north", "@cal:north", "@dov:south", "@eli:east", "@fay:west"];
 
-pub(super) fn room(rng: &mut StdRng, seed: u64) -> Model {
+pub(super) fn room(case: &Case) -> Model {
+    let seed = case.seed;
     let mut model = Model::new(RoomVersion::ALL[seed as usize % 3], seed);
     for user in &USERS[1..5] {
         model.add(member(user, user, "join"));
     }
     model.add(model.levels(FOUNDER, json!({USERS[1]: 90, USERS[2]: 70, USERS[4]: 50})));
-    for _ in 0..rng.random_range(0..25) {
-        grow(&mut model, rng, usize::MAX);
+    for mut rng in case.steps(case.rng().random_range(0..25)) {
+        grow(&mut model, &mut rng, usize::MAX);
     }
     model
 }

@@ -7,7 +7,7 @@ use wade_graph::{RoomVersion, Trust};
 use wade_store::{Store, StreamPosition};
 
 use super::{
-    for_seeds,
+    cases::for_seeds,
     model::{FOUNDER, Model, draft, member, message, topic},
     oracle::{WholeState, key_of},
     partial::ragged_join,
@@ -36,19 +36,20 @@ fn falsified(model: &Model, id: &EventId, seed: u64) -> WholeState {
 
 #[test]
 fn whichever_of_resident_and_witness_omits_or_is_stale_the_room_ends_right() {
-    for_seeds(200, |store, seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut model = random::room(rng, seed);
+    for_seeds(1500, |case| {
+        let (store, rng) = (&case.store, &mut case.rng());
+        let mut model = random::room(case);
         let Some(join) = ragged_join(&mut model, rng) else { return };
         let mut server = Server::new(store, "newcomer", &model);
         server.join(&model, &join);
         let joined_at = model.order.len();
-        let mut later: Vec<_> = (0..30).map(|_| random::grow(&mut model, rng, joined_at)).collect();
+        let mut later: Vec<_> =
+            case.steps(30).map(|mut rng| random::grow(&mut model, &mut rng, joined_at)).collect();
         later.push(model.add(message(FOUNDER, "the end")));
 
         let resident_lies = rng.random_bool(0.7);
         let word = |lies, id: &EventId| {
-            if lies { falsified(&model, id, seed) } else { model[id].before.clone() }
+            if lies { falsified(&model, id, case.seed) } else { model[id].before.clone() }
         };
         for id in &later {
             server.push(&model, id);
