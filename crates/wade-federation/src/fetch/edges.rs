@@ -232,15 +232,19 @@ impl Inquiry {
     ) -> Option<OwnedServerName> {
         let is_alone = sources.members().iter().all(|server| *server == self.origin);
         let is_last_resort = is_alone || self.failures >= ROUND && self.deniers.is_empty();
-        let mut untried = |tried: &[OwnedServerName]| {
+        // A resident that has failed waits for the next round, or each of a wide graph's edges
+        // would sit out the same time-out in turn.
+        let if_in_favour = resident.filter(|resident| sources.favourites().contains(resident));
+        let mut untried = |resident: Option<&OwnedServerName>, tried: &[OwnedServerName]| {
             let mut first = resident.into_iter().chain(is_last_resort.then_some(&self.origin));
             let first = first.find(|server| !tried.contains(server)).cloned();
             first.or_else(|| sources.find(|s| *s != self.origin && !tried.contains(s)))
         };
-        let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
+        let in_this_round =
+            (self.tried.len() < ROUND).then(|| untried(if_in_favour, &self.tried)).flatten();
         in_this_round.or_else(|| {
             self.tried.clear();
-            untried(&[])
+            untried(resident, &[])
         })
     }
 

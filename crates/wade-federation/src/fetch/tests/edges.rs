@@ -94,6 +94,18 @@ fn a_resync_goes_round_every_server_and_never_gives_up() {
 }
 
 #[test]
+fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.edge("other", "origin");
+    story.now += PARENTS_MAY_COME;
+
+    let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
+
+    assert_eq!(effects, [ask("other", "via")]);
+}
+
+#[test]
 fn when_the_joins_parent_never_comes_the_join_itself_is_asked_about() {
     let mut story = Story::just_joined();
     let began = story.now;
