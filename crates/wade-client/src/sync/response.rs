@@ -72,24 +72,31 @@ pub(super) enum TimelineEvent {
     Outside(Value),
 }
 
+/// These must not be struct variants, which `flatten` would copy into memory whole.
 #[derive(Serialize)]
 pub(super) enum StateSection {
     #[serde(rename = "state")]
-    Before { events: StateEvents },
+    Before(StateList),
     #[serde(rename = "state_after")]
-    After { events: StateEvents },
+    After(StateList),
     #[serde(rename = "org.matrix.msc4222.state_after")]
-    UnstableAfter { events: StateEvents },
+    UnstableAfter(StateList),
 }
 
 impl StateSection {
     pub(super) fn new(style: Style, events: StateEvents) -> Self {
-        match style {
-            Style::StateBefore => Self::Before { events },
-            Style::StateAfter => Self::After { events },
-            Style::UnstableStateAfter => Self::UnstableAfter { events },
-        }
+        let section = match style {
+            Style::StateBefore => Self::Before,
+            Style::StateAfter => Self::After,
+            Style::UnstableStateAfter => Self::UnstableAfter,
+        };
+        section(StateList { events })
     }
+}
+
+#[derive(Serialize)]
+pub(super) struct StateList {
+    events: StateEvents,
 }
 
 #[derive(Serialize)]
