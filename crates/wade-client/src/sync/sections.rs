@@ -57,7 +57,10 @@ impl Snapshot {
 
     pub(super) fn answer(&self, ask: &Ask, given: &mut Given) -> Result<Response> {
         let mut rooms = Sections::default();
-        for (record, source) in self.memberships.iter().filter(|(record, _)| is_due(record, ask)) {
+        for (record, source) in &self.memberships {
+            if !is_due(record, ask) && !self.owes_notice(record, source, ask)? {
+                continue;
+            }
             let id = record.room_id.clone();
             match (record.membership, source) {
                 (Membership::Invite, _) => {
@@ -83,6 +86,18 @@ impl Snapshot {
             }
         }
         Ok(Response { next_batch: Token::Stream(self.now), rooms })
+    }
+
+    /// Whoever left during partial state may have been shown what the correction takes back.
+    fn owes_notice(&self, record: &MembershipRecord, source: &Source, ask: &Ask) -> Result<bool> {
+        let left_early = record.departure.is_some_and(|mark| mark.state.is_partial());
+        match (source, ask.since) {
+            (Source::Graph(room), Some(since)) if left_early && !record.is_forgotten => {
+                let has_left = matches!(record.membership, Membership::Leave | Membership::Ban);
+                Ok(has_left && !room.view().withdrawn(since, self.now)?.is_empty())
+            }
+            _ => Ok(false),
+        }
     }
 
     /// What someone at the door may know of a room, with the event that put them there.

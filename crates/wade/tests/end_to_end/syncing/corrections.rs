@@ -134,6 +134,8 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     let mut followers = Follower::of_every_kind(&bob, &room).await;
     sync_all(&mut followers).await;
 
+    let dan = newcomer.user("dan").await;
+    dan.join(&room, hub.name()).await;
     let parent = bob.say(&room, "Hello").await;
     let name = rogue.set(&newcomer, "m.room.name", json!({ "name": "Spam" }), &parent).await;
     let topic = rogue.set(&newcomer, "m.room.topic", json!({ "topic": "Spam" }), &name).await;
@@ -144,8 +146,18 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
         assert!([&name, &topic, &rogue.join].into_iter().all(believes));
     }
 
+    dan.leave(&room).await;
+    let mut departed = Follower::lazy(&dan, &room);
+    departed.filter["include_leave"] = true.into();
+    departed.sync().await;
+    assert!(departed.shown.contains(&topic));
+
     gate.release();
-    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    let state = bob.state(&room).await;
+    let agrees = async || (ada.state(&room).await == state).then_some(());
+    eventually("the hub has Dan's leave, and the same state", agrees).await;
+    departed.sync().await;
+    assert!(departed.withdrawn.contains(&topic), "leaving does not keep the notice from a user");
     assert_all_catch_up(&mut followers).await;
     for follower in &followers {
         assert_eq!(follower.withdrawn, [name.clone(), topic.clone()].into());
