@@ -4,7 +4,7 @@
 //! first worked out from its differences, and [`Resolver::confirm`] repeats on whole states those
 //! that decide a server's final state and a seeded sample of the rest: in a small room, all of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, hash_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;
@@ -47,19 +47,9 @@ pub struct Confirmation {
     pub on_whole_states: usize,
 }
 
-/// All that a resolution depends on. Many merges of different states come down to the same one.
-#[derive(PartialEq, Eq, Hash)]
-struct Conflict {
-    conflicted: BTreeSet<Ix>,
-    auth_difference: BTreeSet<Ix>,
-    /// The part of the unconflicted state that is read.
-    unconflicted: Vec<Ix>,
-}
-
 #[derive(Default)]
 pub(super) struct Resolver {
     merges: BTreeMap<Vec<u128>, Merge>,
-    conflicts: HashMap<Conflict, Vec<(Key, Ix)>>,
     /// Events that ruma's rules refuse and Synapse's allow.
     pub disputed: HashSet<Ix>,
 }
@@ -104,7 +94,7 @@ impl Resolver {
         Ok(Confirmation { merges: self.merges.len(), on_whole_states: sample.len() })
     }
 
-    fn on_differences(&mut self, graph: &Graph, inputs: &[State]) -> Result<State, Error> {
+    fn on_differences(&self, graph: &Graph, inputs: &[State]) -> Result<State, Error> {
         let first = &inputs[0];
         let conflicts: BTreeSet<Key> =
             inputs[1..].iter().flat_map(|state| first.keys_differing_from(state)).collect();
@@ -130,24 +120,15 @@ impl Resolver {
             }
             keys.extend(graph[ix].key.into_iter().chain(auth_keys(graph, ix)));
         }
-        let read =
-            |state: &State| -> Vec<Ix> { keys.iter().filter_map(|&key| state.get(key)).collect() };
-        let conflict = Conflict {
-            conflicted: inputs.iter().flat_map(conflicted).collect(),
-            auth_difference: difference.iter().copied().collect(),
-            unconflicted: read(first).into_iter().filter(|&ix| unconflicted(ix)).collect(),
-        };
-        let resolved = match self.conflicts.entry(conflict) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                let parts = inputs.iter().map(|state| state_map(graph, read(state).into_iter()));
-                new.insert(ruma_resolve(graph, parts.collect(), vec![difference, HashSet::new()])?)
-            }
-        };
+        let parts = inputs
+            .iter()
+            .map(|state| state_map(graph, keys.iter().filter_map(|&key| state.get(key))));
 
         let mut result = first.clone();
         conflicts.iter().for_each(|&key| result.set(key, None));
-        resolved.iter().for_each(|&(key, ix)| result.set(key, Some(ix)));
+        for (key, ix) in ruma_resolve(graph, parts.collect(), vec![difference, HashSet::new()])? {
+            result.set(key, Some(ix));
+        }
         Ok(result)
     }
 }
