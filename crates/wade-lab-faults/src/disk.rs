@@ -38,7 +38,7 @@ pub enum Fsync {
     Takes(Duration),
 }
 
-/// What a power loss dropped. It is often nothing for a server that syncs each commit at once.
+/// What a power loss dropped. Scratch files count too: SQLite's `-shm` is never synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lost {
     pub files: u64,

@@ -60,7 +60,15 @@ pub(super) async fn record_run(
             tally.invalid, tally.rejected, tally.unauthenticated, tally.bounced, tally.dropped,
         ));
     }
-    let busy = format!("Machine {} was {percent_busy}% busy under load.", lab.machine);
+    let links = lab.network.usage();
+    let busy = format!(
+        "Machine {} was {percent_busy}% busy under load. Modelling its links took {:.0?} of CPU \
+         and {} MiB, and {} connections came from no server's address and went unmodelled.",
+        lab.machine,
+        links.cpu,
+        links.peak_rss_bytes >> 20,
+        lab.network.unknown_callers(),
+    );
     lab.progress.say(&busy);
     let remarks = machines.exchange([vec![busy], lab.progress.warnings()].concat()).await?;
     if !lab.leads() {
