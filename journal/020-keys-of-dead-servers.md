@@ -29,5 +29,5 @@ still verify. The rules now are:
 - A signature that fails under a second-hand key is "key unavailable", never "forged".
 - A second-hand key authenticates no request, and as a notary we do not pass it on.
 
-What remains: if the owner is silent and only one witness answers, we have only its word. When the
-owner turns up the false key goes, but events that it verified meanwhile are not checked again.
+That left the largest hole open: the witness was whoever had handed us the event. Journal 080 says
+who the witnesses are now, and what an attacker still needs.

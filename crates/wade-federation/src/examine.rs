@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, panic, sync::Arc, thread, time::Duration};
 
 use futures_util::{StreamExt, future, stream};
-use ruma::{OwnedServerName, RoomId};
+use ruma::RoomId;
 use serde_json::value::RawValue;
 use tokio::{
     sync::Semaphore,
@@ -13,7 +13,7 @@ use tokio::{
 use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
 use wade_rooms::Room;
 
-use crate::{KeyRing, Need, Unproven};
+use crate::{KeyRing, Need, Unproven, witnesses::Witnesses};
 
 /// Room for an event of the largest size together with an `unsigned` that quotes two more.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
@@ -27,13 +27,42 @@ const MAX_BULK_THREADS: usize = 8;
 /// Whom to ask for the keys that their owners do not serve, and how long to wait.
 #[derive(Clone)]
 pub(crate) struct KeySearch {
-    witnesses: Arc<[OwnedServerName]>,
+    among: Among,
     until: Instant,
 }
 
+#[derive(Clone)]
+enum Among {
+    /// Its witnesses are worked out only if a key turns out to be missing.
+    Room(Room),
+    These(Arc<Witnesses>),
+}
+
 impl KeySearch {
-    pub(crate) fn new(witnesses: impl Into<Arc<[OwnedServerName]>>, patience: Duration) -> Self {
-        Self { witnesses: witnesses.into(), until: Instant::now() + patience }
+    pub(crate) fn new(room: &Room, patience: Duration) -> Self {
+        Self { among: Among::Room(room.clone()), until: Instant::now() + patience }
+    }
+
+    /// For a room that we are not in, and which so has no witnesses of its own.
+    pub(crate) fn among(witnesses: Witnesses, patience: Duration) -> Self {
+        Self { among: Among::These(witnesses.into()), until: Instant::now() + patience }
+    }
+
+    fn room(&self) -> &RoomId {
+        match &self.among {
+            Among::Room(room) => room.id(),
+            Among::These(witnesses) => &witnesses.room,
+        }
+    }
+
+    async fn witnesses(self) -> Arc<Witnesses> {
+        match self.among {
+            // Failing to read them costs only the keys of the dead, and only this time.
+            Among::Room(room) => {
+                Witnesses::of(&room).await.unwrap_or_else(|_| Witnesses::none(room.id())).into()
+            }
+            Among::These(witnesses) => witnesses,
+        }
     }
 }
 
@@ -101,10 +130,10 @@ impl Examiner {
 
     /// The search outlives our patience, so that a slow owner's keys are there the next time.
     pub(crate) async fn find_keys(&self, mut needs: Vec<Need>, search: &KeySearch) {
-        needs.retain(|need| !self.keys.meets(need));
+        needs.retain(|need| !self.keys.meets(need, search.room()));
         if !needs.is_empty() && Instant::now() < search.until {
-            let (keys, witnesses) = (self.keys.clone(), search.witnesses.clone());
-            let fetch = tokio::spawn(async move { keys.fetch(needs, &witnesses).await });
+            let (keys, witnesses) = (self.keys.clone(), search.clone().witnesses());
+            let fetch = tokio::spawn(async move { keys.fetch(needs, &*witnesses.await).await });
             time::timeout_at(search.until, fetch).await.ok();
         }
     }

@@ -26,6 +26,7 @@ use crate::{
     examine::{Examiner, KeySearch, parse, usable},
     outside::outside_event,
     remote::Joins,
+    witnesses::Witnesses,
 };
 
 const MAX_PDUS: usize = 50;
@@ -112,7 +113,7 @@ impl Inbox {
         }
         let mut report = Report::new();
         for pdu in pdus {
-            report.extend(self.take_outside(&id, &pdu, origin).await?.map(|id| (id, Ok(()))));
+            report.extend(self.take_outside(&id, &pdu).await?.map(|id| (id, Ok(()))));
         }
         Ok(report)
     }
@@ -135,7 +136,7 @@ impl Inbox {
             return Ok(ids.into_iter().map(banned).collect());
         }
 
-        let search = KeySearch::new([origin.clone()], KEY_PATIENCE);
+        let search = KeySearch::new(room, KEY_PATIENCE);
         let (mut report, mut verified) = (Report::new(), Vec::new());
         for (id, outcome) in ids.into_iter().zip(self.examiner.verify(events, &search).await) {
             let taken = match outcome {
@@ -157,12 +158,7 @@ impl Inbox {
     }
 
     /// Of a room that we are not in, we want only the end of one of our users' invites or knocks.
-    async fn take_outside(
-        &self,
-        room: &RoomId,
-        pdu: &RawValue,
-        origin: &OwnedServerName,
-    ) -> Result<Option<OwnedEventId>> {
+    async fn take_outside(&self, room: &RoomId, pdu: &RawValue) -> Result<Option<OwnedEventId>> {
         #[derive(Deserialize)]
         struct About {
             state_key: ruma::OwnedUserId,
@@ -174,7 +170,7 @@ impl Inbox {
             return Ok(None);
         };
         let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
-        let search = KeySearch::new([origin.clone()], KEY_PATIENCE);
+        let search = KeySearch::among(Witnesses::none(room), KEY_PATIENCE);
         let event = usable(self.examiner.verify(vec![event], &search).await.swap_remove(0));
         let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
         self.rooms.record_outside(&event, Vec::new()).await?;

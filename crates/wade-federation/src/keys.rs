@@ -1,8 +1,8 @@
 //! The key ring: other servers' signing keys, and whose word we have for them.
 //!
 //! [`KeyRing::check`] judges an event by the keys at hand and never waits, so it suits CPU threads.
-//! What it lacks it names as [`Need`]s, any number of which go to one [`KeyRing::fetch`].
-//! [`KeyRing::verify`] does both for a single event.
+//! What it lacks it names as [`Need`]s, any number of which go to one `fetch`.
+//! `verify` does both for a single event.
 //!
 //! A missing key is never a verdict, and neither is a signature that fails under a key which we
 //! know only second-hand.
@@ -21,7 +21,7 @@ use std::{cell::RefCell, sync::Arc};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName};
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
 use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
 use wade_net::Transport;
@@ -29,6 +29,7 @@ use wade_store::Store;
 
 pub(crate) use self::serve::{own_keys, query_many, query_one};
 use self::{held::Provenance, owners::Owners, ring::Ring};
+use crate::witnesses::Witnesses;
 
 const MAX_FRUITLESS_SEARCHES: usize = 4096;
 
@@ -95,7 +96,7 @@ struct Shared {
 }
 
 /// A server, its key IDs, and the witnesses that were asked for them.
-type Search = (OwnedServerName, Vec<String>, Vec<OwnedServerName>);
+type Search = (OwnedServerName, Vec<String>, Witnesses);
 
 impl KeyRing {
     /// Loads the keys in `store`. The word of `notaries` is taken for any server's keys.
@@ -113,11 +114,12 @@ impl KeyRing {
 
     /// Checks the signatures on `event` with the keys at hand.
     pub fn check(&self, event: Unverified) -> Result<Verified, Unproven> {
-        let at = event.origin_server_ts();
+        let (at, room) = (event.origin_server_ts(), event.room_id().to_owned());
         // Remembered as they are used, since a better key may arrive while we judge.
         let second_hand = RefCell::new(Vec::new());
         let (event, error) = match event.verify(|server, id| {
-            let (key, provenance) = self.0.ring.read(server, |held| held.for_event(id, at))?;
+            let (key, provenance) =
+                self.0.ring.read(server, |held| held.for_event(&room, id, at))?;
             if provenance < Provenance::Notary {
                 second_hand.borrow_mut().push((server.to_owned(), *key.as_bytes()));
             }
@@ -139,11 +141,11 @@ impl KeyRing {
         Err(Unproven::KeyUnavailable { event, needs })
     }
 
-    /// Checks the signatures on `event`, fetching keys as [`Self::fetch`] does if it must.
-    pub async fn verify(
+    /// Checks the signatures on `event`, fetching keys as `fetch` does if it must.
+    pub(crate) async fn verify(
         &self,
         event: Unverified,
-        witnesses: &[OwnedServerName],
+        witnesses: &Witnesses,
     ) -> Result<Verified, Unproven> {
         self.fetch(Need::of(&event).collect::<Vec<_>>(), witnesses).await;
         match self.check(event) {
@@ -157,13 +159,13 @@ impl KeyRing {
         }
     }
 
-    /// Whether a key at hand meets `need`.
-    pub fn meets(&self, need: &Need) -> bool {
+    /// Whether a key at hand meets `need` for an event of `room`.
+    pub fn meets(&self, need: &Need, room: &RoomId) -> bool {
         let good = |(key, provenance): &(VerifyKey, Provenance)| {
             *provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
         };
         let found = self.0.ring.read(&need.server, |held| {
-            need.key_ids.iter().filter_map(|id| held.for_event(id, need.at)).find(good)
+            need.key_ids.iter().filter_map(|id| held.for_event(room, id, need.at)).find(good)
         });
         found.is_some()
     }

@@ -19,6 +19,7 @@ mod remote;
 mod serve;
 mod source;
 mod turns;
+mod witnesses;
 
 use std::{path::Path, sync::Arc};
 
@@ -73,7 +74,7 @@ impl Federation {
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
         let retrieval = Retrieval::new(transport.clone(), examiner.clone(), spool_folder);
         let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
-        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), joins.clone()));
+        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone()));
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         let us = identity.server_name.clone();
         let delivery = Delivery::start(us, store.clone(), rooms.clone(), transport).await?;

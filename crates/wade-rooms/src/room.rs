@@ -33,6 +33,8 @@ pub struct Room {
 pub struct JoinAnswer {
     pub join: Verified,
     pub resident: OwnedServerName,
+    /// Servers in the room by the user's word, which owes nothing to the resident's.
+    pub via: Vec<OwnedServerName>,
     /// The state before the join.
     pub state: Vec<EventHash>,
     pub members: Members,
@@ -170,12 +172,12 @@ impl Room {
     /// Begins a stay in the room. If one of our users is in it already, the join is instead
     /// received like any event, and may still be pending when this returns.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
-        let JoinAnswer { join, resident, state, members } = answer;
+        let JoinAnswer { join, resident, via, state, members } = answer;
         let state = match self.make_state(State::EMPTY, state).await? {
             Ok(state) => state,
             Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
         };
-        self.writer.call(move |engine| engine.join(join, resident, state, members)).await
+        self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
     }
 
     /// Takes a peer's word for the state before `event`, which must be held: an edge, or an event

@@ -1,5 +1,7 @@
 //! What a room's last commit left, for everyone who waits on the room.
 
+use std::sync::Arc;
+
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_graph::{EventIndex, RoomState, State};
 use wade_store::{
@@ -22,6 +24,8 @@ pub struct Status {
     pub heads: Vec<EventIndex>,
     /// The parents of events with a lower `depth` than this are not followed.
     pub horizon: u64,
+    /// The resident of this stay, and then the other servers that its first user named.
+    pub via: Arc<[OwnedServerName]>,
 
     pub outbox_end: OutboxIndex,
     pub audience: Audience,
@@ -41,6 +45,8 @@ pub struct Status {
 
     /// A full state that is likely to be close to whatever a peer tells us next.
     pub(crate) reference_state: State,
+    /// The current state without anything provisional that a third server could have forged.
+    pub(crate) confirmed_state: State,
 }
 
 impl Status {

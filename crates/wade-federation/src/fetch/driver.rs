@@ -23,7 +23,6 @@ use super::{
 };
 use crate::{
     failure::Failure,
-    remote::Joins,
     source::{Answer, Retrieval, Source},
 };
 
@@ -40,7 +39,6 @@ pub(super) fn lacks_something(status: &Status) -> bool {
 pub(super) struct Driver {
     room: Room,
     retrieval: Retrieval,
-    joins: Joins,
 
     gaps: Gaps,
     edges: Edges,
@@ -63,13 +61,12 @@ enum Done {
 }
 
 impl Driver {
-    pub(super) fn new(room: Room, retrieval: Retrieval, joins: Joins) -> Self {
+    pub(super) fn new(room: Room, retrieval: Retrieval) -> Self {
         Self {
-            sources: Sources::new(&room.status(), joins.via(room.id())),
+            sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
             room,
             retrieval,
-            joins,
             gaps: Gaps::new(),
             edges: Edges::default(),
             wants: OrdMap::new(),
@@ -112,7 +109,7 @@ impl Driver {
         if status.resync != self.resync {
             self.resync.clone_from(&status.resync);
             if let Some(resync) = &status.resync {
-                self.sources = Sources::new(&status, self.joins.via(self.room.id()));
+                self.sources = Sources::new(&status);
                 self.step_gaps(gaps::Input::Joined(resync.join.clone()));
             }
             self.step_edges(edges::Input::Resyncing(status.resync.clone()));
@@ -170,10 +167,8 @@ impl Driver {
             match effect {
                 edges::Effect::Ask(request) => {
                     let source = self.retrieval.source(&self.room, request.server.clone());
-                    let (event, witnesses) =
-                        (request.event.clone(), self.sources.favourites().to_vec());
-                    self.inquiries
-                        .insert(event, self.tasks.spawn(inquire(source, request, witnesses)));
+                    let event = request.event.clone();
+                    self.inquiries.insert(event, self.tasks.spawn(inquire(source, request)));
                 }
                 edges::Effect::Cancel(event) => {
                     self.inquiries.remove(&event).iter().for_each(AbortHandle::abort)
@@ -225,8 +220,8 @@ impl Driver {
     }
 }
 
-async fn inquire(source: Source, request: edges::Request, witnesses: Vec<OwnedServerName>) -> Done {
-    let outcome = match source.tell_state(&request.event, &witnesses).await {
+async fn inquire(source: Source, request: edges::Request) -> Done {
+    let outcome = match source.tell_state(&request.event).await {
         Ok(()) => edges::Outcome::Told,
         Err(failure) => {
             tracing::warn!(event = %request.event, "the state before it is still unknown: {failure}");

@@ -15,10 +15,9 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    pub(crate) fn new(status: &Status, via: Vec<OwnedServerName>) -> Self {
-        let resident = status.resync.iter().map(|resync| resync.resident.clone());
+    pub(crate) fn new(status: &Status) -> Self {
         // Newcomers must not all turn to the same server.
-        let mut sources = Self::starting_at(rand::random(), resident.chain(via).collect());
+        let mut sources = Self::starting_at(rand::random(), status.via.to_vec());
         sources.list(status.audience.servers());
         sources
     }

@@ -17,7 +17,6 @@ use wade_store::{Batch, Store, parked::Ticket};
 use crate::{
     Unproven,
     examine::{Examiner, KeySearch, usable},
-    fetch::Sources,
 };
 
 const MAX_PER_ORIGIN: usize = 500;
@@ -26,7 +25,6 @@ const MAX_IN_ALL: usize = 10_000;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 const KEY_PATIENCE: Duration = Duration::from_secs(20);
-const OTHER_WITNESSES: usize = 2;
 
 /// If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
@@ -120,12 +118,7 @@ impl Parking {
             return Ok(Stay::Over);
         };
 
-        let mut sources = Sources::new(&room.status(), Vec::new());
-        let mut witnesses = vec![ticket.origin.clone()];
-        for _ in 0..OTHER_WITNESSES {
-            witnesses.extend(sources.next(&witnesses));
-        }
-        let search = KeySearch::new(witnesses, KEY_PATIENCE);
+        let search = KeySearch::new(&room, KEY_PATIENCE);
         match self.examiner.verify(vec![event], &search).await.swap_remove(0) {
             Ok(event) => room.receive(vec![event], ticket.origin.clone(), Arrival::Pushed).await?,
             Err(Unproven::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),

@@ -30,9 +30,10 @@ use super::{
     owners::{LONGEST_REST, Question, SHORTEST_REST},
     testimony::Testimony,
 };
+use crate::witnesses::Witnesses;
 
 /// Three round trips of 80 ms for a cold HTTPS request, and a little over.
-const GRACE: Duration = Duration::from_millis(300);
+pub(super) const GRACE: Duration = Duration::from_millis(300);
 
 /// Owners within their grace at once. Silent ones leave when it ends, so they cost no more.
 const OWNERS_AT_ONCE: usize = 128;
@@ -40,7 +41,10 @@ const OWNERS_AT_ONCE: usize = 128;
 /// Among this many servers one is likely dead, so the others are asked while the grace runs.
 const LIKELY_TO_NEED_OTHERS: usize = 16;
 
-const MAX_WITNESSES: usize = 4;
+/// The rest are asked only if these leave a need unmet, or have taken this long.
+const FIRST_WITNESSES: usize = 3;
+const FIRST_WITNESSES_TURN: Duration = Duration::from_secs(1);
+
 const SERVERS_PER_QUERY: usize = 256;
 
 /// For this long, a search that failed is not repeated with the same witnesses.
@@ -54,30 +58,27 @@ const QUERY_LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_byte
 type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
 
 impl KeyRing {
-    /// Looks for keys until every need is met or every source has answered or timed out.
-    ///
-    /// `witnesses` are peers likely to hold the keys, such as the one that sent the event, the best
-    /// first. A need that is still unmet afterwards may be met by a later call.
-    pub async fn fetch(
-        &self,
-        needs: impl IntoIterator<Item = Need>,
-        witnesses: &[OwnedServerName],
-    ) {
-        let witnesses = &witnesses[..witnesses.len().min(MAX_WITNESSES)];
-        let mut needs: Vec<_> = needs.into_iter().filter(|need| !self.meets(need)).collect();
+    /// Looks for keys until every need is met or every source has answered or timed out. A need
+    /// that is still unmet afterwards may be met by a later call.
+    pub(crate) async fn fetch(&self, mut needs: Vec<Need>, witnesses: &Witnesses) {
+        let is_unmet = |need: &Need| !self.meets(need, &witnesses.room);
+        needs.retain(is_unmet);
         let owners: BTreeSet<_> = needs.iter().map(|need| need.server.clone()).collect();
+        let first = self.0.notaries.iter().chain(witnesses.all().take(FIRST_WITNESSES));
+        let first = Vec::from_iter(first.cloned());
+        let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first);
 
         let early = (LIKELY_TO_NEED_OTHERS..=SERVERS_PER_QUERY).contains(&owners.len());
-        let early_answers = early.then(|| self.query(&needs, witnesses));
+        let early_answers = early.then(|| query(&needs));
         let questions = self.ask_owners(owners).await;
 
-        needs.retain(|need| !self.meets(need));
-        let answers = early_answers.unwrap_or_else(|| self.query(&needs, witnesses));
-        self.weigh(&mut needs, questions, answers).await;
+        needs.retain(is_unmet);
+        let answers = early_answers.unwrap_or_else(|| query(&needs));
+        self.weigh(&mut needs, witnesses, questions, answers).await;
 
         let mut fruitless = self.0.fruitless.lock();
         for need in needs {
-            let search = (need.server, need.key_ids, witnesses.to_vec());
+            let search = (need.server, need.key_ids, witnesses.clone());
             if fruitless.get(&search).is_none_or(|at| at.elapsed() >= FRUITLESS_REST) {
                 fruitless.insert(search, Instant::now());
             }
@@ -97,7 +98,7 @@ impl KeyRing {
         time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();
         if self.request_key(server, key_id).is_none() {
             let need = Need::new(server, [key_id], Timestamp::now());
-            let mut answers = self.query(&[need], &[]);
+            let mut answers = self.query(&[need], &self.0.notaries);
             let owner = question.ended();
             let notaries = async {
                 while let Some(Ok((_, documents))) = answers.join_next().await {
@@ -140,10 +141,16 @@ impl KeyRing {
         })
     }
 
-    /// Starts asking the notaries and `witnesses`.
-    fn query(&self, needs: &[Need], witnesses: &[OwnedServerName]) -> Answers {
+    /// Starts asking `sources`.
+    fn query(&self, needs: &[Need], sources: &[OwnedServerName]) -> Answers {
+        let mut answers = Answers::new();
+        self.query_more(&mut answers, needs, sources);
+        answers
+    }
+
+    fn query_more(&self, answers: &mut Answers, needs: &[Need], sources: &[OwnedServerName]) {
         let mut wanted = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
-        for need in needs.iter().filter(|need| !self.was_just_fruitless(need, witnesses)) {
+        for need in needs {
             let keys = wanted.entry(need.server.clone()).or_default();
             for id in need.key_ids.iter().filter_map(|id| id.as_str().try_into().ok()) {
                 let minimum = &mut keys.entry(id).or_default().minimum_valid_until_ts;
@@ -151,60 +158,86 @@ impl KeyRing {
             }
         }
 
-        let mut answers = Answers::new();
-        let sources: BTreeSet<_> = self.0.notaries.iter().chain(witnesses).collect();
+        let sources = BTreeSet::from_iter(sources);
         for source in sources.into_iter().filter(|name| **name != self.0.identity.server_name) {
+            // A witness is asked for all that it has, so that we learn which keys it does not know.
+            let is_notary = self.0.notaries.contains(source);
+            let criteria = |keys: &BTreeMap<_, _>| if is_notary { keys.clone() } else { [].into() };
             // A server's word on its own keys is taken as an owner's, or not at all.
             let others: Vec<_> = wanted.iter().filter(|(server, _)| *server != source).collect();
             for batch in others.chunks(SERVERS_PER_QUERY) {
-                let batch = batch.iter().map(|&(server, keys)| (server.clone(), keys.clone()));
+                let batch = batch.iter().map(|&(server, keys)| (server.clone(), criteria(keys)));
                 let (transport, source) = (self.0.transport.clone(), source.clone());
                 answers.spawn(put_query(transport, source, query::Request::new(batch.collect())));
             }
         }
-        answers
     }
 
-    fn was_just_fruitless(&self, need: &Need, witnesses: &[OwnedServerName]) -> bool {
-        let search = (need.server.clone(), need.key_ids.clone(), witnesses.to_vec());
-        self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_REST)
+    fn worth_asking(&self, needs: &[Need], witnesses: &Witnesses) -> Vec<Need> {
+        let was_just_fruitless = |need: &Need| {
+            let search = (need.server.clone(), need.key_ids.clone(), witnesses.clone());
+            self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_REST)
+        };
+        needs.iter().filter(|need| !was_just_fruitless(need)).cloned().collect()
     }
 
     /// Takes in answers until no need is left, or no answer is still to come.
-    async fn weigh(&self, needs: &mut Vec<Need>, questions: Vec<Question>, mut answers: Answers) {
+    async fn weigh(
+        &self,
+        needs: &mut Vec<Need>,
+        witnesses: &Witnesses,
+        questions: Vec<Question>,
+        mut answers: Answers,
+    ) {
         let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
         let mut testimony = Testimony::default();
+        let rest = witnesses.all().skip(FIRST_WITNESSES);
+        let rest = Vec::from_iter(rest.filter(|w| !self.0.notaries.contains(w)).cloned());
+        let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
         // The first witness to speak is not believed until the others have had time to differ.
         let mut verdict_due = None;
         while !needs.is_empty() {
             if answers.is_empty() {
-                verdict_due = verdict_due.map(|_| Instant::now());
+                let next = if verdict_due.is_some() { &mut verdict_due } else { &mut rest_due };
+                *next = next.map(|_| Instant::now());
             }
             tokio::select! {
                 // Hundreds of silent owners time out together, and deserve one look at the needs.
                 Some(()) = owners.next() => while let Some(Some(())) = owners.next().now_or_never() {},
-                Some(answer) = answers.join_next() => match answer {
-                    Ok((source, documents)) if self.0.notaries.contains(&source) => {
-                        self.learn_from_notary(documents);
+                Some(answer) = answers.join_next() => {
+                    match answer {
+                        Ok((source, documents)) if self.0.notaries.contains(&source) => {
+                            self.learn_from_notary(documents);
+                        }
+                        Ok((witness, documents)) => for document in documents {
+                            testimony.hear(&witness, document);
+                            verdict_due.get_or_insert(Instant::now() + GRACE);
+                        },
+                        Err(error) => tracing::error!(%error, "a key query was lost"),
                     }
-                    Ok((witness, documents)) => for document in documents {
-                        testimony.hear(&witness, document);
-                        verdict_due.get_or_insert(Instant::now() + GRACE);
-                    },
-                    Err(error) => tracing::error!(%error, "a key query was lost"),
-                },
+                    if answers.is_empty() {
+                        verdict_due = Some(Instant::now());
+                    }
+                }
+                Some(()) = OptionFuture::from(rest_due.map(time::sleep_until)) => {
+                    rest_due = None;
+                    self.query_more(&mut answers, &self.worth_asking(needs, witnesses), &rest);
+                    verdict_due = verdict_due.or(answers.is_empty().then(Instant::now));
+                }
                 Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
                     verdict_due = None;
-                    let unmet: BTreeSet<_> = needs.iter().map(|need| &*need.server).collect();
-                    for (server, provenance, key) in testimony.findings() {
-                        if unmet.contains(server) {
-                            self.0.ring.update(server, |held| held.learn(provenance, key.clone()));
+                    // Nobody chose a moderator's server, so it does not win by being the quickest.
+                    let all_are_heard = answers.is_empty() && rest_due.is_none();
+                    let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
+                    for server in BTreeSet::from_iter(needs.iter().map(|need| &*need.server)) {
+                        for (word, key) in testimony.findings(server, suffices) {
+                            self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
                         }
                     }
                 }
                 else => return,
             }
-            needs.retain(|need| !self.meets(need));
+            needs.retain(|need| !self.meets(need, &witnesses.room));
         }
     }
 

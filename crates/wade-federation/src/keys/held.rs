@@ -1,8 +1,8 @@
 //! What we hold of one server's keys, and whose word counts for what (ruling 9).
 
-use std::{cmp::Reverse, mem::discriminant, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt, serde::Base64};
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedRoomId, RoomId, UInt, serde::Base64};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use serde_json::value::RawValue;
 use wade_graph::{Identity, VerifyKey};
@@ -20,7 +20,7 @@ const WITNESSES_AGAINST_OWNER: u8 = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Provenance {
-    /// That of this many peers. It verifies events, and never authenticates a request.
+    /// That of this many of a room's witnesses. It verifies that room's events, and nothing else.
     SecondHand { witnesses: u8 },
     /// That of a server which the operator trusts.
     Notary,
@@ -65,33 +65,35 @@ pub(super) struct Key {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct HeldKeys {
-    /// For each key ID at most one entry of each kind of provenance, the strongest first.
+    /// For each key ID at most the owner's entry and then a notary's.
     entries: Vec<(Provenance, Key)>,
+    /// At most one entry for each key ID. Rooms are kept apart because anyone can make a room, be
+    /// all of its witnesses, and invite one of our users.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    hearsay: BTreeMap<OwnedRoomId, Vec<(Provenance, Key)>>,
     /// The owner's last document for each set of keys that it has used, the newest first.
     documents: Vec<(Vec<String>, Arc<RawValue>)>,
 }
 
 impl HeldKeys {
-    /// The key for an event sent `at`, and whose word we have for its bytes.
-    pub(super) fn for_event(&self, id: &str, at: Timestamp) -> Option<(VerifyKey, Provenance)> {
-        let (provenance, key) = self.entries_for(id).next()?;
-        // A weaker source may have seen a later document, but it cannot overrule a stronger one.
-        let extends = |(_, other): &(_, Key)| other.key == key.key && at <= other.validity.end();
-        let valid = match key.validity {
-            Validity::Retired { at: retired } => at <= retired,
-            Validity::InUse { .. } => self.entries_for(id).any(extends),
-        };
-        valid.then_some((key.key, *provenance))
+    /// The key for an event sent `at` in `room`, and whose word we have for its bytes.
+    pub(super) fn for_event(
+        &self,
+        room: &RoomId,
+        id: &str,
+        at: Timestamp,
+    ) -> Option<(VerifyKey, Provenance)> {
+        let entries = self.entries.iter().chain(self.hearsay.get(room).into_iter().flatten());
+        valid_at(entries.filter(|(_, key)| key.id == id), at)
     }
 
     pub(super) fn for_request(&self, id: &str, now: Timestamp) -> Option<VerifyKey> {
-        let (key, _) = self.for_event(id, now)?;
-        let vouched = self.entries_for(id).any(|(provenance, entry)| {
-            *provenance >= Provenance::Notary
-                && entry.key == key
-                && matches!(entry.validity, Validity::InUse { until } if now <= until)
+        let mut entries = self.entries.iter().filter(|(_, key)| key.id == id);
+        let (key, _) = valid_at(entries.clone(), now)?;
+        let is_in_use = entries.any(|(_, entry)| {
+            entry.key == key && matches!(entry.validity, Validity::InUse { until } if now <= until)
         });
-        vouched.then_some(key)
+        is_in_use.then_some(key)
     }
 
     pub(super) fn documents(&self) -> impl Iterator<Item = &Arc<RawValue>> {
@@ -119,41 +121,66 @@ impl HeldKeys {
         self.documents.insert(0, (ids, document.json));
         self.documents.truncate(MAX_DOCUMENTS);
 
-        self.entries.retain(|(provenance, _)| withstands_owner(*provenance));
+        self.hearsay.retain(|_, entries| {
+            entries.retain(|(provenance, _)| withstands_owner(*provenance));
+            !entries.is_empty()
+        });
         document.keys.into_iter().for_each(|key| self.learn(Provenance::Owner, key));
     }
 
-    pub(super) fn learn(&mut self, mut provenance: Provenance, mut key: Key) {
+    /// Takes the word of the owner or of a notary.
+    pub(super) fn learn(&mut self, provenance: Provenance, mut key: Key) {
+        let same = |(p, held): &mut (Provenance, Key)| held.id == key.id && *p == provenance;
+        let replaced = self.entries.extract_if(.., same).last();
+        if let Some((Provenance::Notary, held)) = replaced.filter(|(_, held)| held.key == key.key) {
+            key.validity = key.validity.merged(held.validity);
+        }
+        insert(&mut self.entries, provenance, key);
+    }
+
+    /// Takes the word of some of `room`'s witnesses.
+    pub(super) fn hear(&mut self, room: &RoomId, mut provenance: Provenance, mut key: Key) {
         let owner_listed_it = self.owners_keys().any(|own| own.id == key.id && own.key == key.key);
         if self.owners_keys().next().is_some() && !owner_listed_it && !withstands_owner(provenance)
         {
             return;
         }
-        let same_kind = |(p, held): &(Provenance, Key)| {
-            held.id == key.id && discriminant(p) == discriminant(&provenance)
-        };
-        if let Some(position) = self.entries.iter().position(same_kind) {
-            let (held_provenance, held) = &self.entries[position];
-            match provenance {
-                Provenance::Owner => {}
-                _ if held.key == key.key => {
-                    key.validity = key.validity.merged(held.validity);
-                    provenance = provenance.max(*held_provenance);
-                }
+        let entries = self.hearsay.entry(room.to_owned()).or_default();
+        if let Some(position) = entries.iter().position(|(_, held)| held.id == key.id) {
+            let (held_provenance, held) = &entries[position];
+            if held.key == key.key {
+                key.validity = key.validity.merged(held.validity);
+                provenance = provenance.max(*held_provenance);
+            } else if provenance <= *held_provenance {
                 // Otherwise whoever spoke last could replace a dead server's key.
-                Provenance::SecondHand { .. } if provenance <= *held_provenance => return,
-                _ => {}
+                return;
             }
-            self.entries.remove(position);
+            entries.remove(position);
         }
-        self.entries.push((provenance, key));
-        self.entries.sort_by_key(|(provenance, key)| Reverse((*provenance, key.validity.end())));
-        self.entries.truncate(MAX_KEYS);
+        insert(entries, provenance, key);
     }
+}
 
-    fn entries_for(&self, id: &str) -> impl Iterator<Item = &(Provenance, Key)> {
-        self.entries.iter().filter(move |(_, key)| key.id == id)
-    }
+/// Keeps the strongest first.
+fn insert(entries: &mut Vec<(Provenance, Key)>, provenance: Provenance, key: Key) {
+    entries.push((provenance, key));
+    entries.sort_by_key(|(provenance, key)| Reverse((*provenance, key.validity.end())));
+    entries.truncate(MAX_KEYS);
+}
+
+/// The first of one key ID's `entries`, if it was valid `at` that time.
+fn valid_at<'a>(
+    mut entries: impl Iterator<Item = &'a (Provenance, Key)> + Clone,
+    at: Timestamp,
+) -> Option<(VerifyKey, Provenance)> {
+    let (provenance, key) = entries.clone().next()?;
+    // A weaker source may have seen a later document, but it cannot overrule a stronger one.
+    let extends = |(_, other): &(_, Key)| other.key == key.key && at <= other.validity.end();
+    let valid = match key.validity {
+        Validity::Retired { at: retired } => at <= retired,
+        Validity::InUse { .. } => entries.any(extends),
+    };
+    valid.then_some((key.key, *provenance))
 }
 
 fn withstands_owner(provenance: Provenance) -> bool {

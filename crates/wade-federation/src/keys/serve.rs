@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{
-    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName,
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, UInt,
     api::federation::discovery::{
         ServerSigningKeys, get_remote_server_keys::v2 as one,
         get_remote_server_keys_batch::v2 as many, get_server_keys::v2 as own,
@@ -55,7 +55,8 @@ pub(crate) async fn query_many(
     }
     let now = Timestamp::now();
     let wanted = request.server_keys.into_iter().map(|(server, ids)| {
-        let any = ids.is_empty().then_some((None, now));
+        // Whoever names no key wants what we have, however old, and need not wait for the dead.
+        let any = ids.is_empty().then_some((None, Timestamp(UInt::MIN)));
         let named = ids.into_iter().map(|(id, criteria)| {
             (Some(id.to_string()), criteria.minimum_valid_until_ts.unwrap_or(now))
         });

@@ -1,5 +1,7 @@
 //! The key ring against owners, witnesses and notaries on real sockets.
 
+mod attacks;
+
 use std::{
     future::pending,
     sync::{
@@ -11,7 +13,7 @@ use std::{
 use axum::{Json, Router, body::Bytes};
 use futures_util::future::join_all;
 use ruma::{
-    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, UInt,
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, UInt,
     api::federation::discovery::get_remote_server_keys::v2::Request as Query, room_id,
 };
 use serde_json::{Value, json, value::RawValue};
@@ -26,6 +28,7 @@ use super::{
     document::{Document, countersign, publish},
     held::{Key, Validity},
 };
+use crate::witnesses::Witnesses;
 
 const DAY: u32 = 86_400_000;
 
@@ -43,16 +46,29 @@ fn document(identity: &Identity) -> Box<RawValue> {
 }
 
 fn event_at(identity: &Identity, origin_server_ts: Timestamp) -> Unverified {
+    event_in(room_id!("!room:a"), identity, origin_server_ts)
+}
+
+fn event_in(room: &RoomId, identity: &Identity, origin_server_ts: Timestamp) -> Unverified {
     let sender = format!("@user:{}", identity.server_name).try_into().unwrap();
     let draft = Draft { sender, kind: "note".into(), state_key: None, content: [].into() };
     let citations =
         Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };
-    let signed = draft.sign(RoomVersion::V11, Some(room_id!("!room:a")), &citations, identity);
+    let signed = draft.sign(RoomVersion::V11, Some(room), &citations, identity);
     Unverified::parse(RoomVersion::V11, signed.unwrap().json()).unwrap()
 }
 
 fn event(identity: &Identity) -> Unverified {
     event_at(identity, Timestamp::now())
+}
+
+fn via(servers: &[&str]) -> Witnesses {
+    witnesses(servers, &[])
+}
+
+fn witnesses(via: &[&str], moderators: &[&str]) -> Witnesses {
+    let names = |servers: &[&str]| Vec::from_iter(servers.iter().copied().map(name));
+    Witnesses::new(room_id!("!room:a"), names(via), names(moderators))
 }
 
 fn is_unavailable<T>(outcome: Result<T, Unproven>) -> bool {
@@ -116,7 +132,8 @@ async fn an_owner_is_asked_once_and_its_key_outlives_a_restart() {
     let asked = world.owner(&alice).await;
 
     let ring = world.ring().await;
-    let verdicts = join_all((0..20).map(|_| ring.verify(event(&alice), &[]))).await;
+    let nobody = via(&[]);
+    let verdicts = join_all((0..20).map(|_| ring.verify(event(&alice), &nobody))).await;
     assert!(verdicts.iter().all(Result::is_ok));
     assert_eq!(asked.load(SeqCst), 1);
 
@@ -137,7 +154,7 @@ async fn silent_owners_do_not_keep_a_witness_from_being_heard() {
     let asked = world.witness("resident", &Vec::from_iter(&silent)).await;
 
     let (ring, events) = (world.ring().await, Vec::from_iter(silent.iter().map(event)));
-    ring.fetch(Vec::from_iter(events.iter().flat_map(Need::of)), &[name("resident")]).await;
+    ring.fetch(Vec::from_iter(events.iter().flat_map(Need::of)), &via(&["resident"])).await;
     assert!(events.into_iter().all(|event| ring.check(event).is_ok()));
     assert_eq!(asked.load(SeqCst), 1, "one query covers them all");
 }
@@ -148,7 +165,7 @@ async fn only_a_notarys_word_authenticates_a_request() {
     world.witness("peer", &[&dead]).await;
 
     let ring = world.ring().await;
-    assert!(ring.verify(event(&dead), &[name("peer")]).await.is_ok());
+    assert!(ring.verify(event(&dead), &via(&["peer"])).await.is_ok());
     assert_eq!(ring.refresh_request_key(&name("dead"), "ed25519:1").await, None);
 
     world.notaries.push(name("peer"));
@@ -163,8 +180,8 @@ async fn an_unavailable_key_can_still_be_found_later() {
     world.witness("informed", &[&dead]).await;
 
     let ring = world.ring().await;
-    assert!(is_unavailable(ring.verify(event(&dead), &[name("ignorant")]).await));
-    assert!(ring.verify(event(&dead), &[name("informed")]).await.is_ok());
+    assert!(is_unavailable(ring.verify(event(&dead), &via(&["ignorant"])).await));
+    assert!(ring.verify(event(&dead), &via(&["informed"])).await.is_ok());
 }
 
 #[tokio::test]
@@ -174,13 +191,13 @@ async fn a_failure_under_a_second_hand_key_sends_us_to_its_owner() {
     world.settings.hosts.insert(name("alice"), world.settings.hosts[&name("dead")]);
     world.witness("liar", &[&forged]).await;
     let while_alice_is_down = world.ring().await;
-    assert!(while_alice_is_down.verify(event(&forged), &[name("liar")]).await.is_ok());
+    assert!(while_alice_is_down.verify(event(&forged), &via(&["liar"])).await.is_ok());
     assert!(is_unavailable(while_alice_is_down.check(event(&alice))));
     while_alice_is_down.0.ring.save().await.unwrap();
 
     world.owner(&alice).await;
     let ring = world.ring().await;
-    assert!(ring.verify(event(&alice), &[]).await.is_ok());
+    assert!(ring.verify(event(&alice), &via(&[])).await.is_ok());
     assert!(matches!(ring.check(event(&forged)), Err(Unproven::BadSignature(_))));
 }
 
@@ -192,8 +209,8 @@ async fn one_witness_cannot_invent_a_key_for_a_live_server() {
     world.witness("liar", &[&invented]).await;
 
     let ring = world.ring().await;
-    ring.verify(event(&alice), &[]).await.unwrap();
-    assert!(is_unavailable(ring.verify(event(&invented), &[name("liar")]).await));
+    ring.verify(event(&alice), &via(&[])).await.unwrap();
+    assert!(is_unavailable(ring.verify(event(&invented), &via(&["liar"])).await));
 }
 
 #[tokio::test]
@@ -205,10 +222,10 @@ async fn two_witnesses_outweigh_one_and_a_latecomer_does_not() {
     world.witness("second", &[&dead]).await;
 
     let ring = world.ring().await;
-    ring.verify(event(&forged), &[name("liar")]).await.unwrap();
-    assert!(is_unavailable(ring.verify(event(&dead), &[name("first")]).await));
-    assert!(ring.verify(event(&dead), &[name("first"), name("second")]).await.is_ok());
-    assert!(is_unavailable(ring.verify(event(&forged), &[name("liar")]).await));
+    ring.verify(event(&forged), &via(&["liar"])).await.unwrap();
+    assert!(is_unavailable(ring.verify(event(&dead), &via(&["first"])).await));
+    assert!(ring.verify(event(&dead), &via(&["first", "second"])).await.is_ok());
+    assert!(is_unavailable(ring.verify(event(&forged), &via(&["liar"])).await));
 }
 
 #[tokio::test]
@@ -222,8 +239,8 @@ async fn a_retired_key_verifies_only_earlier_events() {
     world.witness("stale", &[&old]).await;
 
     let ring = world.ring().await;
-    assert!(ring.verify(event_at(&old, at), &[]).await.is_ok());
-    assert!(is_unavailable(ring.verify(event(&old), &[name("stale")]).await));
+    assert!(ring.verify(event_at(&old, at), &via(&[])).await.is_ok());
+    assert!(is_unavailable(ring.verify(event(&old), &via(&["stale"])).await));
     assert_eq!(ring.request_key(&name("alice"), "ed25519:old"), None);
 }
 
@@ -246,7 +263,7 @@ async fn as_a_notary_we_pass_on_only_what_owners_told_us() {
     world.witness("peer", &[&dead]).await;
     let ring = world.ring().await;
     for signer in [&alice, &dead] {
-        ring.verify(event(signer), &[name("peer")]).await.unwrap();
+        ring.verify(event(signer), &via(&["peer"])).await.unwrap();
     }
 
     let query =

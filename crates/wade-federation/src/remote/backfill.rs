@@ -46,7 +46,7 @@ impl Remote {
 
     async fn fill(&self, room: &Room, stay: u32, mut frontier: Vec<OwnedEventId>) -> Result<()> {
         frontier.drain(..frontier.len().saturating_sub(MAX_STARTING_POINTS));
-        let mut sources = Sources::new(&room.status(), self.joins.via(room.id()));
+        let mut sources = Sources::new(&room.status());
         let mut tried = Vec::new();
         while let Some(server) = sources.next(&tried).filter(|_| tried.len() < SERVERS_TO_TRY) {
             match self.fill_from(room, stay, frontier.clone(), &server).await {
@@ -78,7 +78,7 @@ impl Remote {
         let (version, id) = (room.version(), room.id().to_owned());
         let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
         let ids = Vec::from_iter(examiner.map(events.clone(), name).await.into_iter().flatten());
-        let search = KeySearch::new([server.clone()], KEY_PATIENCE);
+        let search = KeySearch::new(room, KEY_PATIENCE);
         let source = self.retrieval.source(room, server.clone());
         source.hold(examiner.sift(room, events, &search).await?).await?;
 
@@ -87,7 +87,7 @@ impl Remote {
             let outcome = room.backfill(stay, ids.clone()).await?;
             added += outcome.added;
             match outcome.needs_state {
-                Some(event) => source.tell_state(&event, &[]).await?,
+                Some(event) => source.tell_state(&event).await?,
                 None => return Ok(added),
             }
         }

@@ -1,10 +1,9 @@
 //! Joining a room through another server.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use quick_cache::sync::Cache;
 use ruma::{
-    CanonicalJsonObject, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
+    CanonicalJsonObject, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
     api::federation::membership::{create_join_event, prepare_join_event},
 };
 use serde::Deserialize;
@@ -21,6 +20,7 @@ use crate::{
     examine::{KeySearch, joined},
     failure::{Failure, RemoteError, Result},
     turns::Turns,
+    witnesses::Witnesses,
 };
 
 /// A resident that will not omit the members of a huge room needs minutes to gather them.
@@ -33,19 +33,11 @@ const KEY_PATIENCE_PER_EVENT: Duration = Duration::from_micros(200);
 const LAST_KEY_PATIENCE: Duration = Duration::from_secs(30);
 
 const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
-const REMEMBERED_ROOMS: usize = 256;
 
-/// The joins under way, and the servers through which recent ones were asked for.
-#[derive(Clone)]
+/// The joins under way.
+#[derive(Clone, Default)]
 pub(crate) struct Joins {
     turns: Turns,
-    via: Arc<Cache<OwnedRoomId, Vec<OwnedServerName>>>,
-}
-
-impl Default for Joins {
-    fn default() -> Self {
-        Self { turns: Turns::default(), via: Cache::new(REMEMBERED_ROOMS).into() }
-    }
 }
 
 impl Joins {
@@ -54,11 +46,6 @@ impl Joins {
         if self.turns.is_taken(room) {
             drop(self.turns.take(room).await);
         }
-    }
-
-    /// Servers in `room` by the user's word, which owes nothing to the resident's (ruling 9).
-    pub(crate) fn via(&self, room: &RoomId) -> Vec<OwnedServerName> {
-        self.via.get(room).unwrap_or_default()
     }
 }
 
@@ -76,10 +63,17 @@ impl Remote {
     ) -> Result<(), RemoteError> {
         let wish = Wish::new(room, user, Membership::Join, content);
         let servers = self.servers_for(&wish, via).await?;
-        Ok(joined(tokio::spawn(self.clone().join_through(wish, servers))).await?)
+        // The others are in the room by the word of an earlier resident.
+        let via = servers.iter().filter(|server| via.contains(server)).cloned().collect();
+        Ok(joined(tokio::spawn(self.clone().join_through(wish, servers, via))).await?)
     }
 
-    async fn join_through(self, wish: Wish, servers: Vec<OwnedServerName>) -> Result<()> {
+    async fn join_through(
+        self,
+        wish: Wish,
+        servers: Vec<OwnedServerName>,
+        via: Vec<OwnedServerName>,
+    ) -> Result<()> {
         let is_second = self.joins.turns.is_taken(&wish.room);
         let _turn = self.joins.turns.take(&wish.room).await;
         // A client that grew impatient has asked again.
@@ -88,7 +82,6 @@ impl Remote {
         {
             return Ok(());
         }
-        self.joins.via.insert(wish.room.clone(), servers.clone());
 
         let make = async |server: OwnedServerName| {
             let mut request =
@@ -97,7 +90,7 @@ impl Remote {
             let answer = self.retrieval.transport.send(&server, request).await?;
             Ok(Offer { version: answer.room_version, template: answer.event })
         };
-        self.handshake(&wish, &servers, make, |join| self.send_join(join, &servers)).await
+        self.handshake(&wish, &servers, make, |join| self.send_join(join, &via)).await
     }
 
     async fn send_join(&self, signed: Signed, via: &[OwnedServerName]) -> Result<()> {
@@ -115,13 +108,16 @@ impl Remote {
             self.retrieval.bulk.spool(&resident, request, FIRST_BYTE, Spooled::read),
         );
         let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
-        let join = self.authorized(version, join, &answer, &resident).await?;
-
-        let others = via.iter().filter(|server| **server != resident);
-        let witnesses = Vec::from_iter([&resident].into_iter().chain(others).cloned());
-        let enter = |patience| {
-            self.enter(&room, &join, &resident, &answer, KeySearch::new(&witnesses[..], patience))
+        // A second user's `via` has no say in a room that the first is in.
+        let witnesses = match room.status().local_members {
+            0 => Witnesses::new(room.id(), [&resident].into_iter().chain(via).cloned(), Vec::new()),
+            _ => Witnesses::of(&room).await?,
         };
+        let search = |patience| KeySearch::among(witnesses.clone(), patience);
+        let join =
+            self.authorized(version, join, &answer, &resident, search(LAST_KEY_PATIENCE)).await?;
+
+        let enter = |patience| self.enter(&room, &join, &resident, via, &answer, search(patience));
         match enter(KEY_PATIENCE + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32).await {
             Err(Failure::Room(Error::Lacks(_))) => enter(LAST_KEY_PATIENCE).await,
             entered => entered,
@@ -140,6 +136,7 @@ impl Remote {
         join: Verified,
         answer: &Spooled,
         resident: &OwnedServerName,
+        search: KeySearch,
     ) -> Result<Verified> {
         #[derive(Deserialize)]
         struct Restricted {
@@ -150,7 +147,6 @@ impl Remote {
         let copy = answer.index.event.as_deref().unwrap_or(join.json());
         let event = countersigned(version, &join, copy, signer);
         let event = event.map_err(|why| Failure::bad_answer(resident, why))?;
-        let search = KeySearch::new([resident.clone()], LAST_KEY_PATIENCE);
         let verified = self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0);
         verified.map_err(|why| Failure::bad_answer(resident, why))
     }
@@ -161,6 +157,7 @@ impl Remote {
         room: &Room,
         join: &Verified,
         resident: &ServerName,
+        via: &[OwnedServerName],
         answer: &Spooled,
         search: KeySearch,
     ) -> Result<()> {
@@ -174,8 +171,14 @@ impl Remote {
         } else {
             Members::Included
         };
-        room.join(JoinAnswer { join: join.clone(), resident: resident.to_owned(), state, members })
-            .await?;
+        room.join(JoinAnswer {
+            join: join.clone(),
+            resident: resident.to_owned(),
+            via: via.to_vec(),
+            state,
+            members,
+        })
+        .await?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, left_out, "joined");
         Ok(())
     }

@@ -6,7 +6,7 @@ use wade_graph::{Body, Identity, Malformed, Membership, RoomVersion, Unverified,
 use wade_http::MatrixError;
 
 use super::gate::Result;
-use crate::{KeyRing, Unproven};
+use crate::{KeyRing, Unproven, witnesses::Witnesses};
 
 /// What the request says of the event.
 pub(super) struct Offer<'a> {
@@ -59,7 +59,8 @@ impl Offered {
 
     pub(super) async fn verify(self, keys: &KeyRing) -> Result<Verified> {
         let unproven = |error: Unproven| MatrixError::forbidden(error).into();
-        keys.verify(self.event, &[]).await.map_err(unproven)
+        let witnesses = Witnesses::none(self.event.room_id());
+        keys.verify(self.event, &witnesses).await.map_err(unproven)
     }
 }
 

@@ -71,7 +71,7 @@ impl Source {
                 (self.ask_for_gap(before, limit).await?, Copies::Intact)
             }
         };
-        let (size, search) = (pdus.len(), KeySearch::new([self.server.clone()], KEY_PATIENCE));
+        let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_PATIENCE));
         let mut events = self.means.examiner.sift(&self.room, pdus, &search).await?;
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
         Ok(Answer { size, events })

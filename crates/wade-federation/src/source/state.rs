@@ -3,7 +3,7 @@
 use std::{fs::File, io::BufReader, time::Duration};
 
 use ruma::{
-    EventId, OwnedServerName,
+    EventId,
     api::federation::event::{get_room_state, get_room_state_ids},
 };
 use serde::Deserialize;
@@ -21,20 +21,15 @@ use crate::{
 const IDS_FIRST_BYTE: Duration = Duration::from_secs(90);
 const STATE_FIRST_BYTE: Duration = Duration::from_secs(600);
 
-/// What has no key by then is left for the next attempt, which has other witnesses.
+/// What has no key by then is left for the next attempt.
 const KEY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
 
 impl Source {
-    /// Tells the room the server's word on the state before `event`. `witnesses` may be asked for
-    /// keys beside it.
-    pub(crate) async fn tell_state(
-        &self,
-        event: &EventId,
-        witnesses: &[OwnedServerName],
-    ) -> Result<()> {
+    /// Tells the room the server's word on the state before `event`.
+    pub(crate) async fn tell_state(&self, event: &EventId) -> Result<()> {
         let (room, source) = (self.room.id(), &self.server);
         let id = event.to_owned();
         self.room.read(move |view| view.find(&id)?.ok_or(wade_rooms::Error::Lacks(id))).await?;
@@ -53,7 +48,7 @@ impl Source {
             let is_second = self.means.whole_states.is_taken(room);
             let _turn = self.means.whole_states.take(room).await;
             if !is_second || lacks_much(&tell().await?) {
-                self.load_state(event, witnesses).await?;
+                self.load_state(event).await?;
             }
             telling = tell().await?;
         }
@@ -72,16 +67,14 @@ impl Source {
         ))
     }
 
-    async fn load_state(&self, event: &EventId, witnesses: &[OwnedServerName]) -> Result<()> {
+    async fn load_state(&self, event: &EventId) -> Result<()> {
         let (room, source, bulk) = (self.room.id(), &self.server, &self.means.bulk);
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
         let answer = bulk.spool(source, request, STATE_FIRST_BYTE, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.len(), "finding the state's keys");
-        let others = witnesses.iter().filter(|witness| *witness != source);
-        let witnesses = Vec::from_iter([source].into_iter().chain(others).cloned());
-        bulk.load(&self.room, &answer, &KeySearch::new(witnesses, KEY_PATIENCE)).await?;
+        bulk.load(&self.room, &answer, &KeySearch::new(&self.room, KEY_PATIENCE)).await?;
         tracing::info!(%room, %source, total = answer.index.len(), "stored the state");
         Ok(())
     }

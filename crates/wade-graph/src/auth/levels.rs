@@ -1,7 +1,9 @@
 //! Power levels.
 
+use std::cmp::Reverse;
+
 use ruma::{
-    Int, UserId,
+    Int, OwnedUserId, UserId,
     events::{TimelineEventType, room::power_levels::UserPowerLevel},
     state_res::events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField as Level},
 };
@@ -45,6 +47,28 @@ impl AuthEvents {
 
     pub fn may_invite(&self, version: RoomVersion, user: &UserId) -> bool {
         self.reaches(version, user, Level::Invite)
+    }
+
+    /// The creators and listed users who may ban, the most powerful first.
+    pub fn moderators(&self, version: RoomVersion) -> Vec<OwnedUserId> {
+        let rules = &version.rules().authorization;
+        let create = self.find(&TimelineEventType::RoomCreate, "");
+        let creators =
+            create.and_then(|e| RoomCreateEvent::new(Subject::new(e)).creators(rules).ok());
+        let mut users = Vec::from_iter(creators.into_iter().flatten());
+        let levels = self.power_levels();
+        let listed = levels.as_ref().and_then(|levels| levels.users(rules).ok()?);
+        let ban = levels.as_ref().and_then(|levels| levels.get_as_int(Level::Ban, rules).ok()?);
+        let ban = ban.unwrap_or_else(|| Level::Ban.default_value());
+
+        // The list is parsed once, since it may name thousands.
+        users.retain(|creator| self.power_of(version, creator) >= ban);
+        users.sort();
+        let mut listed = Vec::from_iter(listed.into_iter().flatten().filter(|(_, p)| **p >= ban));
+        listed.retain(|(user, _)| !users.contains(user));
+        listed.sort_by_key(|&(_, power)| Reverse(*power));
+        users.extend(listed.into_iter().map(|(user, _)| user.clone()));
+        users
     }
 
     fn reaches(&self, version: RoomVersion, user: &UserId, level: Level) -> bool {

@@ -43,6 +43,7 @@ impl Engine {
         &mut self,
         join: Verified,
         resident: OwnedServerName,
+        mut via: Vec<OwnedServerName>,
         state: State,
         members: Members,
     ) -> Result<()> {
@@ -60,6 +61,8 @@ impl Engine {
         }
 
         self.begin_stay(&join, state)?;
+        via.retain(|server| *server != resident);
+        *self.via = [resident.clone()].into_iter().chain(via).collect();
         let outbox_start = self.progress.outbox_end;
         *self.partial = Some(PartialJoin {
             join: join.index,

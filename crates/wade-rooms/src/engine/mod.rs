@@ -25,7 +25,7 @@ mod witness;
 
 use std::{collections::HashMap, sync::Arc};
 
-use ruma::OwnedUserId;
+use ruma::{OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Edits, EventIndex, Identity, Prefix, RoomState, RoomVersion, State};
 use wade_store::{
@@ -70,6 +70,7 @@ pub(crate) struct Engine {
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
+    via: Note<Arc<[OwnedServerName]>>,
     gaps: HashMap<u32, Note<Gap>>,
     audience: Audience,
     pending: Pending,
@@ -123,6 +124,7 @@ impl Engine {
             heads: Note::load(&archive, "heads")?,
             behind: Note::load(&archive, "behind")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
+            via: Note::load(&archive, "via")?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
             pending: store.pending(room)?.into_iter().collect(),
@@ -184,6 +186,7 @@ impl Engine {
         self.behind.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
+        self.via.save(archive, batch);
         self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
         self.pending.save(archive.number, batch);
 
@@ -203,6 +206,7 @@ impl Engine {
             local_members: self.local_members,
             heads: self.heads.indexes().collect(),
             horizon: self.progress.horizon,
+            via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
             audience: self.audience.clone(),
             wants: self.pending.wants.clone(),
@@ -211,6 +215,7 @@ impl Engine {
             resync: self.resync.clone(),
             is_steady: self.progress.review_start.is_none() && !self.progress.is_interim,
             reference_state: reference_state.unwrap_or(self.progress.state),
+            confirmed_state: self.partial.as_ref().map_or(self.progress.state, |p| p.confirmed),
         }
     }
 

@@ -79,7 +79,7 @@ impl Server {
         let state = self.make_state(model, &state);
         let members = Members::Omitted { servers_in_room: vec![] };
         self.engine
-            .join(model[join].event.clone(), owned_server_name!("hub"), state, members)
+            .join(model[join].event.clone(), owned_server_name!("hub"), Vec::new(), state, members)
             .unwrap();
         self.run();
     }

@@ -1,6 +1,7 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
 mod chains;
+mod moderators;
 mod redaction;
 mod visibility;
 

@@ -1,0 +1,54 @@
+//! Whose word counts in a room (ruling 9).
+//!
+//! It is never up to whoever sent the event in question. A witness is a server that our user named
+//! when joining, or one with a moderator, and what it says holds for that room alone.
+
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use wade_rooms::{Result, Room};
+
+const MAX_CHOSEN: usize = 6;
+const MAX_MODERATORS: usize = 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Witnesses {
+    pub(crate) room: OwnedRoomId,
+    /// The resident, and the rest of the join's `via`.
+    chosen: Vec<OwnedServerName>,
+    moderators: Vec<OwnedServerName>,
+}
+
+impl Witnesses {
+    pub(crate) fn new(
+        room: &RoomId,
+        via: impl IntoIterator<Item = OwnedServerName>,
+        mut moderators: Vec<OwnedServerName>,
+    ) -> Self {
+        let mut chosen = Vec::new();
+        for server in via {
+            if chosen.len() < MAX_CHOSEN && !chosen.contains(&server) {
+                chosen.push(server);
+            }
+        }
+        moderators.retain(|server| !chosen.contains(server));
+        Self { room: room.to_owned(), chosen, moderators }
+    }
+
+    /// For a room that we are not in.
+    pub(crate) fn none(room: &RoomId) -> Self {
+        Self::new(room, [], Vec::new())
+    }
+
+    pub(crate) async fn of(room: &Room) -> Result<Self> {
+        let moderators = room.read(|view| view.moderators_servers(MAX_MODERATORS)).await?;
+        Ok(Self::new(room.id(), room.status().via.iter().cloned(), moderators))
+    }
+
+    /// Each once, the most trusted first.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.chosen.iter().chain(&self.moderators)
+    }
+
+    pub(crate) fn has_chosen(&self, server: &ServerName) -> bool {
+        self.chosen.iter().any(|chosen| chosen == server)
+    }
+}

@@ -1,0 +1,35 @@
+//! The servers that a room's own rules already trust with it (ruling 9).
+
+use ruma::{OwnedServerName, events::StateEventType};
+use wade_graph::{AuthEvents, Membership, Slot};
+
+use crate::{Result, View};
+
+impl View {
+    /// Up to `limit` other servers with a member who may ban, the most powerful first.
+    ///
+    /// Provisional events have no say in this, or a forged promotion would make its forger a
+    /// witness. Partial state cannot tell who has left, so then the power levels decide alone.
+    pub fn moderators_servers(&self, limit: usize) -> Result<Vec<OwnedServerName>> {
+        let status = self.status();
+        let state = status.confirmed_state;
+        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        let levels = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
+        let mut servers = Vec::<OwnedServerName>::new();
+        for user in levels.collect::<Result<AuthEvents>>()?.moderators(self.version()) {
+            let server = user.server_name();
+            if servers.len() == limit {
+                break;
+            }
+            if !status.audience.contains(server) || servers.iter().any(|other| other == server) {
+                continue;
+            }
+            let is_in = match state.get(self, Slot::member(&user))? {
+                Some(entry) => entry.membership == Some(Membership::Join),
+                None => status.state.is_partial(),
+            };
+            servers.extend(is_in.then(|| server.to_owned()));
+        }
+        Ok(servers)
+    }
+}
