@@ -11,15 +11,19 @@ use crate::{
 
 const MIB: f64 = (1 << 20) as f64;
 const GIB: f64 = (1 << 30) as f64;
+/// The kind of file system whose files take memory.
+const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
 // Measured costs, rounded up: `docs/lab.md` has the runs.
 const DISK_PER_SERVER: f64 = 8.0 * MIB;
-const DISK_PER_STORED_EVENT: f64 = 1500.0;
+const DISK_PER_STORED_EVENT: f64 = 2000.0;
 const BYTES_PER_EXPORTED_EVENT: f64 = 850.0;
 const HISTORY_PER_DELIVERY: f64 = 150.0;
 const MEMORY_PER_SERVER: f64 = 20.0 * MIB;
-const SERVER_MEMORY_PER_STATE_EVENT: f64 = 800.0;
+const SERVER_MEMORY_PER_STATE_EVENT: f64 = 1100.0;
 const LAB_MEMORY_PER_STATE_EVENT: f64 = 4000.0;
+/// The load lasts until the last resync has ended, which at full size may take ten minutes.
+const RESYNC_S_PER_STATE_EVENT: f64 = 600.0 / 400_000.0;
 /// Both ends of a TLS connection, and the relay between them.
 const MEMORY_PER_CONNECTION: f64 = 80_000.0;
 
@@ -54,14 +58,15 @@ impl Budget {
             needs.memory / GIB,
             needs.disk / GIB,
         );
-        let disk = rustix::fs::statvfs(data)?;
+        let disk = rustix::fs::statfs(data)?;
+        let memory = needs.memory + if disk.f_type == TMPFS { needs.disk } else { 0.0 };
         let resources = [
             (
                 format!("disk in {}", data.display()),
                 needs.disk,
-                (disk.f_bavail * disk.f_frsize) as f64,
+                disk.f_bavail as f64 * disk.f_bsize as f64,
             ),
-            ("memory".into(), needs.memory, free_memory().unwrap_or(f64::INFINITY)),
+            ("memory".into(), memory, free_memory().unwrap_or(f64::INFINITY)),
         ];
         for (resource, needed, free) in resources {
             ensure!(
@@ -81,7 +86,8 @@ impl Needs {
         let spec = room_spec(scenario, cast);
         let servers = cast.real_on(here).count() as f64;
         let state = spec.state_events as f64;
-        let live = scenario.load.events_per_s() * scenario.duration.as_secs_f64();
+        let resync = if scenario.joins.is_empty() { 0.0 } else { state * RESYNC_S_PER_STATE_EVENT };
+        let live = scenario.load.events_per_s() * (scenario.duration.as_secs_f64() + resync);
         let residents =
             cast.real_on(here).filter(|part| part.role == Role::Resident).count() as f64;
         let history = residents * scenario.room.history_messages.unwrap_or(0) as f64;

@@ -20,15 +20,15 @@ use std::{
     net::IpAddr,
     path::{Path, PathBuf},
     process::ExitCode,
-    time::Duration,
+    thread,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
-    task::spawn_blocking,
+    sync::oneshot,
 };
 use wade_lab_check::{Report, history};
 
@@ -127,7 +127,7 @@ fn run(args: RunArgs) -> Result<u8> {
         let mut code = COULD_NOT_RUN;
         if setup.roster.this == 0 {
             let out = setup.out.clone();
-            code = spawn_blocking(move || check(&out)).await??.outcome.exit_code();
+            code = aside(move || check(&out)).await??.outcome.exit_code();
         }
         Ok(machines.exchange(code).await?[0])
     })
@@ -160,8 +160,15 @@ fn on_site(
             signal = interruption() => signal.and_then(|()| bail!("interrupted")),
         }
     });
-    runtime.shutdown_timeout(Duration::from_secs(5));
+    drop(runtime);
     outcome
+}
+
+/// Does long work on a thread that, unlike the runtime's own, an interruption need not wait for.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    let (done, result) = oneshot::channel();
+    thread::spawn(move || done.send(work()));
+    result.await.context("a thread panicked")
 }
 
 async fn interruption() -> Result<()> {

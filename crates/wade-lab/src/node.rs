@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
+    io::{Read, Seek, SeekFrom},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     time::Duration,
@@ -23,6 +24,7 @@ use crate::{
 pub(crate) const KEY_FILE: &str = "signing.key";
 /// A thousand servers that start at once take their time.
 const START_UP: Duration = Duration::from_secs(300);
+const LOG_TAIL: u64 = 1024;
 
 /// What all the real servers of a run have in common.
 pub(crate) struct Template<'a> {
@@ -133,6 +135,20 @@ impl Node {
 
     pub(crate) fn first_user(&self) -> User {
         self.user(&self.localparts[0])
+    }
+
+    /// The gist of its log's last line, for a progress display.
+    pub(crate) fn last_words(&self) -> String {
+        let mut tail = Vec::new();
+        let _ = File::open(&self.log).and_then(|mut log| {
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
+            log.read_to_end(&mut tail)
+        });
+        let tail = String::from_utf8_lossy(&tail);
+        let (_, message) =
+            tail.lines().last().and_then(|it| it.split_once(": ")).unwrap_or_default();
+        let is_identifier = |word: &&str| word.contains(['!', '$', ':']);
+        message.split(' ').filter(|word| !is_identifier(word)).collect::<Vec<_>>().join(" ")
     }
 
     pub(crate) fn name(&self) -> String {

@@ -25,7 +25,7 @@ impl Progress {
         let (bar, template) = match length {
             Some(length) => (
                 ProgressBar::new(length as u64),
-                "{spinner:.cyan} {prefix:.bold} {bar:30.cyan/blue} {pos}/{len} {elapsed}",
+                "{spinner:.cyan} {prefix:.bold} {bar:30.cyan/blue} {pos}/{len} {elapsed} {wide_msg}",
             ),
             None => {
                 (ProgressBar::no_length(), "{spinner:.cyan} {prefix:.bold} {elapsed} {wide_msg}")
@@ -57,14 +57,15 @@ impl Progress {
 impl Task {
     pub(crate) fn advance(&self) {
         self.bar.inc(1);
-        self.show(format!("{} of {}", self.bar.position(), self.bar.length().unwrap_or(0)));
     }
 
     pub(crate) fn show(&self, status: String) {
         let mut logged = self.logged.lock();
         if self.bar.is_hidden() && logged.elapsed() >= LOG_EVERY {
             *logged = Instant::now();
-            eprintln!("  {}, {} s: {status}", self.bar.prefix(), self.bar.elapsed().as_secs());
+            let (name, seconds) = (self.bar.prefix(), self.bar.elapsed().as_secs());
+            let count = self.bar.length().map(|all| format!("{}/{all} ", self.bar.position()));
+            eprintln!("  {name}, {seconds} s: {}{status}", count.unwrap_or_default());
         }
         self.bar.set_message(status);
     }

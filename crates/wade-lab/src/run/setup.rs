@@ -6,14 +6,16 @@ use std::{
     fs::{self, File},
     net::SocketAddr,
     path::{Path, PathBuf},
+    pin::pin,
     process::Command,
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use wade_lab_check::history::{self, Recorder};
 use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network, Unsynced};
 use wade_lab_room::{Authority, Form, Layout, StandIns};
@@ -26,6 +28,7 @@ use super::{
     peer::{self, Peer},
 };
 use crate::{
+    aside,
     budget::Budget,
     machines::{Machines, Roster},
     node::{Node, Template},
@@ -72,7 +75,7 @@ pub(crate) async fn set_up(
     let task = progress.task("Generating the room", None);
     let (short, whole) = (setup.out.join(ROOM_FILE), setup.data.join("history.jsonl"));
     let files = (short.clone(), whole.clone());
-    let plan = spawn_blocking(move || generate(scenario, cast, here, &files.0, &files.1)).await??;
+    let plan = aside(move || generate(scenario, cast, here, &files.0, &files.1)).await??;
     drop(task);
 
     let machine = Machine::new(&setup.data)?;
@@ -182,8 +185,14 @@ async fn for_each(
 ) -> Result<()> {
     let task = progress.task(name, Some(nodes.len()));
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let done = stream::iter(nodes).map(|node| work(node)).buffer_unordered(cores);
-    done.map_ok(|()| task.advance()).try_collect().await
+    let done = stream::iter(&nodes).map(|node| work(node)).buffer_unordered(cores);
+    let mut done = pin!(done.map_ok(|()| task.advance()).try_collect());
+    loop {
+        if let Ok(outcome) = timeout(Duration::from_secs(1), &mut done).await {
+            return outcome;
+        }
+        task.show(nodes.last().map(|node| node.last_words()).unwrap_or_default());
+    }
 }
 
 async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Result<Network> {

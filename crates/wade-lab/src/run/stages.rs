@@ -69,7 +69,7 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
         let arrivals: BTreeMap<_, _> = notes.iter().flat_map(|it| it.arrivals.clone()).collect();
         let events: usize = notes.iter().map(|it| it.events).sum();
         uploads.update(lab, &arrivals);
-        task.show(format!("{events} events{}", describe(&arrivals)));
+        task.show(format!("{events} events{}{}", describe(&arrivals), lone_resync(lab, &arrivals)));
         if notes[0].now >= start + scenario.duration
             && notes.iter().all(|it| it.faults_ended)
             && arrivals.values().all(|it| it.step >= Step::Full)
@@ -162,6 +162,15 @@ fn record_faults(lab: &Lab, accounts: Vec<Vec<Option<Fault>>>) {
     for number in (0..lab.plan.faults.len()).filter(|_| lab.leads()) {
         let views = accounts.iter().filter_map(|account| account[number].clone());
         views.reduce(faults::merge).into_iter().for_each(|fault| lab.recorder.record(fault));
+    }
+}
+
+/// What a server that is resyncing alone has to say about it.
+fn lone_resync(lab: &Lab, arrivals: &BTreeMap<HostId, Arrival>) -> String {
+    let mut partial = arrivals.iter().filter(|(_, arrival)| arrival.step == Step::Spoke);
+    match (partial.next().and_then(|(host, _)| lab.nodes.get(host)), partial.next()) {
+        (Some(node), None) => format!(": {}", node.last_words()),
+        _ => String::new(),
     }
 }
 
