@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
     Batch, Database, Error, Result, Sqlite, StreamPosition, Value,
@@ -17,6 +17,10 @@ use crate::{
     value::{Column, Row},
 };
 
+/// Each read takes a thread. More than this would only wait for a connection, and an overloaded
+/// server would start hundreds.
+const READS_AT_ONCE: usize = 16;
+
 /// Cheap to clone. Each table's module adds the methods that read it, and they all block:
 /// from async code, call them inside [`Self::read`].
 #[derive(Clone)]
@@ -24,6 +28,7 @@ pub struct Store {
     database: Arc<dyn Database>,
     durable: Arc<AtomicU64>,
     commits: mpsc::Sender<Request>,
+    reads: Arc<Semaphore>,
 }
 
 impl Store {
@@ -36,7 +41,8 @@ impl Store {
     pub fn new(database: impl Database) -> Result<Self> {
         schema::migrate(&database)?;
         let (commits, requests) = mpsc::channel(QUEUE_LIMIT);
-        let store = Self { database: Arc::new(database), durable: Arc::default(), commits };
+        let reads = Arc::new(Semaphore::new(READS_AT_ONCE));
+        let store = Self { database: Arc::new(database), durable: Arc::default(), commits, reads };
         let position = store.value("SELECT position FROM stream", vec![])?;
         let position = position.ok_or_else(|| Error::damaged("the stream position is missing"))?;
         store.durable.store(position, Ordering::Release);
@@ -74,8 +80,13 @@ impl Store {
         read: impl FnOnce(&Self) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let store = self.clone();
-        let outcome = tokio::task::spawn_blocking(move || read(&store)).await;
-        outcome.map_err(|error| Error::Failed(error.to_string()))?
+        let turn = self.reads.clone().acquire_owned().await.map_err(stopped)?;
+        let outcome = tokio::task::spawn_blocking(move || {
+            // Held by the thread, which runs on even if the caller gives up.
+            let _turn = turn;
+            read(&store)
+        });
+        outcome.await.map_err(|error| Error::Failed(error.to_string()))?
     }
 
     pub(crate) fn rows<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<R>> {
