@@ -33,12 +33,12 @@ use crate::{
 const MAX_BYTES: u64 = 1 << 30;
 const STALL: Duration = Duration::from_secs(30);
 
-/// Live events wait while the room stores a batch.
-const BATCH: usize = 1000;
-const BATCHES_AHEAD: usize = 3;
+/// Live events wait while the room stores a batch, and one from a stranger waits several times.
+const BATCH: usize = 256;
+const BATCHES_AHEAD: usize = 8;
 
 /// Events that are ahead of their auth events. Any more are dropped, and asked for again.
-const MAX_EARLY: usize = 10 * BATCH;
+const MAX_EARLY: usize = 5000;
 
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 

@@ -22,7 +22,7 @@ const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
 const SLICE: usize = 128;
 
 /// More threads than this would only wait for the room's writer.
-const MAX_BULK_THREADS: usize = 8;
+const MAX_THREADS: usize = 8;
 
 /// Whom to ask for the keys that their owners do not serve, and how long to wait.
 #[derive(Clone)]
@@ -71,14 +71,16 @@ impl KeySearch {
 pub(crate) struct Examiner {
     keys: KeyRing,
     bulk_threads: Arc<Semaphore>,
+    /// Thousands of servers may push at once, and a thread for each would starve the room's writer.
+    live_threads: Arc<Semaphore>,
 }
 
 impl Examiner {
     pub(crate) fn new(keys: KeyRing) -> Self {
         // One core is left to live traffic.
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let bulk_threads = Semaphore::new((cores - 1).clamp(1, MAX_BULK_THREADS)).into();
-        Self { keys, bulk_threads }
+        let bulk_threads = Semaphore::new((cores - 1).clamp(1, MAX_THREADS)).into();
+        Self { keys, bulk_threads, live_threads: Semaphore::new(2 * cores.min(MAX_THREADS)).into() }
     }
 
     /// The events of a peer's answer that verify and that `room` does not hold yet.
@@ -145,23 +147,35 @@ impl Examiner {
         work: impl Fn(T) -> U + Send + Sync + 'static,
     ) -> Vec<U> {
         if items.len() <= SLICE {
-            return joined(task::spawn_blocking(move || items.into_iter().map(work).collect()))
-                .await;
+            return self.run(move || items.into_iter().map(work).collect()).await;
         }
         let work = Arc::new(work);
         let slices = stream::iter(items).chunks(SLICE).map(|slice| {
-            let (work, threads) = (work.clone(), self.bulk_threads.clone());
-            async move {
-                let permit = threads.acquire_owned().await;
-                joined(task::spawn_blocking(move || {
-                    let _permit = permit;
-                    slice.into_iter().map(&*work).collect::<Vec<_>>()
-                }))
-                .await
-            }
+            let work = work.clone();
+            on_one_of(&self.bulk_threads, move || Vec::from_iter(slice.into_iter().map(&*work)))
         });
         future::join_all(slices.collect::<Vec<_>>().await).await.into_iter().flatten().collect()
     }
+
+    /// Does about a transaction's worth of work away from the async threads.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        on_one_of(&self.live_threads, work).await
+    }
+}
+
+async fn on_one_of<T: Send + 'static>(
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let permit = threads.clone().acquire_owned().await;
+    joined(task::spawn_blocking(move || {
+        let _permit = permit;
+        work()
+    }))
+    .await
 }
 
 /// An invite by a third party needs no server's signature, and so no key.

@@ -17,7 +17,7 @@ use serde_json::value::RawValue;
 use tokio::time;
 use wade_graph::{Membership, ServerAcl, Verified};
 use wade_http::MatrixError;
-use wade_rooms::{Arrival, Error, Result, Room, Rooms, View};
+use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::Store;
 
 use self::parking::Parking;
@@ -124,12 +124,12 @@ impl Inbox {
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
     ) -> Result<Report> {
-        let id = room.id().to_owned();
-        let read = move |view: &View| -> Result<_> {
+        let (id, view) = (room.id().to_owned(), room.view());
+        let read = move || -> Result<_> {
             let parsed = pdus.iter().filter_map(|pdu| usable(parse(view.version(), &id, pdu)));
-            Ok((Vec::from_iter(parsed), ServerAcl::in_state(view, view.status().state)?))
+            Ok((Vec::from_iter(parsed), ServerAcl::in_state(&view, view.status().state)?))
         };
-        let (events, acl) = room.read(read).await?;
+        let (events, acl) = self.examiner.run(read).await?;
         let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
         if !acl.allows(origin) {
             let banned = |id| (id, Err("Your server is banned from the room".to_owned()));

@@ -32,8 +32,10 @@ const LINGER: Duration = Duration::from_secs(60);
 /// Listing the room's servers takes time in proportion to them, so it is not done at every commit.
 const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 
+/// Once our users have left, nobody would answer.
 pub(super) fn lacks_something(status: &Status) -> bool {
-    !status.wants.is_empty() || !status.edges.is_empty() || status.resync.is_some()
+    status.is_live()
+        && (!status.wants.is_empty() || !status.edges.is_empty() || status.resync.is_some())
 }
 
 pub(super) struct Driver {
@@ -57,7 +59,8 @@ pub(super) struct Driver {
 enum Done {
     Asked(gaps::Request, Result<Answer, Failure>),
     Inquired(edges::Request, edges::Outcome),
-    Changed(wade_rooms::Result<()>),
+    /// The room has been given something, and took this long.
+    Changed(wade_rooms::Result<()>, Duration),
 }
 
 impl Driver {
@@ -105,7 +108,10 @@ impl Driver {
     }
 
     /// Tells the machines what has changed, which costs time in proportion to that alone.
-    fn observe(&mut self, status: Status) {
+    fn observe(&mut self, mut status: Status) {
+        if !lacks_something(&status) {
+            (status.wants, status.edges) = Default::default();
+        }
         if status.resync != self.resync {
             self.resync.clone_from(&status.resync);
             if let Some(resync) = &status.resync {
@@ -176,7 +182,7 @@ impl Driver {
                 edges::Effect::SetAside(event) => {
                     tracing::warn!(room = %self.room.id(), %event, "nobody knows the state before it");
                     let room = self.room.clone();
-                    self.tasks.spawn(async move { Done::Changed(room.set_aside(event).await) });
+                    self.tasks.spawn(change(async move { room.set_aside(event).await }));
                 }
             }
         }
@@ -205,28 +211,40 @@ impl Driver {
                 self.step_edges(edges::Input::Ended(request, outcome));
             }
             // The room goes on lacking it, so the machines will ask again.
-            Done::Changed(Err(error)) => tracing::warn!(room = %self.room.id(), "{error}"),
-            Done::Changed(Ok(())) => {}
+            Done::Changed(Err(error), _) => tracing::warn!(room = %self.room.id(), "{error}"),
+            Done::Changed(Ok(()), took) => self.step_gaps(gaps::Input::Stored(took)),
         }
     }
 
     fn give_to_room(&mut self, events: Vec<Verified>, origin: OwnedServerName) {
         if !events.is_empty() {
             let room = self.room.clone();
-            self.tasks.spawn(async move {
-                Done::Changed(room.receive(events, origin, Arrival::Fetched).await)
-            });
+            self.tasks
+                .spawn(change(async move { room.receive(events, origin, Arrival::Fetched).await }));
         }
     }
 }
 
+async fn change(call: impl Future<Output = wade_rooms::Result<()>>) -> Done {
+    let began = Instant::now();
+    Done::Changed(call.await, began.elapsed())
+}
+
 async fn inquire(source: Source, request: edges::Request) -> Done {
-    let outcome = match source.tell_state(&request.event).await {
-        Ok(()) => edges::Outcome::Told,
+    let learn = async {
+        if source.offer_parents(&request.event).await? {
+            return Ok(edges::Outcome::GaveParents);
+        }
+        let told = source.tell_state(&request.event, request.patience).await;
+        told.map(|()| edges::Outcome::Told)
+    };
+    let outcome = match learn.await {
+        Ok(outcome) => outcome,
         Err(failure) => {
             tracing::warn!(event = %request.event, "the state before it is still unknown: {failure}");
-            match failure.status() {
-                Some(StatusCode::NOT_FOUND) => edges::Outcome::Denied,
+            match failure {
+                Failure::Peer(_, wade_net::Error::TimedOut) => edges::Outcome::TimedOut,
+                _ if failure.status() == Some(StatusCode::NOT_FOUND) => edges::Outcome::Denied,
                 _ => edges::Outcome::Failed,
             }
         }

@@ -1,6 +1,8 @@
 //! Whom to ask for the state at each of a room's edges, and when. The first edges of a stay are
 //! the join's parents, and learning their state is the resync.
 
+pub(super) mod inquiry;
+
 use std::{
     collections::{BTreeSet, HashMap},
     time::{Duration, Instant},
@@ -9,6 +11,7 @@ use std::{
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_rooms::Resync;
 
+use self::inquiry::Inquiry;
 use super::{agenda::Agenda, sources::Sources};
 
 /// An edge stops being one if its parents arrive, which costs far less than asking.
@@ -16,18 +19,8 @@ pub(super) const PARENTS_MAY_COME: Duration = Duration::from_secs(2);
 /// How long the join's parents have to turn up, before we ask about the join itself.
 pub(super) const JOIN_PARENTS_MAY_COME: Duration = Duration::from_secs(30);
 
-const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
-/// After this many servers it is the resident's turn again.
-const ROUND: usize = 8;
 /// Once the room holds one whole state, each further one costs only a list of IDs.
 pub(super) const AT_ONCE: usize = 3;
-
-/// An edge is set aside when this many servers have been denying it for this long.
-const DENIALS: usize = 3;
-pub(super) const DENYING: Duration = Duration::from_secs(60);
-/// Or when one has for this long, since the others may all be dead.
-const LONE_DENYING: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(super) enum Input {
@@ -45,8 +38,11 @@ pub(super) enum Input {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Told,
+    /// The server had a parent that others had denied, so the state may not be needed after all.
+    GaveParents,
     /// The server does not know the event, or the state before it.
     Denied,
+    TimedOut,
     Failed,
 }
 
@@ -62,15 +58,8 @@ pub(super) enum Effect {
 pub(super) struct Request {
     pub(super) event: OwnedEventId,
     pub(super) server: OwnedServerName,
-}
-
-struct Inquiry {
-    origin: OwnedServerName,
-    tried: Vec<OwnedServerName>,
-    failures: usize,
-    first_failed: Option<Instant>,
-    first_denied: Option<Instant>,
-    deniers: BTreeSet<OwnedServerName>,
+    /// How long the server has to begin its answer.
+    pub(super) patience: Duration,
 }
 
 #[derive(Default)]
@@ -175,19 +164,18 @@ impl Edges {
     ) -> Option<Request> {
         let inquiry = self.inquiries.get_mut(&event)?;
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
-        let Some(server) = inquiry.choose(resident, sources) else {
+        let Some((server, patience)) = inquiry.attempt(resident, sources) else {
             self.agenda.set(&event, now + inquiry.fail(now));
             return None;
         };
-        inquiry.tried.push(server.clone());
         self.in_flight.insert(event.clone());
-        Some(Request { event, server })
+        Some(Request { event, server, patience })
     }
 
     fn end(
         &mut self,
         now: Instant,
-        Request { event, server }: Request,
+        Request { event, server, .. }: Request,
         outcome: Outcome,
         sources: &mut Sources,
     ) -> Option<Effect> {
@@ -198,13 +186,15 @@ impl Edges {
                 self.awaits_first_state = false;
                 return self.close(event);
             }
-            Outcome::Failed => sources.failed(&server),
-            Outcome::Denied => {}
+            Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
+            Outcome::GaveParents | Outcome::Denied => {}
         }
         let inquiry = self.inquiries.get_mut(&event)?;
         self.agenda.set(&event, now + inquiry.fail(now));
-        if outcome == Outcome::Denied {
-            inquiry.deny(now, server);
+        match outcome {
+            Outcome::Denied => inquiry.deny(now, server),
+            Outcome::TimedOut => inquiry.time_out(),
+            Outcome::Told | Outcome::GaveParents | Outcome::Failed => {}
         }
         if !inquiry.is_hopeless(now, sources) || self.is_join(&event) {
             return None;
@@ -214,57 +204,5 @@ impl Edges {
             self.ask_about_join(now);
         }
         Some(Effect::SetAside(event))
-    }
-}
-
-impl Inquiry {
-    fn new(origin: OwnedServerName) -> Self {
-        let (tried, deniers) = (Vec::new(), BTreeSet::new());
-        Self { origin, tried, failures: 0, first_failed: None, first_denied: None, deniers }
-    }
-
-    /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
-    /// word is taken only when nobody else can be asked, and never against a denial (ruling 9).
-    fn choose(
-        &mut self,
-        resident: Option<&OwnedServerName>,
-        sources: &mut Sources,
-    ) -> Option<OwnedServerName> {
-        let is_alone = sources.members().iter().all(|server| *server == self.origin);
-        let is_last_resort = is_alone || self.failures >= ROUND && self.deniers.is_empty();
-        // A resident that has failed waits for the next round, or each of a wide graph's edges
-        // would sit out the same time-out in turn.
-        let if_in_favour = resident.filter(|resident| sources.favourites().contains(resident));
-        let mut untried = |resident: Option<&OwnedServerName>, tried: &[OwnedServerName]| {
-            let mut first = resident.into_iter().chain(is_last_resort.then_some(&self.origin));
-            let first = first.find(|server| !tried.contains(server)).cloned();
-            first.or_else(|| sources.find(|s| *s != self.origin && !tried.contains(s)))
-        };
-        let in_this_round =
-            (self.tried.len() < ROUND).then(|| untried(if_in_favour, &self.tried)).flatten();
-        in_this_round.or_else(|| {
-            self.tried.clear();
-            untried(resident, &[])
-        })
-    }
-
-    /// Gives the pause before the next attempt.
-    fn fail(&mut self, now: Instant) -> Duration {
-        self.failures += 1;
-        ((now - *self.first_failed.get_or_insert(now)) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
-    }
-
-    fn deny(&mut self, now: Instant, server: OwnedServerName) {
-        self.first_denied.get_or_insert(now);
-        if self.deniers.len() < DENIALS {
-            self.deniers.insert(server);
-        }
-    }
-
-    fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {
-        let others = sources.members().iter().filter(|server| **server != self.origin);
-        let are_enough = self.deniers.len() >= others.take(DENIALS).count();
-        let patience = if are_enough { DENYING } else { LONE_DENYING };
-        self.first_denied.is_some_and(|first| now >= first + patience)
     }
 }

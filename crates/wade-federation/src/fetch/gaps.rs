@@ -3,6 +3,8 @@
 //! The server that sent the waiting event is asked first. While no answer comes, another server is
 //! asked every so often, at intervals that grow with the age of the want.
 
+pub(super) mod hunt;
+
 use std::{
     collections::{HashMap, VecDeque},
     time::{Duration, Instant},
@@ -12,30 +14,19 @@ use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_rooms::{Need, Want};
 
+use self::hunt::{FIRST_PAGE, Hunt};
 use super::{agenda::Agenda, sources::Sources};
 use crate::source::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 
-/// In a busy room many events overtake a parent, which is then nearly always here by this time.
-pub(super) const OVERTAKING: Duration = Duration::from_millis(200);
-/// A cold request at 80 ms a round trip, and a little over.
-pub(super) const HEDGE: Duration = Duration::from_millis(300);
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// One server that is slow on purpose must not slow the search at all the others.
+const SLOWEST_SAMPLE: Duration = Duration::from_secs(2);
 /// How long the room has to take an event that we found, before we look for it again.
 const STORING: Duration = Duration::from_secs(5);
-/// How long servers must go on denying a parent before its child may do without it.
-pub(super) const STRANDING: Duration = Duration::from_secs(60);
-
-/// The attempts that follow a failure at once, and that accept only a copy with its content.
-const EAGER_ATTEMPTS: u32 = 3;
-/// After this many servers it is the origin's turn again.
-const ROUND: usize = 8;
-
 pub(super) const MAX_PER_SERVER: usize = 24;
 const MAX_IN_FLIGHT: usize = 256;
-
-/// Most gaps are an event or two, and in a wide graph whatever else is sent is held already.
-pub(super) const FIRST_PAGE: usize = 10;
-const LATER_PAGES: usize = 100;
+/// After an outage thousands of events lack parents, and their gaps are nearly all the same one.
+/// Single events cannot overlap, so the rest are asked for singly.
+pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
 
 const REMEMBERED: usize = 4096;
 
@@ -47,6 +38,8 @@ pub(super) enum Input {
     /// The parents of our join are from before our time, so there is no gap to fill behind it.
     Joined(OwnedEventId),
     Ended(Request, Outcome),
+    /// How long the room took over events that we gave it.
+    Stored(Duration),
     Woke,
 }
 
@@ -77,6 +70,7 @@ pub(super) struct Request {
     pub(super) question: Question,
     wanted: OwnedEventId,
     trail: Trail,
+    sent: Instant,
 }
 
 /// How many events in a row, each cited by the last in the same way, we have had to ask for.
@@ -86,16 +80,6 @@ struct Trail {
     steps: u32,
 }
 
-struct Hunt {
-    want: Want,
-    steps: u32,
-    since: Instant,
-    attempts: u32,
-    tried: Vec<OwnedServerName>,
-    outstanding: Vec<OwnedServerName>,
-    first_denied: Option<Instant>,
-}
-
 pub(super) struct Gaps {
     hunts: HashMap<OwnedEventId, Hunt>,
     agenda: Agenda,
@@ -103,11 +87,26 @@ pub(super) struct Gaps {
     crowded_out: VecDeque<OwnedEventId>,
     in_flight: HashMap<OwnedServerName, usize>,
     total_in_flight: usize,
+    gaps_in_flight: usize,
 
     trails: Cache<OwnedEventId, Trail>,
     /// The events for which all that they lack has been asked in one request.
     asked_for_all: Cache<(OwnedEventId, Need), ()>,
     join: Option<OwnedEventId>,
+
+    /// A server that is overloaded finds everything late, and must not answer by asking for more.
+    storing: Smoothed,
+    answering: Smoothed,
+}
+
+/// A duration's recent average.
+#[derive(Clone, Copy, Default)]
+struct Smoothed(Duration);
+
+impl Smoothed {
+    fn add(&mut self, sample: Duration) {
+        self.0 = (self.0 * 7 + sample) / 8;
+    }
 }
 
 impl Gaps {
@@ -118,9 +117,12 @@ impl Gaps {
             crowded_out: VecDeque::new(),
             in_flight: HashMap::new(),
             total_in_flight: 0,
+            gaps_in_flight: 0,
             trails: Cache::new(REMEMBERED),
             asked_for_all: Cache::new(REMEMBERED),
             join: None,
+            storing: Smoothed::default(),
+            answering: Smoothed::default(),
         }
     }
 
@@ -143,6 +145,7 @@ impl Gaps {
             }
             Input::Joined(join) => self.join = Some(join),
             Input::Ended(request, outcome) => self.end(now, request, outcome, sources),
+            Input::Stored(took) => self.storing.add(took),
             Input::Woke => {}
         }
         let mut effects = Vec::new();
@@ -160,18 +163,16 @@ impl Gaps {
         let is_before_join =
             want.need == Need::Parent && self.join.as_ref() == Some(&want.wanted_by);
         let steps = trail.map_or(is_before_join.into(), |trail| trail.steps);
-        let may_be_coming = want.need == Need::Parent && steps == 0;
-        let since = if may_be_coming { now + OVERTAKING } else { now };
-        self.agenda.set(&event, since);
-        let (tried, outstanding) = (Vec::new(), Vec::new());
-        let hunt = Hunt { want, steps, since, attempts: 0, tried, outstanding, first_denied: None };
+        let hunt = Hunt::new(now, want, steps, self.storing.0);
+        self.agenda.set(&event, hunt.since);
         self.hunts.insert(event, hunt);
     }
 
     fn strand(&self, now: Instant, parent: &EventId) -> Option<Effect> {
-        let Hunt { want, first_denied, .. } = self.hunts.get(parent)?;
-        (want.need == Need::Parent && now >= (*first_denied)? + STRANDING).then(|| {
-            Effect::Stranded { event: want.wanted_by.clone(), origin: want.origin.clone() }
+        let want = &self.hunts.get(parent).filter(|hunt| hunt.is_hopeless(now))?.want;
+        (want.need == Need::Parent).then(|| Effect::Stranded {
+            event: want.wanted_by.clone(),
+            origin: want.origin.clone(),
         })
     }
 
@@ -182,13 +183,20 @@ impl Gaps {
         sources: &mut Sources,
     ) -> Option<Request> {
         let hunt = self.hunts.get_mut(&wanted)?;
-        let question = hunt.question(&wanted);
+        let mut question = hunt.question(&wanted);
         let for_all = (hunt.want.wanted_by.clone(), hunt.want.need);
-        let is_for_all = !matches!(question, Question::Event(..));
-        self.agenda.set(&wanted, now + hunt.pause(now));
-        if is_for_all && self.asked_for_all.get(&for_all).is_some() {
-            hunt.attempts += 1;
-            return None;
+        self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0));
+        match question {
+            Question::Gap { .. } | Question::AuthChain(_)
+                if self.asked_for_all.get(&for_all).is_some() =>
+            {
+                hunt.attempts += 1;
+                return None;
+            }
+            Question::Gap { .. } if self.gaps_in_flight == MAX_GAPS_IN_FLIGHT => {
+                question = Question::Event(wanted.clone(), Copies::Intact);
+            }
+            _ => {}
         }
 
         let has_room = |server: &_| self.in_flight.get(server).is_none_or(|&n| n < MAX_PER_SERVER);
@@ -199,21 +207,22 @@ impl Gaps {
             }
             return None;
         };
-        if is_for_all {
-            self.asked_for_all.insert(for_all, ());
-        } else {
-            hunt.tried.push(server.clone());
+        match question {
+            Question::Event(..) => hunt.tried.push(server.clone()),
+            Question::Gap { .. } | Question::AuthChain(_) => self.asked_for_all.insert(for_all, ()),
         }
+        self.gaps_in_flight += usize::from(matches!(question, Question::Gap { .. }));
         hunt.attempts += 1;
         hunt.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
         self.total_in_flight += 1;
         let trail = Trail { need: hunt.want.need, steps: hunt.steps };
-        Some(Request { server, question, wanted, trail })
+        Some(Request { server, question, wanted, trail, sent: now })
     }
 
     fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
-        let Request { server, question, wanted, trail } = request;
+        let Request { server, question, wanted, trail, sent } = request;
+        self.gaps_in_flight -= usize::from(matches!(question, Question::Gap { .. }));
         self.release(now, &server);
         if let Some(hunt) = self.hunts.get_mut(&wanted) {
             hunt.outstanding.retain(|asked| *asked != server);
@@ -221,13 +230,14 @@ impl Gaps {
             if !matches!(outcome, Outcome::Unreachable) {
                 hunt.first_denied.get_or_insert(now);
             }
-            if hunt.attempts <= EAGER_ATTEMPTS && hunt.outstanding.is_empty() {
+            if hunt.is_eager() {
                 self.agenda.set(&wanted, now);
             }
         }
         match outcome {
             Outcome::Answered { size, brought } => {
                 sources.answered(&server);
+                self.answering.add((now - sent).min(SLOWEST_SAMPLE));
                 let steps = match question {
                     Question::Event(..) => trail.steps + 1,
                     Question::Gap { .. } if size >= FIRST_PAGE => STEPS_BEFORE_ASKING_FOR_ALL,
@@ -236,7 +246,7 @@ impl Gaps {
                 for event in brought {
                     if let Some(hunt) = self.hunts.get_mut(&event) {
                         hunt.first_denied = None;
-                        self.agenda.set(&event, now + STORING);
+                        self.agenda.set(&event, now + STORING + 3 * self.storing.0);
                     }
                     self.trails.insert(event, Trail { steps, ..trail });
                 }
@@ -257,42 +267,5 @@ impl Gaps {
         if let Some(event) = waiting.find(|event| self.hunts.contains_key(event)) {
             self.agenda.set(&event, now);
         }
-    }
-}
-
-impl Hunt {
-    /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).
-    fn question(&self, wanted: &EventId) -> Question {
-        let before = self.want.wanted_by.clone();
-        let goes_on = self.steps >= STEPS_BEFORE_ASKING_FOR_ALL;
-        match (self.attempts, self.want.need) {
-            (0, Need::Parent) if self.steps == 0 => Question::Gap { before, limit: FIRST_PAGE },
-            (0, Need::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
-            (0, Need::Auth) if goes_on => Question::AuthChain(before),
-            (..EAGER_ATTEMPTS, _) => Question::Event(wanted.to_owned(), Copies::Intact),
-            // By now it seems that the event really has been redacted.
-            _ => Question::Event(wanted.to_owned(), Copies::Any),
-        }
-    }
-
-    fn pause(&self, now: Instant) -> Duration {
-        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, LONGEST_PAUSE)
-    }
-
-    fn choose(
-        &mut self,
-        sources: &mut Sources,
-        has_room: impl Fn(&OwnedServerName) -> bool,
-    ) -> Option<OwnedServerName> {
-        let mut untried = |tried: &[OwnedServerName]| {
-            let will_do =
-                |s: &_| has_room(s) && !tried.contains(s) && !self.outstanding.contains(s);
-            Some(self.want.origin.clone()).filter(will_do).or_else(|| sources.find(will_do))
-        };
-        let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
-        in_this_round.or_else(|| {
-            self.tried.clear();
-            untried(&[])
-        })
     }
 }

@@ -17,6 +17,7 @@ use crate::{
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
 const KEY_PATIENCE: Duration = Duration::from_secs(3);
+const STATE_PATIENCE: Duration = Duration::from_secs(90);
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
 
 /// As many as Synapse serves.
@@ -82,13 +83,15 @@ impl Remote {
         let source = self.retrieval.source(room, server.clone());
         source.hold(examiner.sift(room, events, &search).await?).await?;
 
-        let mut added = 0;
+        let (mut added, mut told) = (0, None);
         loop {
             let outcome = room.backfill(stay, ids.clone()).await?;
             added += outcome.added;
             match outcome.needs_state {
-                Some(event) => source.tell_state(&event).await?,
-                None => return Ok(added),
+                Some(event) if told.as_ref() != Some(&event) => {
+                    source.tell_state(told.insert(event), STATE_PATIENCE).await?;
+                }
+                _ => return Ok(added),
             }
         }
     }

@@ -8,7 +8,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use wade_graph::EventHash;
-use wade_rooms::Telling;
+use wade_rooms::{Arrival, Error, Telling};
 
 use super::Source;
 use crate::{
@@ -17,10 +17,6 @@ use crate::{
     failure::{Failure, Result},
 };
 
-/// Synapse builds each answer whole before it sends any of it: in a huge room, for minutes.
-const IDS_FIRST_BYTE: Duration = Duration::from_secs(90);
-const STATE_FIRST_BYTE: Duration = Duration::from_secs(600);
-
 /// What has no key by then is left for the next attempt.
 const KEY_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -28,14 +24,30 @@ const KEY_PATIENCE: Duration = Duration::from_secs(120);
 const WORTH_THE_WHOLE: usize = 10;
 
 impl Source {
-    /// Tells the room the server's word on the state before `event`.
-    pub(crate) async fn tell_state(&self, event: &EventId) -> Result<()> {
-        let (room, source) = (self.room.id(), &self.server);
+    /// Gives the room those parents of `event` that it wants and the server has, and says whether
+    /// there were any. Being told the state instead would leave them unfetched for good.
+    pub(crate) async fn offer_parents(&self, event: &EventId) -> Result<bool> {
         let id = event.to_owned();
-        self.room.read(move |view| view.find(&id)?.ok_or(wade_rooms::Error::Lacks(id))).await?;
+        let wanted = self.room.read(move |view| -> Result<_> {
+            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+            let parents = event.prev_events().iter().cloned();
+            Ok(parents.filter(|parent| view.status().wants.contains_key(parent)).collect())
+        });
+        let parents = self.fetch(wanted.await?).await?;
+        if parents.is_empty() {
+            return Ok(false);
+        }
+        self.room.receive(parents, self.server.clone(), Arrival::Fetched).await?;
+        Ok(true)
+    }
+
+    /// Tells the room the server's word on the state before `event`. It has `patience` to begin
+    /// listing the state, and twice that for the events.
+    pub(crate) async fn tell_state(&self, event: &EventId, patience: Duration) -> Result<()> {
+        let (room, source) = (self.room.id(), &self.server);
         tracing::info!(%room, %source, %event, "asking for the state's event IDs");
         let request = get_room_state_ids::v1::Request::new(event.to_owned(), room.to_owned());
-        let state = self.means.bulk.spool(source, request, IDS_FIRST_BYTE, read_state_ids).await?;
+        let state = self.means.bulk.spool(source, request, patience, read_state_ids).await?;
         let tell = || self.room.tell(event, state.clone());
         let lacks_much = |telling: &Telling| match telling {
             Telling::Told => false,
@@ -48,7 +60,7 @@ impl Source {
             let is_second = self.means.whole_states.is_taken(room);
             let _turn = self.means.whole_states.take(room).await;
             if !is_second || lacks_much(&tell().await?) {
-                self.load_state(event).await?;
+                self.load_state(event, 2 * patience).await?;
             }
             telling = tell().await?;
         }
@@ -67,11 +79,11 @@ impl Source {
         ))
     }
 
-    async fn load_state(&self, event: &EventId) -> Result<()> {
+    async fn load_state(&self, event: &EventId, patience: Duration) -> Result<()> {
         let (room, source, bulk) = (self.room.id(), &self.server, &self.means.bulk);
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
-        let answer = bulk.spool(source, request, STATE_FIRST_BYTE, Spooled::read).await?;
+        let answer = bulk.spool(source, request, patience, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.len(), "finding the state's keys");
         bulk.load(&self.room, &answer, &KeySearch::new(&self.room, KEY_PATIENCE)).await?;

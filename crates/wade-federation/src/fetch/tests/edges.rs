@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use wade_rooms::Resync;
 
 use super::{Sources, event, server, sources};
-use crate::fetch::edges::*;
+use crate::fetch::edges::{inquiry::*, *};
 
 struct Story {
     edges: Edges,
@@ -61,7 +61,7 @@ impl Story {
 }
 
 fn request(name: &str, of: &str) -> Request {
-    Request { event: event(name), server: server(of) }
+    Request { event: event(name), server: server(of), patience: FIRST_PATIENCE }
 }
 
 fn ask(name: &str, of: &str) -> Effect {
@@ -103,6 +103,16 @@ fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
     let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
 
     assert_eq!(effects, [ask("other", "via")]);
+}
+
+#[test]
+fn a_server_that_runs_out_of_time_makes_us_more_patient_with_the_next() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));
+
+    let patience = 2 * FIRST_PATIENCE;
+    assert_eq!(story.wait(), [Effect::Ask(Request { patience, ..request("parent", "via") })]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use wade_rooms::{Need, Want};
 
 use super::{Sources, event, server, sources};
 use crate::{
-    fetch::gaps::*,
+    fetch::gaps::{hunt::*, *},
     source::{Copies, Question},
 };
 
@@ -193,4 +193,28 @@ fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
         answered += 1;
     }
     assert_eq!(answered, 1000);
+}
+
+#[test]
+fn a_server_that_is_slow_itself_waits_longer_for_a_parent() {
+    let mut story = Story::in_a_big_room();
+    let slow = Duration::from_secs(1);
+    (0..20).for_each(|_| drop(story.step(Input::Stored(slow))));
+
+    story.want("parent", Need::Parent, "child");
+    assert!(story.gaps.next_due().unwrap() > story.now + 2 * slow);
+}
+
+#[test]
+fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
+    let mut story = Story::in_a_big_room();
+    for n in 0..20 {
+        story.want(&format!("parent{n}"), Need::Parent, &format!("child{n}"));
+    }
+    let is_for_a_gap = |effect: &Effect| {
+        matches!(effect, Effect::Ask(Request { question: Question::Gap { .. }, .. }))
+    };
+
+    let (gaps, singles): (Vec<_>, Vec<_>) = story.wait().into_iter().partition(is_for_a_gap);
+    assert_eq!((gaps.len(), singles.len()), (MAX_GAPS_IN_FLIGHT, 20 - MAX_GAPS_IN_FLIGHT));
 }

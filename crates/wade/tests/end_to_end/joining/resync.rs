@@ -1,6 +1,7 @@
 //! Partial state, and the ways out of it.
 
 use serde_json::json;
+use wade_graph::Verified;
 
 use super::{Pen, pdu, public_room, push};
 use crate::harness::{Puppet, User, World, escape};
@@ -114,4 +115,36 @@ async fn a_topic_from_a_banned_user_does_not_survive_the_resync() {
     assert_same_state(&bob, &ada, &room).await;
     let withdrawn = bob.get(&format!("/rooms/{room}/event/{}", escape(spam.id().as_str()))).await;
     withdrawn.refused(404, "M_NOT_FOUND");
+}
+
+#[tokio::test]
+async fn an_event_that_forks_from_before_the_join_is_judged_by_the_state_there() {
+    let world = World::new();
+    let ((hub, gate), newcomer, rogue) =
+        tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let mallory = Pen::of(&rogue, &hub, &ada, &room).await;
+    let moderate = async |action| {
+        ada.post(&format!("/rooms/{room}/{action}"), json!({ "user_id": rogue.user() })).await.ok();
+    };
+    moderate("ban").await;
+    let while_banned = ada.say(&room, "Quiet at last").await;
+    moderate("unban").await;
+    rogue.join(&room, hub.name()).await;
+    let after_the_pardon = ada.say(&room, "Behave").await;
+    ada.say(&room, "Or else").await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+
+    let (bad, good) =
+        (mallory.message("Bad", &while_banned), mallory.message("Good", &after_the_pardon));
+    push(&rogue, &newcomer, &[pdu(&bad), pdu(&good)]).await.ok();
+    bob.sees(&room, bad.id().as_str()).await;
+    bob.sees(&room, good.id().as_str()).await;
+
+    gate.release();
+    assert_same_state(&bob, &ada, &room).await;
+    let path = |event: &Verified| format!("/rooms/{room}/event/{}", escape(event.id().as_str()));
+    bob.get(&path(&bad)).await.refused(404, "M_NOT_FOUND");
+    bob.get(&path(&good)).await.ok();
 }

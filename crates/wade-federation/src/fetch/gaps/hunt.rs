@@ -1,0 +1,93 @@
+//! The search for one event: what to ask next, and of whom.
+
+use std::time::{Duration, Instant};
+
+use ruma::{EventId, OwnedServerName};
+use wade_rooms::{Need, Want};
+
+use crate::{
+    fetch::Sources,
+    source::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
+};
+
+/// In a busy room many events overtake a parent, which is then nearly always here by this time.
+pub(crate) const OVERTAKING: Duration = Duration::from_millis(200);
+/// A cold request at 80 ms a round trip, and a little over.
+pub(crate) const HEDGE: Duration = Duration::from_millis(300);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// How long servers must go on denying a parent before its child may do without it.
+pub(crate) const STRANDING: Duration = Duration::from_secs(60);
+
+/// The attempts that follow a failure at once, and that accept only a copy with its content.
+const EAGER_ATTEMPTS: u32 = 3;
+/// After this many servers it is the origin's turn again.
+const ROUND: usize = 8;
+
+/// Most gaps are an event or two, and in a wide graph whatever else is sent is held already.
+pub(crate) const FIRST_PAGE: usize = 10;
+const LATER_PAGES: usize = 100;
+
+pub(super) struct Hunt {
+    pub(super) want: Want,
+    /// See [`super::Trail`].
+    pub(super) steps: u32,
+    pub(super) since: Instant,
+    pub(super) attempts: u32,
+    pub(super) tried: Vec<OwnedServerName>,
+    pub(super) outstanding: Vec<OwnedServerName>,
+    pub(super) first_denied: Option<Instant>,
+}
+
+impl Hunt {
+    /// `storing` is how long our own room has been taking over events.
+    pub(super) fn new(now: Instant, want: Want, steps: u32, storing: Duration) -> Self {
+        let may_be_coming = want.need == Need::Parent && steps == 0;
+        // A parent may be queued behind its sender's previous transaction, and then have its own.
+        let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
+        let (tried, outstanding) = (Vec::new(), Vec::new());
+        Self { want, steps, since, attempts: 0, tried, outstanding, first_denied: None }
+    }
+
+    pub(super) fn is_eager(&self) -> bool {
+        self.attempts <= EAGER_ATTEMPTS && self.outstanding.is_empty()
+    }
+
+    pub(super) fn is_hopeless(&self, now: Instant) -> bool {
+        self.first_denied.is_some_and(|first| now >= first + STRANDING)
+    }
+
+    /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).
+    pub(super) fn question(&self, wanted: &EventId) -> Question {
+        let before = self.want.wanted_by.clone();
+        let goes_on = self.steps >= STEPS_BEFORE_ASKING_FOR_ALL;
+        match (self.attempts, self.want.need) {
+            (0, Need::Parent) if self.steps == 0 => Question::Gap { before, limit: FIRST_PAGE },
+            (0, Need::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
+            (0, Need::Auth) if goes_on => Question::AuthChain(before),
+            (..EAGER_ATTEMPTS, _) => Question::Event(wanted.to_owned(), Copies::Intact),
+            // By now it seems that the event really has been redacted.
+            _ => Question::Event(wanted.to_owned(), Copies::Any),
+        }
+    }
+
+    pub(super) fn pause(&self, now: Instant) -> Duration {
+        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, LONGEST_PAUSE)
+    }
+
+    pub(super) fn choose(
+        &mut self,
+        sources: &mut Sources,
+        has_room: impl Fn(&OwnedServerName) -> bool,
+    ) -> Option<OwnedServerName> {
+        let mut untried = |tried: &[OwnedServerName]| {
+            let will_do =
+                |s: &_| has_room(s) && !tried.contains(s) && !self.outstanding.contains(s);
+            Some(self.want.origin.clone()).filter(will_do).or_else(|| sources.find(will_do))
+        };
+        let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
+        in_this_round.or_else(|| {
+            self.tried.clear();
+            untried(&[])
+        })
+    }
+}
