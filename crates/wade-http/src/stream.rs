@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufWriter, IntoInnerError, Write},
     mem,
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -11,7 +12,11 @@ use bytes::Bytes;
 use flate2::{Compression, write::GzEncoder};
 use futures_util::stream;
 use http::{HeaderValue, header::CONTENT_ENCODING};
-use tokio::{runtime::Handle, sync::mpsc, task::JoinHandle};
+use tokio::{
+    runtime::{self, Handle, Runtime},
+    sync::mpsc,
+    task::JoinHandle,
+};
 
 use crate::{Reply, Result, reply::json_response};
 
@@ -20,6 +25,13 @@ const CHUNKS_AHEAD: usize = 4;
 
 /// A reader who takes nothing for this long loses the answer, and we get the thread back.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
+
+/// A runtime that is only a pool of threads. Producers wait for their readers, so in the server's
+/// own small pool a few slow ones would stop everything else.
+static PRODUCERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = runtime::Builder::new_current_thread();
+    pool.max_blocking_threads(256).thread_name("answer").build().expect("it opens no files")
+});
 
 type Produce = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
@@ -37,8 +49,8 @@ impl JsonStream {
 impl Reply for JsonStream {
     fn render(self) -> Result<Response> {
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
-        let producer = tokio::task::spawn_blocking(move || {
-            let mut writer = ChunkWriter { chunk: Vec::new(), sender };
+        let mut writer = ChunkWriter { chunk: Vec::new(), sender, timers: Handle::current() };
+        let producer = PRODUCERS.spawn_blocking(move || {
             self.0(&mut writer)?;
             writer.flush()
         });
@@ -77,6 +89,7 @@ impl Running {
 struct ChunkWriter {
     chunk: Vec<u8>,
     sender: mpsc::Sender<Bytes>,
+    timers: Handle,
 }
 
 impl Write for ChunkWriter {
@@ -94,7 +107,7 @@ impl Write for ChunkWriter {
             return Ok(());
         }
         let chunk = mem::take(&mut self.chunk).into();
-        Handle::current()
+        self.timers
             .block_on(self.sender.send_timeout(chunk, STALL_LIMIT))
             .map_err(|_| io::Error::new(io::ErrorKind::BrokenPipe, "the caller stopped reading"))
     }

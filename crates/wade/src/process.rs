@@ -18,11 +18,16 @@ use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 /// cost memory on a large machine and find nothing to do.
 const MAX_ASYNC_THREADS: usize = 4;
 
+/// For reads, signatures and rooms' writers, none of which waits for another. Without a bound,
+/// a server that is short of CPU starts a thread for every request that it is behind on.
+const MAX_BLOCKING_THREADS: usize = 24;
+
 pub(crate) fn runtime() -> io::Result<Runtime> {
     // This honours CPU affinity and a container's quota.
     let cpus = thread::available_parallelism().map_or(1, NonZero::get);
     runtime::Builder::new_multi_thread()
         .worker_threads(cpus.min(MAX_ASYNC_THREADS))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(Duration::from_secs(5))
         .enable_all()
         .build()
