@@ -39,3 +39,7 @@ What follows from the choice:
   models it. Otherwise a 100 kB answer would arrive two round trips early.
 - The model takes 11 cores at the full mesh of 1,000. That run belongs on several machines, or
   without a model. An idle link of 80 ms measures 81.3 ms.
+
+With 300 real servers offered 37.5 messages a second, the relays took 0.7 to 0.8 cores and the servers
+11 to 14, in two samples of ten seconds. Other work had the rest of the machine and the servers fell
+behind, so this shows the model's share of the cost, about 6%, and not the cost of a delivery.
