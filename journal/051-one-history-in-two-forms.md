@@ -22,13 +22,14 @@ Measured on a shared 32-core machine at a load of 16 to 19, with 2,400 servers:
 |---|---|---|
 | 403,000 messages, the default | 8.1 to 8.4 s (three runs) | about 600 MB |
 | 5 million | 34 s, and 99 s to pipe the whole form, 3.5 GB, into `wc` | 950 MiB |
+| 60 million | 376 s, and 22 minutes to pipe 39.4 GB | 945 MiB |
 
-At that pace 60 million would take about 6 minutes on each machine and make a file of 39 GB. That is
-a projection; it has not been run.
+The last was one run at low priority with five signing threads, while the load rose to over 200. It
+shows that memory does not grow with the history. No server has imported that file yet.
 
 I expected hashing to dominate the one sequential thread. It is 7% of it, and the allocator is 40%.
 Overlapping the signing, and no longer freeing events on the signing threads, took 9.1–9.9 s down to
-the figure above. An allocator other than glibc's is the next thing to try.
+the first figure above. An allocator other than glibc's is the next thing to try.
 
 **Left out.** Stand-ins hold the short form. Paging back through them ends at the lull, and Synapse
 refuses the lull's message itself and the next, since nobody tells it the state before them.
