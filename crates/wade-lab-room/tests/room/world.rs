@@ -87,8 +87,12 @@ impl World {
     }
 }
 
+/// The port also picks the block of addresses. On shared ones, another test's outgoing connection
+/// could be given our port.
 fn address(port: &TcpListener, host: u8) -> SocketAddr {
-    (Ipv4Addr::new(127, 77, 0, host), port.local_addr().unwrap().port()).into()
+    let port = port.local_addr().unwrap().port();
+    let [high, low] = port.to_be_bytes();
+    (Ipv4Addr::new(127, high, low, host), port).into()
 }
 
 pub(crate) fn name(address: SocketAddr) -> OwnedServerName {
