@@ -11,7 +11,7 @@ So the answer goes to a nameless file in the data folder. A first pass keeps 40 
 event and the set of keys, and believes nothing it reads: a false depth only makes an event wait.
 All the keys are then sought at once, and a second pass verifies in order of depth on all cores
 but one. Every answer to `send_join` takes this path, however small, so the rare case is not a
-separate and less tested one. On loopback a partial join of that room returns in 0.07 to 0.27 s.
+separate and less tested one. On loopback a partial join of that room returns in 0.06 to 0.27 s.
 
 The room's writer stores the events, and live events wait while it does. We first gave it 1,000 at
 a time. That forgot that a stranger's message waits for one such turn for each link of its auth
