@@ -9,10 +9,11 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
-    KeyRing,
+    Dialect, KeyRing,
     about::{self, Delegation},
     delivery::Delivery,
-    inbox::{self, Inbox},
+    digests::{self, Digests},
+    inbox::Inbox,
     keys,
     serve::{
         Streams, events, invite,
@@ -43,6 +44,8 @@ macro_rules! parts {
 parts! {
     delegation: Delegation,
     delivery: Delivery,
+    dialect: Dialect,
+    digests: Digests,
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
@@ -82,7 +85,7 @@ impl Api {
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)
-            .serve(inbox::send)
+            .serve(digests::send)
             .serve(invite::invite)
             .serve(membership::make_join)
             .serve(membership::send_join)

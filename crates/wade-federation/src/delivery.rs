@@ -31,6 +31,7 @@ use self::{
     courier::Courier,
     machine::{Effect, Input, Intervals, Machine},
 };
+use crate::digests::Digests;
 
 const MAX_INPUTS: usize = 1024;
 
@@ -50,13 +51,14 @@ impl Delivery {
         store: Store,
         rooms: Rooms,
         transport: Transport,
+        digests: Digests,
     ) -> wade_store::Result<Self> {
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, inbox) = mpsc::channel(MAX_INPUTS);
         tokio::spawn(follow(rooms.clone(), inputs.clone()));
         let driver = Driver {
             machine: Machine::new(cursors, intervals(), Instant::now()),
-            courier: Arc::new(Courier::new(origin, rooms, transport)),
+            courier: Arc::new(Courier::new(origin, rooms, transport, digests)),
             inputs: inputs.clone(),
             unsaved: Unsaved::default(),
             store: Arc::new(store.into()),

@@ -29,7 +29,11 @@ use wade_store::Store;
 
 pub(crate) use self::serve::{own_keys, query_many, query_one};
 use self::{held::Provenance, owners::Owners, ring::Ring};
-use crate::witnesses::Witnesses;
+use crate::{
+    Dialect,
+    extension::{Extension, Extensions},
+    witnesses::Witnesses,
+};
 
 const MAX_FRUITLESS_SEARCHES: usize = 4096;
 
@@ -90,6 +94,7 @@ struct Shared {
     identity: Arc<Identity>,
     transport: Transport,
     notaries: Vec<OwnedServerName>,
+    extensions: Extensions,
     ring: Arc<Ring>,
     owners: Owners,
     fruitless: Mutex<Cache<Search, Instant>>,
@@ -105,11 +110,14 @@ impl KeyRing {
         store: Store,
         transport: Transport,
         notaries: Vec<OwnedServerName>,
+        dialect: Dialect,
     ) -> wade_store::Result<Self> {
         let ring = Ring::load(store).await?;
         ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
         let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
-        Ok(Self(Arc::new(Shared { identity, transport, notaries, ring, owners, fruitless })))
+        let extensions = dialect.extensions();
+        let shared = Shared { identity, transport, notaries, extensions, ring, owners, fruitless };
+        Ok(Self(Arc::new(shared)))
     }
 
     /// Checks the signatures on `event` with the keys at hand.
@@ -168,6 +176,12 @@ impl KeyRing {
             need.key_ids.iter().filter_map(|id| held.for_event(room, id, need.at)).find(good)
         });
         found.is_some()
+    }
+
+    /// Whether both `server` and we have announced `extension`.
+    pub(crate) fn shares(&self, server: &ServerName, extension: Extension) -> bool {
+        let is_theirs = self.0.ring.read(server, |held| Some(held.extensions.contains(&extension)));
+        is_theirs == Some(true) && self.0.extensions.contains(&extension)
     }
 
     /// The key at hand that may authenticate a request now.

@@ -7,8 +7,11 @@
 mod about;
 mod api;
 mod bulk;
+mod checks;
 mod delivery;
+mod digests;
 mod examine;
+mod extension;
 mod failure;
 mod fetch;
 mod inbox;
@@ -31,10 +34,11 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::{
-    about::Delegation, api::Api, delivery::Delivery, examine::Examiner, inbox::Inbox, peer::Peer,
-    remote::Joins, serve::Streams, source::Retrieval,
+    about::Delegation, api::Api, checks::Checks, delivery::Delivery, digests::Digests,
+    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, serve::Streams, source::Retrieval,
 };
 pub use self::{
+    extension::Dialect,
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -48,6 +52,7 @@ pub struct Settings {
     pub notaries: Vec<OwnedServerName>,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
+    pub dialect: Dialect,
 }
 
 /// This server's part in the federation.
@@ -68,19 +73,35 @@ impl Federation {
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let Settings { notaries, well_known } = settings;
+        let Settings { notaries, well_known, dialect } = settings;
         let keys =
-            KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries).await?;
+            KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
+                .await?;
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
-        let retrieval = Retrieval::new(transport.clone(), examiner.clone(), spool_folder);
+        let retrieval =
+            Retrieval::new(transport.clone(), keys.clone(), examiner.clone(), spool_folder);
         let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
         tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone()));
-        let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         let us = identity.server_name.clone();
-        let delivery = Delivery::start(us, store.clone(), rooms.clone(), transport).await?;
+        let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
+        let digests = Digests::new(keys.clone(), rooms.clone(), checks);
+        let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
+        let delivery =
+            Delivery::start(us, store.clone(), rooms.clone(), transport, digests.clone()).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
-            api: Api { delegation, delivery, identity, inbox, keys, rooms, store, streams },
+            api: Api {
+                delegation,
+                delivery,
+                dialect,
+                digests,
+                identity,
+                inbox,
+                keys,
+                rooms,
+                store,
+                streams,
+            },
             remote,
         })
     }

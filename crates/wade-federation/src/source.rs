@@ -1,5 +1,6 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
+mod ids;
 mod outliers;
 mod question;
 mod state;
@@ -11,12 +12,13 @@ use wade_net::Transport;
 use wade_rooms::Room;
 
 pub(crate) use self::question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
-use crate::{bulk::Bulk, examine::Examiner, turns::Turns};
+use crate::{KeyRing, bulk::Bulk, examine::Examiner, turns::Turns};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Retrieval {
     pub(crate) transport: Transport,
+    pub(crate) keys: KeyRing,
     pub(crate) examiner: Examiner,
     pub(crate) bulk: Bulk,
     whole_states: Turns,
@@ -24,9 +26,14 @@ pub(crate) struct Retrieval {
 
 impl Retrieval {
     /// Large answers are spooled in `folder`.
-    pub(crate) fn new(transport: Transport, examiner: Examiner, folder: &Path) -> Self {
+    pub(crate) fn new(
+        transport: Transport,
+        keys: KeyRing,
+        examiner: Examiner,
+        folder: &Path,
+    ) -> Self {
         let bulk = Bulk::new(transport.clone(), examiner.clone(), folder);
-        Self { transport, examiner, bulk, whole_states: Turns::default() }
+        Self { transport, keys, examiner, bulk, whole_states: Turns::default() }
     }
 
     pub(crate) fn source(&self, room: &Room, server: OwnedServerName) -> Source {

@@ -17,21 +17,26 @@ pub enum Trust {
     /// it has that is newer than ours is taken.
     Vouched,
     /// Any server in the room. Its events are taken only where they win a resolution, since an
-    /// event that its own auth events allow may yet never have been in any state.
+    /// event that its own auth events allow may yet never have been in any state. Nor are they
+    /// taken if deeper than the event in question, or it could backdate a ban that came later.
     Stranger,
 }
 
-/// The edits that `theirs` proves `ours` to need.
+/// The edits that `theirs` proves `ours` to need, both being states before an event at `depth`.
 pub fn reconcile<G: GraphMut>(
     graph: &mut G,
     version: RoomVersion,
     ours: State,
     theirs: State,
+    depth: u64,
     trust: Trust,
 ) -> Result<Edits, G::Error> {
     let (mut taken, mut disputed) = (Edits::new(), BTreeMap::new());
     for change in ours.diff(graph, theirs, Prefix::ALL)? {
         let Some(new) = change.new else { continue };
+        if trust == Trust::Stranger && graph.event(new.event)?.depth() > depth {
+            continue;
+        }
         match change.old {
             Some(old) if replaces(graph, old, new)? => continue,
             Some(old) if !replaces(graph, new, old)? => &mut disputed,

@@ -93,6 +93,9 @@ impl<S: Send + Sync + 'static> Routes<S> {
 
     /// The finished router, which answers `M_UNRECOGNIZED` to whatever is not in the table.
     pub fn into_router(self) -> Router {
+        self.table
+            .iter()
+            .for_each(|Route { method, path }| tracing::trace!("serving {method} {path}"));
         let unrecognized = |status| {
             move || async move {
                 MatrixError::new(status, ErrorCode::Unrecognized, "Unrecognized request")

@@ -44,8 +44,8 @@ pub use self::{
     engine::{Arrival, Backfilled, Gap, Members},
     error::{Error, Result},
     import::{Import, Imported},
-    room::{Comparison, JoinAnswer, Room, Telling},
+    room::{Comparison, JoinAnswer, Room},
     rooms::Rooms,
-    status::{Need, Resync, Status, Want},
-    view::{LogEntry, Shown, View},
+    status::{Need, Resync, Status, Unchecked, Want},
+    view::{Confluence, Lacking, LogEntry, Shown, StateIds, View},
 };

@@ -1,6 +1,9 @@
 //! Waking only those whom a commit concerns.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
@@ -15,6 +18,7 @@ pub(crate) struct News {
     users: Mutex<HashMap<OwnedUserId, watch::Sender<StreamPosition>>>,
     pub(crate) deliveries: Attention,
     pub(crate) fetches: Attention,
+    pub(crate) checks: Attention,
 }
 
 impl News {
@@ -33,6 +37,10 @@ impl News {
         }
         if !now.wants.is_empty() || !now.edges.is_empty() || now.resync.is_some() {
             self.fetches.draw(room);
+        }
+        let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
+        if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
+            self.checks.draw(room);
         }
     }
 

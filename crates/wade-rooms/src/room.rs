@@ -10,7 +10,7 @@ use wade_graph::{
 use wade_store::rooms::ClientTransaction;
 
 use crate::{
-    Arrival, Backfilled, Error, Members, Result, Status, View,
+    Arrival, Backfilled, Error, Lacking, Members, Result, StateIds, Status, View,
     archive::Archive,
     engine::Engine,
     news::News,
@@ -38,16 +38,6 @@ pub struct JoinAnswer {
     /// The state before the join.
     pub state: Vec<EventHash>,
     pub members: Members,
-}
-
-/// What came of telling a room a state.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Telling {
-    Told,
-    /// Nothing changed, because the room must hold these events first.
-    Lacks(Vec<EventHash>),
-    /// As `Lacks`, but so many that the whole state is better fetched.
-    LacksMany,
 }
 
 /// What came of comparing a witness's state with the one that we were told.
@@ -173,6 +163,7 @@ impl Room {
     /// received like any event, and may still be pending when this returns.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
         let JoinAnswer { join, resident, via, state, members } = answer;
+        let state = StateIds::Whole(state.into_iter().collect()).into();
         let state = match self.make_state(State::EMPTY, state).await? {
             Ok(state) => state,
             Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
@@ -180,15 +171,32 @@ impl Room {
         self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
     }
 
-    /// Takes a peer's word for the state before `event`, which must be held: an edge, or an event
+    /// Takes `teller`'s word for the state before `event`, which must be held: an edge, or an event
     /// whose parent nobody serves. Events in that state that are rejected are left out.
-    pub async fn tell(&self, event: &EventId, state: Vec<EventHash>) -> Result<Telling> {
-        let (event, reference) = (event.to_owned(), self.status.borrow().reference_state);
+    pub async fn tell(
+        &self,
+        event: &EventId,
+        state: Arc<StateIds>,
+        teller: OwnedServerName,
+    ) -> Result<Result<(), Lacking>> {
+        let reference = match *state {
+            StateIds::Whole(_) => self.status.borrow().reference_state,
+            StateIds::Relative { base, .. } => base.0,
+        };
+        let event = event.to_owned();
         match self.make_state(reference, state).await? {
-            Ok(state) => self.writer.call(move |engine| engine.tell(&event, state)).await?,
-            Err(lacking) => return Ok(lacking),
+            Ok(state) => self.writer.call(move |e| e.tell(&event, state, &teller).map(Ok)).await,
+            Err(lacking) => Ok(Err(lacking)),
         }
-        Ok(Telling::Told)
+    }
+
+    /// Takes `anchors` off [`Status::unchecked`].
+    pub async fn mark_checked(&self, anchors: Vec<EventIndex>) -> Result<()> {
+        let mark = move |engine: &mut Engine| {
+            anchors.into_iter().for_each(|anchor| engine.mark_checked(anchor));
+            Ok(())
+        };
+        self.writer.call(mark).await
     }
 
     /// Checks the state that we were told before one of [`View::anchors`] against a second
@@ -196,14 +204,14 @@ impl Room {
     pub async fn compare(
         &self,
         anchor: EventIndex,
-        state: Vec<EventHash>,
+        state: Arc<StateIds>,
         trust: Trust,
-    ) -> Result<Result<Comparison, Telling>> {
+    ) -> Result<Result<Comparison, Lacking>> {
         loop {
             self.until(|status| status.is_steady).await;
             let events = state.clone();
             let Reconciled { ours, differing, edits } =
-                match self.read(move |view| view.reconcile(anchor, events, trust)).await? {
+                match self.read(move |view| view.reconcile(anchor, &events, trust)).await? {
                     Ok(reconciled) => reconciled,
                     Err(lacking) => return Ok(Err(lacking)),
                 };
@@ -233,9 +241,9 @@ impl Room {
     async fn make_state(
         &self,
         reference: State,
-        events: Vec<EventHash>,
-    ) -> Result<Result<State, Telling>> {
-        Ok(match self.read(move |view| view.edits_towards(reference, events)).await? {
+        events: Arc<StateIds>,
+    ) -> Result<Result<State, Lacking>> {
+        Ok(match self.read(move |view| view.edits_towards(reference, &events)).await? {
             Ok(edits) => Ok(self.write_state(reference, edits).await?),
             Err(lacking) => Err(lacking),
         })

@@ -174,6 +174,11 @@ impl Rooms {
         self.attend(&self.0.news.fetches).await
     }
 
+    /// Waits for rooms with full state whose unchecked anchors have changed. For one caller only.
+    pub async fn awaiting_checks(&self) -> Vec<Room> {
+        self.attend(&self.0.news.checks).await
+    }
+
     async fn attend(&self, attention: &Attention) -> Vec<Room> {
         attention.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

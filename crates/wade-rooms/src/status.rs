@@ -1,6 +1,6 @@
 //! What a room's last commit left, for everyone who waits on the room.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_graph::{EventIndex, RoomState, State};
@@ -10,6 +10,9 @@ use wade_store::{
 };
 
 use crate::Audience;
+
+/// Anchors, each with the server that told us its state.
+pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
 
 /// Cloning it costs time in proportion to the heads and nothing else.
 #[derive(Clone, Debug)]
@@ -35,6 +38,8 @@ pub struct Status {
     /// Events before which a peer must [tell](crate::Room::tell) us the state, each with the
     /// server that it came from.
     pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    /// The anchors still to be [compared](crate::Room::compare) with other servers.
+    pub unchecked: Unchecked,
     /// How many events wait for others.
     pub pending: usize,
     /// `Some` exactly while the state is partial.
@@ -59,6 +64,11 @@ impl Status {
     /// that does not stop it (ruling 5).
     pub fn is_live(&self) -> bool {
         self.local_members > 0 || self.resync.is_some()
+    }
+
+    /// Whether there is a full state to compare with other servers', and a stake in it.
+    pub fn is_comparable(&self) -> bool {
+        self.local_members > 0 && !self.state.is_partial()
     }
 }
 

@@ -15,6 +15,10 @@ use wade_net::{Limits, Refusal, Transport};
 use wade_rooms::{Rooms, View};
 
 use super::link::{Outcome, Parcel};
+use crate::{
+    digests::{Digests, Landmark},
+    extension::Extended,
+};
 
 /// Generous, because a busy peer that is given up on does the same work again.
 const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
@@ -28,14 +32,20 @@ pub(super) struct Courier {
     origin: OwnedServerName,
     rooms: Rooms,
     transport: Transport,
+    digests: Digests,
     readers: Semaphore,
     bytes: Semaphore,
 }
 
 impl Courier {
-    pub(super) fn new(origin: OwnedServerName, rooms: Rooms, transport: Transport) -> Self {
+    pub(super) fn new(
+        origin: OwnedServerName,
+        rooms: Rooms,
+        transport: Transport,
+        digests: Digests,
+    ) -> Self {
         let (readers, bytes) = (Semaphore::new(MAX_READERS), Semaphore::new(MAX_BYTES_IN_FLIGHT));
-        Self { origin, rooms, transport, readers, bytes }
+        Self { origin, rooms, transport, digests, readers, bytes }
     }
 
     pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
@@ -52,6 +62,7 @@ impl Courier {
         if events.is_empty() {
             return Outcome::Taken;
         }
+        let landmark = self.digests.landmark_for(peer, &events).await;
         let size: usize = events.iter().map(|event| event.json().get().len()).sum();
         let _memory = self.bytes.acquire_many(size as u32).await;
         drop(reader);
@@ -60,8 +71,15 @@ impl Courier {
         let mut request = Request::new(transaction_id(&events), self.origin.clone(), now);
         request.pdus = events.into_iter().map(|event| event.json().to_owned()).collect();
         // What the peer says of single events is not read: sending them again would not change it.
-        let Err(error) = self.transport.send_raw(peer, request, LIMITS).await else {
-            return Outcome::Taken;
+        let request = Extended { request, parameter: landmark.as_ref().map(Landmark::parameter) };
+        let error = match self.transport.send_raw(peer, request, LIMITS).await {
+            Ok(answer) => {
+                if let Some(landmark) = landmark {
+                    self.digests.hear(peer, landmark, answer.body()).await;
+                }
+                return Outcome::Taken;
+            }
+            Err(error) => error,
         };
         if error.refusal().is_some_and(is_about_the_body) {
             tracing::warn!(%peer, %error, "a peer cannot take some of our events");

@@ -40,6 +40,10 @@ impl Sources {
         &self.members
     }
 
+    pub(super) fn is_via(&self, server: &OwnedServerName) -> bool {
+        self.via.contains(server)
+    }
+
     pub(super) fn favourites(&self) -> &[OwnedServerName] {
         &self.favourites
     }

@@ -7,10 +7,14 @@ use ruma::{
     serde::Base64, signatures::sign_json,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 use wade_graph::{Identity, VerifyKey, verify_json};
 
 use super::held::{Key, Validity};
+use crate::extension::Extensions;
 
 /// No key is believed for longer than this without being fetched again.
 const MAX_VALIDITY: Duration = Duration::from_hours(7 * 24);
@@ -23,6 +27,7 @@ pub(super) const MAX_DOCUMENT_BYTES: usize = 32 * 1024;
 pub(super) struct Document {
     pub(super) server: OwnedServerName,
     pub(super) keys: Vec<Key>,
+    pub(super) extensions: Extensions,
     pub(super) json: Arc<RawValue>,
 }
 
@@ -32,6 +37,9 @@ struct Fields {
     valid_until_ts: Timestamp,
     verify_keys: BTreeMap<String, Listed>,
     old_verify_keys: Option<BTreeMap<String, Listed>>,
+    /// A list of names, some of which a later version may have added.
+    #[serde(rename = "org.riverbendcommons.extensions", skip_serializing_if = "Option::is_none")]
+    extensions: Option<Value>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -64,12 +72,19 @@ impl Document {
                 keys.extend(key(id, &listed, Validity::Retired { at: at.min(horizon) }));
             }
         }
-        Some(Self { server: fields.server_name, keys, json: json.to_owned().into() })
+        let names = fields.extensions.iter().filter_map(Value::as_array).flatten();
+        let extensions = names.filter_map(|name| Deserialize::deserialize(name).ok()).collect();
+        Some(Self { server: fields.server_name, keys, extensions, json: json.to_owned().into() })
     }
 }
 
 /// The document for `identity`, which used the `retired` keys before.
-pub(super) fn publish(identity: &Identity, retired: Vec<Key>, now: Timestamp) -> Box<RawValue> {
+pub(super) fn publish(
+    identity: &Identity,
+    retired: Vec<Key>,
+    extensions: &Extensions,
+    now: Timestamp,
+) -> Box<RawValue> {
     let listed = |key: VerifyKey, expired_ts| Listed {
         key: Base64::new(key.as_bytes().to_vec()),
         expired_ts,
@@ -81,6 +96,7 @@ pub(super) fn publish(identity: &Identity, retired: Vec<Key>, now: Timestamp) ->
         valid_until_ts: horizon(now),
         verify_keys: [(identity.key_id(), listed(identity.verify_key(), None))].into(),
         old_verify_keys: Some(old.collect()),
+        extensions: (!extensions.is_empty()).then(|| json!(extensions)),
     };
     let json = to_raw_value(&fields).expect("the fields are plain data");
     countersign(&json, identity).expect("the fields are canonical JSON")

@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use wade_graph::{Identity, VerifyKey};
 
 use super::document::Document;
+use crate::extension::Extensions;
 
 const MAX_KEYS: usize = 256;
 const MAX_DOCUMENTS: usize = 4;
@@ -73,6 +74,9 @@ pub(super) struct HeldKeys {
     hearsay: BTreeMap<OwnedRoomId, Vec<(Provenance, Key)>>,
     /// The owner's last document for each set of keys that it has used, the newest first.
     documents: Vec<(Vec<String>, Arc<RawValue>)>,
+    /// Those that the newest of them lists.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub(super) extensions: Extensions,
 }
 
 impl HeldKeys {
@@ -120,6 +124,7 @@ impl HeldKeys {
         self.documents.retain(|(other, _)| *other != ids);
         self.documents.insert(0, (ids, document.json));
         self.documents.truncate(MAX_DOCUMENTS);
+        self.extensions = document.extensions;
 
         self.hearsay.retain(|_, entries| {
             entries.retain(|(provenance, _)| withstands_owner(*provenance));

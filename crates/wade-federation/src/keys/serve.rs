@@ -71,7 +71,7 @@ impl KeyRing {
         let retired = self.0.ring.read(&identity.server_name, |held| {
             Some(held.owners_keys().filter(|key| key.validity.is_retired()).cloned().collect())
         });
-        publish(identity, retired.unwrap_or_default(), Timestamp::now())
+        publish(identity, retired.unwrap_or_default(), &self.0.extensions, Timestamp::now())
     }
 
     /// Only what we had from the owners themselves: hearsay does not gain by our signature.

@@ -28,7 +28,7 @@ use super::{
     document::{Document, countersign, publish},
     held::{Key, Validity},
 };
-use crate::witnesses::Witnesses;
+use crate::{Dialect, witnesses::Witnesses};
 
 const DAY: u32 = 86_400_000;
 
@@ -42,7 +42,7 @@ fn identity(server: &str, version: &str, seed: u8) -> Identity {
 }
 
 fn document(identity: &Identity) -> Box<RawValue> {
-    publish(identity, Vec::new(), Timestamp::now())
+    publish(identity, Vec::new(), &[].into(), Timestamp::now())
 }
 
 fn event_at(identity: &Identity, origin_server_ts: Timestamp) -> Unverified {
@@ -122,7 +122,9 @@ impl World {
     async fn ring(&self) -> KeyRing {
         let store = Store::open_in(self.folder.path()).unwrap();
         let transport = Transport::new(self.us.clone(), self.settings.clone()).unwrap();
-        KeyRing::open(self.us.clone(), store, transport, self.notaries.clone()).await.unwrap()
+        KeyRing::open(self.us.clone(), store, transport, self.notaries.clone(), Dialect::Plain)
+            .await
+            .unwrap()
     }
 }
 
@@ -234,7 +236,8 @@ async fn a_retired_key_verifies_only_earlier_events() {
     let at = Timestamp(Timestamp::now().0 - UInt::from(DAY));
     let retired =
         Key { id: old.key_id(), key: old.verify_key(), validity: Validity::Retired { at } };
-    let current = publish(&identity("alice", "new", 2), vec![retired], Timestamp::now());
+    let current =
+        publish(&identity("alice", "new", 2), vec![retired], &[].into(), Timestamp::now());
     world.answering("alice", json!(current)).await;
     world.witness("stale", &[&old]).await;
 
@@ -248,7 +251,7 @@ async fn a_retired_key_verifies_only_earlier_events() {
 fn a_document_must_be_self_signed_and_is_believed_for_a_week() {
     let (alice, now) = (identity("alice", "1", 1), Timestamp::now());
     let in_days = |days: u32| Timestamp(now.0 + UInt::from(days * DAY));
-    let lasting = publish(&alice, Vec::new(), in_days(30));
+    let lasting = publish(&alice, Vec::new(), &[].into(), in_days(30));
     assert_eq!(Document::check(&lasting, now).unwrap().keys[0].validity.end(), in_days(7));
 
     let signed_by_another = countersign(&lasting, &identity("alice", "1", 9)).unwrap();

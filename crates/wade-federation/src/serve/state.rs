@@ -9,6 +9,7 @@ use ruma::{
         event::{get_room_state::v1 as state, get_room_state_ids::v1 as state_ids},
     },
 };
+use serde_json::json;
 use wade_graph::{Event, EventHash, EventIndex, FullState, Prefix};
 use wade_http::{JsonStream, MatrixError};
 use wade_rooms::{Error, Rooms, View};
@@ -18,7 +19,10 @@ use super::{
     bulk::{Interrupted, Length, write_events},
     gate::{Result, read_as_member},
 };
-use crate::Peer;
+use crate::{
+    Peer,
+    digests::{Difference, PeerAt},
+};
 
 pub(crate) async fn state(
     (rooms, streams): (Rooms, Streams),
@@ -39,10 +43,18 @@ pub(crate) async fn state(
 
 pub(crate) async fn state_ids(
     (rooms, streams): (Rooms, Streams),
-    Peer(origin): Peer,
+    PeerAt(Peer(origin), landmark): PeerAt,
     request: state_ids::Request,
 ) -> wade_http::Result<JsonStream> {
     let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    if let Some(landmark) = landmark {
+        let diff = move |view: &View, _: &_| Ok(Difference::since(view, &landmark, state)?);
+        if let Some(difference) = read_as_member(&rooms, &request.room_id, &origin, diff).await? {
+            let answer = json!({ "org.riverbendcommons.difference": difference });
+            let write = move |out: &mut dyn Write| Ok(write!(out, "{answer}")?);
+            return streams.answer(&origin, Length::Modest, write).await;
+        }
+    }
     let write = move |out: &mut dyn Write| {
         let mut events = Vec::new();
         write!(out, r#"{{"pdu_ids":["#)?;

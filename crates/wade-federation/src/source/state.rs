@@ -1,14 +1,10 @@
 //! Learning the state before an event, and whichever of its events the room lacks.
 
-use std::{fs::File, io::BufReader, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use ruma::{
-    EventId,
-    api::federation::event::{get_room_state, get_room_state_ids},
-};
-use serde::Deserialize;
-use wade_graph::EventHash;
-use wade_rooms::{Arrival, Error, Telling};
+use ruma::{EventId, api::federation::event::get_room_state};
+use wade_graph::{Event, EventHash, Trust};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, StateIds};
 
 use super::Source;
 use crate::{
@@ -44,39 +40,62 @@ impl Source {
     /// Tells the room the server's word on the state before `event`. It has `patience` to begin
     /// listing the state, and twice that for the events.
     pub(crate) async fn tell_state(&self, event: &EventId, patience: Duration) -> Result<()> {
-        let (room, source) = (self.room.id(), &self.server);
-        tracing::info!(%room, %source, %event, "asking for the state's event IDs");
-        let request = get_room_state_ids::v1::Request::new(event.to_owned(), room.to_owned());
-        let state = self.means.bulk.spool(source, request, patience, read_state_ids).await?;
-        let tell = || self.room.tell(event, state.clone());
-        let lacks_much = |telling: &Telling| match telling {
-            Telling::Told => false,
-            Telling::Lacks(lacking) => lacking.len() * WORTH_THE_WHOLE >= state.len(),
-            Telling::LacksMany => true,
+        let state = self.state_ids(event, patience).await?;
+        self.supply(event, &state, patience, || {
+            self.room.tell(event, state.clone(), self.server.clone())
+        })
+        .await
+    }
+
+    /// Has the room compare the server's word on the state before `anchor` with what it was told.
+    pub(crate) async fn compare_state(
+        &self,
+        anchor: &Event,
+        state: Arc<StateIds>,
+        trust: Trust,
+        patience: Duration,
+    ) -> Result<Comparison> {
+        let compare = || self.room.compare(anchor.index, state.clone(), trust);
+        self.supply(anchor.id(), &state, patience, compare).await
+    }
+
+    /// Repeats an `attempt` to use `state`, fetching in between what the room lacks of it.
+    async fn supply<T, F: Future<Output = wade_rooms::Result<Result<T, Lacking>>>>(
+        &self,
+        event: &EventId,
+        state: &StateIds,
+        patience: Duration,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, state) {
+            (Err(Lacking::Many), _) => true,
+            (Err(Lacking::Few(few)), StateIds::Whole(all)) => {
+                few.len() * WORTH_THE_WHOLE >= all.len()
+            }
+            _ => false,
         };
 
-        let mut telling = tell().await?;
-        if lacks_much(&telling) {
-            let is_second = self.means.whole_states.is_taken(room);
-            let _turn = self.means.whole_states.take(room).await;
-            if !is_second || lacks_much(&tell().await?) {
+        let mut outcome = attempt().await?;
+        if lacks_much(&outcome) {
+            let is_second = self.means.whole_states.is_taken(self.room.id());
+            let _turn = self.means.whole_states.take(self.room.id()).await;
+            if !is_second || lacks_much(&attempt().await?) {
                 self.load_state(event, 2 * patience).await?;
             }
-            telling = tell().await?;
+            outcome = attempt().await?;
         }
-        if let Telling::Lacks(lacking) = &telling {
+        if let Err(Lacking::Few(lacking)) = &outcome {
             self.hold(self.fetch(lacking.iter().map(EventHash::event_id).collect()).await?).await?;
-            telling = tell().await?;
+            outcome = attempt().await?;
         }
-        let lacking = match telling {
-            Telling::Told => return Ok(()),
-            Telling::Lacks(lacking) => lacking.len().to_string(),
-            Telling::LacksMany => "many".to_owned(),
-        };
-        Err(Failure::bad_answer(
-            source,
-            format!("{lacking} of its events cannot be had or verified"),
-        ))
+        outcome.map_err(|lacking| {
+            let count = match lacking {
+                Lacking::Few(few) => few.len().to_string(),
+                Lacking::Many => "many".to_owned(),
+            };
+            let why = format!("{count} of its events cannot be had or verified");
+            Failure::bad_answer(&self.server, why)
+        })
     }
 
     async fn load_state(&self, event: &EventId, patience: Duration) -> Result<()> {
@@ -90,27 +109,4 @@ impl Source {
         tracing::info!(%room, %source, total = answer.index.len(), "stored the state");
         Ok(())
     }
-}
-
-/// The auth chain's IDs are skipped: a held event has its whole chain.
-fn read_state_ids(file: File) -> serde_json::Result<Vec<EventHash>> {
-    #[derive(Deserialize)]
-    struct Answer {
-        pdu_ids: Vec<Id>,
-    }
-
-    #[derive(Deserialize)]
-    #[serde(try_from = "String")]
-    struct Id(EventHash);
-
-    impl TryFrom<String> for Id {
-        type Error = &'static str;
-
-        fn try_from(id: String) -> Result<Self, Self::Error> {
-            EventHash::parse(&id).map(Self).ok_or("not an event ID")
-        }
-    }
-
-    let answer: Answer = serde_json::from_reader(BufReader::new(file))?;
-    Ok(answer.pdu_ids.into_iter().map(|id| id.0).collect())
 }

@@ -14,7 +14,7 @@ use super::{
     judge::{Basis, World},
     speakers::Speakers,
 };
-use crate::{Error, Need, Result, Resync};
+use crate::{Error, Need, Result, Resync, Unchecked};
 
 /// What a resident said of the members.
 #[derive(Clone, Debug)]
@@ -76,7 +76,7 @@ impl Engine {
         self.place(&join, Basis::firm(state), Arrival::Pushed)?;
         let listed = match members {
             Members::Included => {
-                self.tell(join.id(), state)?;
+                self.tell(join.id(), state, &resident)?;
                 self.servers_in(state)?
             }
             Members::Omitted { servers_in_room } => servers_in_room.into_iter().collect(),
@@ -97,6 +97,7 @@ impl Engine {
         (self.rewind, self.reviewed_until) = (None, None);
         self.set_current(state);
         self.anchors.clear();
+        *self.unchecked = Unchecked::default();
         *self.heads = Heads::default();
         self.behind.clear();
         self.pending.clear();

@@ -57,7 +57,7 @@ pub use self::{
     intake::Arrival,
     join::Members,
 };
-use crate::{Audience, Result, Resync, Status, archive::Archive};
+use crate::{Audience, Result, Resync, Status, Unchecked, archive::Archive};
 
 pub(crate) struct Engine {
     version: RoomVersion,
@@ -70,6 +70,7 @@ pub(crate) struct Engine {
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
+    unchecked: Note<Unchecked>,
     via: Note<Arc<[OwnedServerName]>>,
     gaps: HashMap<u32, Note<Gap>>,
     audience: Audience,
@@ -124,6 +125,7 @@ impl Engine {
             heads: Note::load(&archive, "heads")?,
             behind: Note::load(&archive, "behind")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
+            unchecked: Note::load(&archive, "unchecked anchors")?,
             via: Note::load(&archive, "via")?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
@@ -186,6 +188,7 @@ impl Engine {
         self.behind.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
+        self.unchecked.save(archive, batch);
         self.via.save(archive, batch);
         self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
         self.pending.save(archive.number, batch);
@@ -211,6 +214,7 @@ impl Engine {
             audience: self.audience.clone(),
             wants: self.pending.wants.clone(),
             edges: self.pending.edges.clone(),
+            unchecked: self.unchecked.clone(),
             pending: self.pending.len(),
             resync: self.resync.clone(),
             is_steady: self.progress.review_start.is_none() && !self.progress.is_interim,

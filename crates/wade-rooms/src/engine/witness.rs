@@ -1,8 +1,8 @@
 //! The states that peers tell us, and putting them right when another peer proves them wrong.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{EventId, events::StateEventType};
+use ruma::{EventId, ServerName, events::StateEventType};
 use wade_graph::{EventIndex, Graph, Slot, State};
 use wade_store::rooms::LogIndex;
 
@@ -15,7 +15,7 @@ pub(crate) const ANCHORS_NOTE: &str = "anchors";
 pub(crate) type Anchors = BTreeSet<EventIndex>;
 
 impl Engine {
-    pub(crate) fn tell(&mut self, id: &EventId, state: State) -> Result<()> {
+    pub(crate) fn tell(&mut self, id: &EventId, state: State, teller: &ServerName) -> Result<()> {
         let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
         self.check_create(state)?;
         let standing = self.ledger.standing(index)?;
@@ -23,6 +23,10 @@ impl Engine {
         if standing.told.is_none() && standing.settled.is_none() {
             self.ledger.amend(index, |standing| standing.told = Some(state))?;
             self.anchors.insert(index);
+            // The rest are told for backfill, and no verdict rests on them.
+            if self.is_guessed(index) || self.pending.get(id).is_some() || self.is_at_join(index)? {
+                Arc::make_mut(&mut self.unchecked).insert(index, teller.to_owned());
+            }
         }
         self.pending.stop_waiting(&self.ledger.event(index)?.pdu);
         self.pending.look_again(id);
@@ -31,6 +35,15 @@ impl Engine {
         }
         self.close_edge(index, id);
         Ok(())
+    }
+
+    fn is_at_join(&self, event: EventIndex) -> Result<bool> {
+        let is_join = self.partial.as_ref().is_some_and(|partial| partial.join == event);
+        Ok(is_join || self.is_join_parent(&self.ledger.event(event)?.pdu))
+    }
+
+    pub(crate) fn mark_checked(&mut self, anchor: EventIndex) {
+        Arc::make_mut(&mut self.unchecked).remove(&anchor);
     }
 
     /// Replaces the state that we were told, unless it is no longer `old`.
@@ -53,6 +66,7 @@ impl Engine {
     pub(super) fn forget_told(&mut self, event: EventIndex) -> Result<()> {
         if self.anchors.contains(&event) {
             self.anchors.remove(&event);
+            self.mark_checked(event);
             self.ledger.amend(event, |standing| standing.told = None)?;
         }
         Ok(())

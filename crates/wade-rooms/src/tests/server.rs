@@ -20,7 +20,7 @@ use super::{
     oracle::WholeState,
 };
 use crate::{
-    Arrival, Display, LogIndex, Members, Result, View,
+    Arrival, Display, LogIndex, Members, Result, StateIds, View,
     archive::Archive,
     engine::{Engine, Merge},
 };
@@ -124,7 +124,11 @@ impl Server {
             let state = witness(anchor.id());
             self.hold(model, state.values().cloned());
             let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
-            let found = self.view().reconcile(anchor.index, hashes, trust).unwrap().unwrap();
+            let found = self
+                .view()
+                .reconcile(anchor.index, &StateIds::Whole(hashes), trust)
+                .unwrap()
+                .unwrap();
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
             assert!(self.engine.retell(anchor.index, found.ours, new).unwrap());
             self.run();
@@ -176,7 +180,7 @@ impl Server {
 
     pub(super) fn tell_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
         let state = self.make_state(model, state);
-        self.engine.tell(id, state).unwrap();
+        self.engine.tell(id, state, ruma::server_name!("hub")).unwrap();
         self.run();
     }
 
@@ -203,7 +207,8 @@ impl Server {
         self.hold(model, state.values().cloned());
         let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
         let reference = self.engine.status().reference_state;
-        let edits = self.view().edits_towards(reference, hashes).unwrap().unwrap();
+        let edits =
+            self.view().edits_towards(reference, &StateIds::Whole(hashes)).unwrap().unwrap();
         self.engine.edit_state(reference, edits).unwrap()
     }
 

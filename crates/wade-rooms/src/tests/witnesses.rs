@@ -124,3 +124,36 @@ fn a_stranger_can_neither_talk_its_way_in_nor_take_an_event_away() {
 
     server.assert_agrees(&model);
 }
+
+#[test]
+fn a_stranger_can_use_neither_a_right_that_has_since_ended_nor_a_ban_that_came_later() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open_in(folder.path()).unwrap();
+    let mut model = Model::new(RoomVersion::V11, 1);
+    let while_public = model.order.last().unwrap().clone();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    model.add(message(FOUNDER, "welcome"));
+    let join = model.add(member("@ada:newcomer", "@ada:newcomer", "join"));
+    let mut server = Server::new(&store, "newcomer", &model);
+    server.join(&model, &join);
+    server.resync(&model);
+    let later = [
+        message("@bo:far", "still welcome"),
+        member(FOUNDER, "@bo:far", "ban"),
+        draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})),
+    ];
+    let later = later.map(|draft| model.add(draft));
+    later.iter().for_each(|id| server.push(&model, id));
+    let backdated =
+        model.add_after(member("@eve:rogue", "@eve:rogue", "join"), &[while_public], &[]);
+    model.order.pop();
+
+    server.compare(&model, Trust::Stranger, |id| {
+        let mut state = model[id].before.clone();
+        state.extend(model.oracle.state_of([backdated.clone(), later[1].clone()]));
+        state
+    });
+
+    server.assert_agrees(&model);
+    assert!(server.view().withdrawn(StreamPosition(0), store.position()).unwrap().is_empty());
+}

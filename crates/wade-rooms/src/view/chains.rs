@@ -1,60 +1,17 @@
-//! Whole states and auth chains, for giving to peers and for taking from them.
+//! Auth chains and other sets of events too large to load one by one.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use roaring::RoaringBitmap;
 use ruma::api::Direction;
-use wade_graph::{
-    Edits, Entry, Event, EventHash, EventIndex, Graph, Prefix, Slot, State, Trust, reconcile,
-};
+use wade_graph::{EventHash, EventIndex, Slot};
 use wade_store::rooms::{Display, LogIndex};
 
-use crate::{
-    Error, Result, Telling, View,
-    engine::{ANCHORS_NOTE, Anchors},
-    scratch::Scratch,
-};
+use crate::{Result, View};
 
 const BULK: usize = 1024;
-/// Beyond this many, one `/state` costs less than asking for each event.
-const FEW: usize = 500;
-
-pub(crate) struct Reconciled {
-    pub(crate) ours: State,
-    pub(crate) differing: usize,
-    /// What a witness has proved `ours` to need.
-    pub(crate) edits: Edits,
-}
 
 impl View {
-    /// The events of this stay before which the state is a peer's word. Every other state is
-    /// derived from theirs. The oldest come first and should be compared first: a lie about one
-    /// can make us reject events that the true state at a later one has.
-    pub fn anchors(&self) -> Result<Vec<Arc<Event>>> {
-        let anchors = self.archive.store.room_note::<Anchors>(self.archive.number, ANCHORS_NOTE)?;
-        let anchors = anchors.into_iter().flatten().map(|index| self.event(index));
-        let mut anchors = anchors.collect::<Result<Vec<_>>>()?;
-        anchors.sort_by_key(|anchor| anchor.depth());
-        Ok(anchors)
-    }
-
-    pub(crate) fn reconcile(
-        &self,
-        anchor: EventIndex,
-        theirs: Vec<EventHash>,
-        trust: Trust,
-    ) -> Result<Result<Reconciled, Telling>> {
-        let ours =
-            self.standing(anchor)?.told.ok_or_else(|| Error::invalid("that is no anchor"))?;
-        let towards_theirs = match self.edits_towards(ours, theirs)? {
-            Ok(edits) => edits,
-            Err(lacking) => return Ok(Err(lacking)),
-        };
-        let (differing, scratch) = (towards_theirs.len(), &mut Scratch::over(&self.archive));
-        let theirs = ours.edited(scratch, towards_theirs)?;
-        let edits = reconcile(scratch, self.version(), ours, theirs, trust)?;
-        Ok(Ok(Reconciled { ours, differing, edits }))
-    }
     /// Everything that `events` cite as auth events, directly or not, in ascending order.
     pub fn auth_chain(
         &self,
@@ -107,42 +64,5 @@ impl View {
             hashes.extend(summaries.into_iter().map(|(hash, _)| hash));
         }
         Ok(hashes)
-    }
-
-    /// How to turn `reference` into the state that consists of `events`. Only the events that
-    /// it does not have already are looked up.
-    pub(crate) fn edits_towards(
-        &self,
-        reference: State,
-        mut events: Vec<EventHash>,
-    ) -> Result<Result<Edits, Telling>> {
-        events.sort_unstable();
-        events.dedup();
-        let mut edits = Edits::new();
-        let mut is_present = vec![false; events.len()];
-        for entry in reference.entries(self, Prefix::ALL) {
-            let entry = entry?;
-            match events.binary_search(&entry.hash) {
-                Ok(at) => is_present[at] = true,
-                Err(_) => drop(edits.insert(entry.slot, None)),
-            }
-        }
-
-        let mut lacking = Vec::new();
-        for (hash, _) in events.into_iter().zip(is_present).filter(|(_, is_present)| !is_present) {
-            match self.archive.store.find_event(self.archive.number, hash)? {
-                None if lacking.len() == FEW => return Ok(Err(Telling::LacksMany)),
-                None => lacking.push(hash),
-                Some(found) if found.standing.is_rejected() => {
-                    tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
-                }
-                Some(found) => {
-                    let (event, membership) = (found.index, found.summary.membership);
-                    let entry = |slot| (slot, Some(Entry { slot, event, hash, membership }));
-                    edits.extend(found.summary.slot.map(entry));
-                }
-            }
-        }
-        Ok(if lacking.is_empty() { Ok(edits) } else { Err(Telling::Lacks(lacking)) })
     }
 }

@@ -1,8 +1,10 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
+mod anchors;
 mod chains;
 mod moderators;
 mod redaction;
+mod told;
 mod visibility;
 
 use std::{ops::Range, sync::Arc};
@@ -14,8 +16,12 @@ use wade_store::{
     rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
 };
 
-pub(crate) use self::chains::Reconciled;
-pub use self::redaction::Shown;
+pub(crate) use self::told::Reconciled;
+pub use self::{
+    anchors::Confluence,
+    redaction::Shown,
+    told::{Lacking, StateIds},
+};
 use crate::{Error, Gap, Result, Status, archive::Archive, engine::gap_note};
 
 /// It is a [`Graph`], so any state of the room can be read through it.

@@ -129,9 +129,11 @@ impl Federation {
         let conduct = wade_federation::Settings {
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
             well_known: source.take("federation.well_known")?,
+            dialect: match source.take("federation.extensions")? {
+                Some(false) => wade_federation::Dialect::Plain,
+                Some(true) | None => wade_federation::Dialect::Extended,
+            },
         };
-        // This version speaks plain Matrix only, which is right under either value.
-        source.take::<bool>("federation.extensions")?;
 
         let tls = match (certificates, key) {
             (Some(certificates), Some(key)) => Some(TlsFiles { certificates, key }),

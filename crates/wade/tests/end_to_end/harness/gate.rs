@@ -1,13 +1,16 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::Result;
-use http::{Request, Response};
+use bytes::Bytes;
+use http::{Request, Response, header};
+use http_body_util::{BodyExt, Either, Full};
 use hyper::{body::Incoming, client, server, service::service_fn};
 use hyper_util::rt::TokioIo;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
+use serde_json::Value;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
@@ -32,7 +35,10 @@ struct Proxy {
     connector: TlsConnector,
     held: watch::Sender<Vec<String>>,
     seen: watch::Sender<Vec<String>>,
+    lies: watch::Sender<Vec<(String, Lie)>>,
 }
+
+type Lie = Arc<dyn Fn(&mut Value) + Send + Sync>;
 
 impl Gate {
     pub(crate) fn open(world: &World, server: SocketAddr) -> Self {
@@ -59,6 +65,11 @@ impl Gate {
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
         self.proxy.held.send_modify(Vec::clear);
+    }
+
+    /// From now on, `lie` sees and may change each answer to a request that contains `pattern`.
+    pub(crate) fn falsify(&self, pattern: &str, lie: impl Fn(&mut Value) + Send + Sync + 'static) {
+        self.proxy.lies.send_modify(|lies| lies.push((pattern.to_owned(), Arc::new(lie))));
     }
 
     /// Every request so far, held or not, as in `GET /_matrix/key/v2/server`.
@@ -97,6 +108,7 @@ impl Proxy {
             connector: Arc::new(back).into(),
             held: watch::Sender::default(),
             seen: watch::Sender::default(),
+            lies: watch::Sender::default(),
         }
     }
 
@@ -115,7 +127,10 @@ impl Proxy {
         Ok(server::conn::http1::Builder::new().serve_connection(stream, service).await?)
     }
 
-    async fn forward(&self, request: Request<Incoming>) -> Result<Response<Incoming>> {
+    async fn forward(
+        &self,
+        mut request: Request<Incoming>,
+    ) -> Result<Response<Either<Incoming, Full<Bytes>>>> {
         let line = format!("{} {}", request.method(), request.uri());
         self.seen.send_modify(|seen| seen.push(line.clone()));
         let mut held = self.held.subscribe();
@@ -126,6 +141,17 @@ impl Proxy {
         let stream = self.connector.connect(self.server.ip().into(), stream).await?;
         let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        Ok(sender.send_request(request).await?)
+        let lies = self.lies.borrow().clone();
+        let Some((_, lie)) = lies.iter().find(|(pattern, _)| line.contains(pattern)) else {
+            return Ok(sender.send_request(request).await?.map(Either::Left));
+        };
+        request.headers_mut().remove(header::ACCEPT_ENCODING);
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        let mut body = serde_json::from_slice(&body.collect().await?.to_bytes())?;
+        if head.status.is_success() {
+            lie(&mut body);
+        }
+        let answer = Response::builder().status(head.status);
+        Ok(answer.body(Either::Right(Full::from(body.to_string())))?)
     }
 }

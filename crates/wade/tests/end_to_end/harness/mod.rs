@@ -30,10 +30,10 @@ pub(crate) use self::{
     gate::Gate,
     port::Port,
     process::Process,
-    puppet::Puppet,
+    puppet::{Puppet, key_document},
     server::Server,
     user::{PASSWORD, User},
-    world::World,
+    world::{Speaks, World},
 };
 
 /// Turns a hang into a failure. No test should come near it, however busy the machine.

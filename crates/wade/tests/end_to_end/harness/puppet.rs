@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use wade_graph::{Identity, RoomVersion, Unverified};
 use wade_net::{FederationRequest, Limits, Settings, Transport, testing::Site};
 
-use super::{Answer, PATIENCE, World, patiently};
+use super::{Answer, PATIENCE, Server, World, patiently};
 
 /// A peer whose every request the test writes, and which records the events pushed to it.
 pub(crate) struct Puppet {
@@ -58,6 +58,11 @@ impl Puppet {
     pub(crate) fn impostor(&self, world: &World) -> Self {
         let identity = Identity::from_seed(self.name().parse().unwrap(), "1".into(), &[0; 32]);
         Self::with_identity(world, identity, watch::Sender::default())
+    }
+
+    /// One that signs with a real server's own key.
+    pub(crate) fn in_place_of(world: &World, server: &Server) -> Self {
+        Self::with_identity(world, server.identity(), watch::Sender::default())
     }
 
     fn with_identity(world: &World, identity: Identity, inbox: watch::Sender<Inbox>) -> Self {
@@ -143,7 +148,7 @@ impl Puppet {
     }
 }
 
-fn key_document(identity: &Identity) -> Value {
+pub(crate) fn key_document(identity: &Identity) -> Value {
     let key: Base64 = Base64::new(identity.verify_key().as_bytes().to_vec());
     let mut document: CanonicalJsonObject = serde_json::from_value(json!({
         "server_name": identity.server_name,

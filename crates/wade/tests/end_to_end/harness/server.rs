@@ -6,9 +6,11 @@ use std::{
     process::{Command, ExitStatus},
 };
 
+use ruma::serde::{Base64, base64::Standard};
 use serde::Serialize;
+use wade_graph::Identity;
 
-use super::{Client, Port, Process, User, World};
+use super::{Client, Port, Process, User, World, eventually};
 
 /// One Wade homeserver, running or not. It keeps its name, ports and data across restarts.
 pub(crate) struct Server {
@@ -65,9 +67,25 @@ impl Server {
         self.folder.join("data")
     }
 
+    /// The key that it made when it first ran.
+    pub(crate) fn identity(&self) -> Identity {
+        let file = fs::read_to_string(self.data_dir().join("signing.key")).unwrap();
+        let [_, version, seed] = Vec::from_iter(file.split_whitespace())[..] else {
+            panic!("{file}")
+        };
+        let seed = Base64::<Standard>::parse(seed).unwrap().into_inner().try_into().unwrap();
+        Identity::from_seed(self.name().parse().unwrap(), version.to_owned(), &seed)
+    }
+
     /// Everything that it has logged, over all its runs.
     pub(crate) fn log(&self) -> String {
         fs::read_to_string(self.folder.join("wade.log")).unwrap()
+    }
+
+    /// Waits until it has logged `text`.
+    pub(crate) async fn logs(&self, text: &str) {
+        let what = format!("{} logs \"{text}\"", self.name());
+        eventually(&what, async || self.log().contains(text).then_some(())).await;
     }
 
     /// `wade <subcommand>` with this server's settings, ready for more arguments.

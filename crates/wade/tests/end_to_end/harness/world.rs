@@ -17,6 +17,12 @@ use super::{Gate, Server};
 #[derive(Clone)]
 pub(crate) struct World(Arc<TempDir>);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Speaks {
+    Wade,
+    PlainMatrix,
+}
+
 impl World {
     pub(crate) fn new() -> Self {
         let mut folder = TempDir::with_prefix("wade-test-").unwrap();
@@ -44,9 +50,14 @@ impl World {
 
     /// A running server whose peers reach it only through the gate.
     pub(crate) async fn gated_wade(&self) -> (Server, Gate) {
+        self.gated(Speaks::Wade).await
+    }
+
+    pub(crate) async fn gated(&self, speaks: Speaks) -> (Server, Gate) {
         let mut server = Server::new(self);
         let gate = Gate::open(self, server.federation_address());
         server.set("server_name", gate.address().to_string());
+        server.set("federation.extensions", speaks == Speaks::Wade);
         (server.started().await, gate)
     }
 

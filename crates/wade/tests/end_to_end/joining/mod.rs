@@ -1,9 +1,14 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
 mod doors;
+mod edges;
 mod history;
+mod keys;
+mod lies;
 mod resync;
+mod routes;
 mod transactions;
+mod upheavals;
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, TransactionId,
@@ -12,7 +17,7 @@ use ruma::{
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{Citations, Draft, Identity, RoomVersion, Verified};
 
-use crate::harness::{Answer, Puppet, Server, User, escape};
+use crate::harness::{Answer, Puppet, Server, User, escape, eventually};
 
 /// A public room with a name, so that a partial join learns of no member but the creator.
 async fn public_room(hub: &Server) -> (User, String) {
@@ -94,4 +99,25 @@ async fn scroll_back(user: &User, room: &str) -> Vec<String> {
             None => return bodies.into_iter().rev().collect(),
         }
     }
+}
+
+/// Waits until two members' servers have full state, and the same.
+async fn converge(one: &User, other: &User, room: &str) {
+    let path = format!("/rooms/{room}/state");
+    let same = async || {
+        let is_full = one.get(&path).await.status == 200 && other.get(&path).await.status == 200;
+        (is_full && one.state(room).await == other.state(room).await).then_some(())
+    };
+    eventually(&format!("{} and {} have the same state", one.id, other.id), same).await;
+}
+
+/// Makes `user` a moderator, and their server a witness.
+async fn promote(admin: &User, room: &str, user: &str) -> String {
+    let mut levels = admin.content(room, "m.room.power_levels").await.ok();
+    levels["users"][user] = 50.into();
+    admin.set_state(room, "m.room.power_levels", levels).await
+}
+
+async fn is_partial(user: &User, room: &str) -> bool {
+    user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.partial_state"] == true
 }

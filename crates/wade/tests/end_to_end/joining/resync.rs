@@ -3,12 +3,8 @@
 use serde_json::json;
 use wade_graph::Verified;
 
-use super::{Pen, pdu, public_room, push};
+use super::{Pen, is_partial, pdu, public_room, push};
 use crate::harness::{Puppet, User, World, escape};
-
-async fn is_partial(user: &User, room: &str) -> bool {
-    user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.partial_state"] == true
-}
 
 /// Waits for full state, which `/state` does only for a while.
 async fn assert_same_state(newcomer: &User, member: &User, room: &str) {

@@ -1,13 +1,9 @@
 //! What becomes of the events that peers push.
 
-use std::fs;
-
-use ruma::serde::{Base64, base64::Standard};
 use serde_json::{Value, json};
-use wade_graph::Identity;
 
 use super::{Pen, pdu, public_room, push, scroll_back, state_ids};
-use crate::harness::{Puppet, Server, World};
+use crate::harness::{Puppet, World};
 
 #[tokio::test]
 async fn bad_events_change_nothing_and_hold_up_no_good_one() {
@@ -77,7 +73,7 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
     absent.stop().await;
     let (ada, room) = public_room(&hub).await;
     let cites = [("m.room.power_levels", ""), ("m.room.join_rules", "")];
-    let (identity, sender) = (identity_of(&absent), format!("@hal:{}", absent.name()));
+    let (identity, sender) = (absent.identity(), format!("@hal:{}", absent.name()));
     let auth_events = state_ids(&ada, &room, &cites).await;
     let pen = Pen { identity: &identity, sender: sender.clone(), room: room.clone(), auth_events };
     let parent = ada.say(&room, "Anyone?").await;
@@ -90,11 +86,4 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
     hub.start().await;
 
     ada.sees(&room, join.id().as_str()).await;
-}
-
-fn identity_of(server: &Server) -> Identity {
-    let file = fs::read_to_string(server.data_dir().join("signing.key")).unwrap();
-    let [_, version, seed] = Vec::from_iter(file.split_whitespace())[..] else { panic!("{file}") };
-    let seed = Base64::<Standard>::parse(seed).unwrap().into_inner().try_into().unwrap();
-    Identity::from_seed(server.name().parse().unwrap(), version.to_owned(), &seed)
 }

@@ -1,0 +1,216 @@
+//! Whom to ask about which of a room's anchors, and when.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use ruma::OwnedServerName;
+use wade_graph::{EventIndex, Trust};
+use wade_rooms::View;
+
+/// Ruling 10. It also gathers the edges of a join, so that one question covers them all.
+pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
+
+/// How many servers are heard on each anchor. At least one is a live sender, since a resident
+/// that lies about the state may lie about who the moderators are.
+const PANEL: usize = 3;
+const VOUCHED_ON_PANEL: usize = 2;
+
+/// After this many servers have failed, those that have answered must do, or all get a rest.
+const MAX_FAILURES: usize = 12;
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+const MAX_WAITING_DISPUTES: usize = 8;
+
+/// Why we think that a server is in the room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Our user named it, or it has a moderator.
+    Vouched,
+    /// It has lately signed an event.
+    Sender,
+    /// Only the state that is in question says so.
+    Listed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Candidate {
+    pub(super) server: OwnedServerName,
+    pub(super) role: Role,
+    pub(super) has_digests: bool,
+}
+
+impl Candidate {
+    pub(super) fn trust(&self) -> Trust {
+        if self.role == Role::Vouched { Trust::Vouched } else { Trust::Stranger }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Effect {
+    /// Nothing else is to be done until [`Machine::heard`].
+    Hear(Candidate, Vec<EventIndex>),
+    /// The same about every anchor, checked or not, until [`Machine::settled`].
+    Settle(Candidate),
+    MarkChecked(Vec<EventIndex>),
+    WakeAt(Instant),
+    Rest,
+}
+
+struct Case {
+    teller: OwnedServerName,
+    since: Instant,
+    due: Instant,
+    heard: Vec<Candidate>,
+    /// Those that have failed since the last pause.
+    failed: Vec<OwnedServerName>,
+    pause: Duration,
+}
+
+/// Peers that have shown a different state. Strangers have a queue of their own, so that however
+/// many of them cry wolf they neither delay a witness nor get more of our time.
+#[derive(Default)]
+struct Disputes {
+    waiting: VecDeque<Candidate>,
+    rests_until: Option<Instant>,
+    pause: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Machine {
+    cases: BTreeMap<EventIndex, Case>,
+    /// By [`Trust`].
+    disputes: [Disputes; 2],
+}
+
+impl Machine {
+    /// Takes the room's unchecked anchors, each with the server that told us its state.
+    pub(super) fn observe(
+        &mut self,
+        now: Instant,
+        unchecked: &BTreeMap<EventIndex, OwnedServerName>,
+    ) {
+        self.cases.retain(|anchor, _| unchecked.contains_key(anchor));
+        for (&anchor, teller) in unchecked {
+            self.cases.entry(anchor).or_insert_with(|| Case {
+                teller: teller.clone(),
+                since: now,
+                due: now,
+                heard: Vec::new(),
+                failed: Vec::new(),
+                pause: Duration::ZERO,
+            });
+        }
+    }
+
+    pub(super) fn dispute(&mut self, peer: Candidate) {
+        let waiting = &mut self.disputes[peer.trust() as usize].waiting;
+        if waiting.len() < MAX_WAITING_DISPUTES && !waiting.contains(&peer) {
+            waiting.push_back(peer);
+        }
+    }
+
+    /// `witness` has answered about some of the anchors that it was `asked` about.
+    pub(super) fn heard(
+        &mut self,
+        witness: &Candidate,
+        asked: &[EventIndex],
+        answered: &[EventIndex],
+    ) {
+        for anchor in asked {
+            match self.cases.get_mut(anchor) {
+                Some(case) if answered.contains(anchor) => case.heard.push(witness.clone()),
+                Some(case) => case.failed.push(witness.server.clone()),
+                None => {}
+            }
+        }
+    }
+
+    /// A dispute with `peer` has ended, and `corrected` so many of our entries.
+    pub(super) fn settled(&mut self, now: Instant, peer: &Candidate, corrected: usize) {
+        let disputes = &mut self.disputes[peer.trust() as usize];
+        // A stranger can always mint an event that wins, so that earns it no more of our time.
+        let is_forgiven = corrected > 0 && peer.trust() == Trust::Vouched;
+        let has_been_quiet = disputes.rests_until.is_some_and(|until| until + LONGEST_PAUSE < now);
+        disputes.pause =
+            longer(if is_forgiven || has_been_quiet { Duration::ZERO } else { disputes.pause });
+        disputes.rests_until = Some(now + disputes.pause);
+    }
+
+    /// What to do next. `candidates` are in the order in which they should be asked.
+    pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
+        let (mut checked, mut hearing) = (Vec::new(), None);
+        for (&anchor, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
+            let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
+            let mut ready = panel.iter().filter(|witness| witness.has_digests || ripe <= now);
+            match (ready.clone().next(), &mut hearing) {
+                (Some(&first), None) => hearing = Some((first, vec![anchor])),
+                (Some(_), Some((witness, anchors))) => {
+                    let can_join =
+                        anchors.len() < View::MAX_CONFLUENT && ready.any(|w| w == witness);
+                    anchors.extend(can_join.then_some(anchor));
+                }
+                (None, _) if !panel.is_empty() => case.due = ripe,
+                (None, _) if case.is_proven(candidates) => checked.push(anchor),
+                (None, _) => {
+                    case.failed.clear();
+                    case.pause = longer(case.pause);
+                    case.due = now + case.pause;
+                }
+            }
+        }
+        if !checked.is_empty() {
+            return Effect::MarkChecked(checked);
+        }
+        let rested = self.disputes.iter_mut().filter(|d| d.rests_until <= Some(now));
+        if let Some(peer) = rested.filter_map(|disputes| disputes.waiting.pop_front()).next() {
+            return Effect::Settle(peer);
+        }
+        if let Some((witness, anchors)) = hearing {
+            return Effect::Hear(witness.clone(), anchors);
+        }
+        let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
+        let times = resting.filter_map(|disputes| disputes.rests_until);
+        times
+            .chain(self.cases.values().map(|case| case.due))
+            .min()
+            .map_or(Effect::Rest, Effect::WakeAt)
+    }
+}
+
+impl Case {
+    fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+        if self.failed.len() >= MAX_FAILURES {
+            return Vec::new();
+        }
+        let fresh = |role| {
+            candidates.iter().filter(move |Candidate { server, role: its, .. }| {
+                let is_heard = self.heard.iter().any(|heard| heard.server == *server);
+                *its == role && *server != self.teller && !is_heard && !self.failed.contains(server)
+            })
+        };
+        let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
+        let vouched = VOUCHED_ON_PANEL.saturating_sub(heard(Role::Vouched));
+        let mut panel = Vec::from_iter(fresh(Role::Vouched).take(vouched));
+        let seats = PANEL.saturating_sub(heard(Role::Vouched) + heard(Role::Sender) + panel.len());
+        panel.extend(fresh(Role::Sender).take(seats));
+        if panel.is_empty() && self.heard.is_empty() {
+            panel.extend(fresh(Role::Listed).take(1));
+        }
+        panel
+    }
+
+    /// A server that only the teller has named proves nothing while there are better ones to await.
+    fn is_proven(&self, candidates: &[Candidate]) -> bool {
+        let is_witness =
+            |other: &Candidate| other.role != Role::Listed && other.server != self.teller;
+        self.heard.iter().any(is_witness)
+            || !self.heard.is_empty() && !candidates.iter().any(is_witness)
+    }
+}
+
+fn longer(pause: Duration) -> Duration {
+    (pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}

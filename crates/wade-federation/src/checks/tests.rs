@@ -1,0 +1,147 @@
+//! The machine alone, on a clock that the test moves.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use ruma::OwnedServerName;
+use wade_graph::EventIndex;
+
+use super::machine::{
+    Candidate, Effect, LONGEST_PAUSE, Machine, PLAIN_PEERS_WAIT,
+    Role::{self, Listed, Sender, Vouched},
+};
+
+const DAY: Duration = Duration::from_hours(24);
+
+fn plain(name: &str, role: Role) -> Candidate {
+    Candidate { server: name.try_into().unwrap(), role, has_digests: false }
+}
+
+fn wade(name: &str, role: Role) -> Candidate {
+    Candidate { has_digests: true, ..plain(name, role) }
+}
+
+struct Room {
+    machine: Machine,
+    unchecked: BTreeMap<EventIndex, OwnedServerName>,
+    candidates: Vec<Candidate>,
+    start: Instant,
+    now: Instant,
+}
+
+impl Room {
+    /// One anchor for each of `tellers`.
+    fn new(tellers: &[&str], candidates: Vec<Candidate>) -> Self {
+        let unchecked = (0..).map(EventIndex).zip(tellers.iter().map(|&t| t.try_into().unwrap()));
+        let (machine, now) = (Machine::default(), Instant::now());
+        Self { machine, unchecked: unchecked.collect(), candidates, start: now, now }
+    }
+
+    /// Runs for `time`, and gives who was asked about how many anchors, and when.
+    fn run(
+        &mut self,
+        time: Duration,
+        answers: impl Fn(&str) -> bool,
+    ) -> Vec<(String, usize, Duration)> {
+        let (end, mut asked) = (self.now + time, Vec::new());
+        loop {
+            self.machine.observe(self.now, &self.unchecked);
+            match self.machine.poll(self.now, &self.candidates) {
+                Effect::Hear(witness, anchors) => {
+                    let answered =
+                        if answers(witness.server.as_str()) { &anchors[..] } else { &[] };
+                    self.machine.heard(&witness, &anchors, answered);
+                    asked.push((witness.server.into(), anchors.len(), self.now - self.start));
+                }
+                Effect::Settle(peer) => {
+                    self.machine.settled(self.now, &peer, 0);
+                    asked.push((peer.server.into(), 0, self.now - self.start));
+                }
+                Effect::MarkChecked(anchors) => self.unchecked.retain(|a, _| !anchors.contains(a)),
+                Effect::WakeAt(at) if at <= end => self.now = at,
+                Effect::WakeAt(_) | Effect::Rest => {
+                    self.now = end;
+                    return asked;
+                }
+            }
+        }
+    }
+}
+
+fn names(asked: &[(String, usize, Duration)]) -> Vec<&str> {
+    asked.iter().map(|(name, ..)| name.as_str()).collect()
+}
+
+#[test]
+fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_anchors() {
+    let vouched = [
+        plain("hub", Vouched),
+        plain("via", Vouched),
+        wade("mod", Vouched),
+        wade("spare", Vouched),
+    ];
+    let others = [plain("talker", Sender), wade("chatter", Sender), wade("lurker", Listed)];
+    let mut room = Room::new(&["hub"; 40], [&vouched[..], &others].concat());
+
+    let asked = room.run(DAY, |_| true);
+
+    let (at_once, later) = (Duration::ZERO, PLAIN_PEERS_WAIT);
+    let expected = [("mod", 40, at_once), ("via", 40, later), ("talker", 40, later)];
+    assert_eq!(asked, expected.map(|(name, count, at)| (name.to_owned(), count, at)));
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn no_server_is_a_witness_to_what_it_told_us_itself() {
+    let mut room = Room::new(&["hub", "far"], vec![wade("hub", Vouched), wade("far", Sender)]);
+    let asked = room.run(DAY, |server| server == "hub");
+    assert!(asked.iter().all(|&(_, anchors, _)| anchors == 1));
+    assert_eq!(Vec::from_iter(room.unchecked.values()), ["hub"]);
+}
+
+#[test]
+fn a_witness_that_fails_gives_its_seat_to_the_next() {
+    let candidates = ["dead", "gone", "alive"].map(|name| wade(name, Vouched));
+    let mut room = Room::new(&["hub"], candidates.into());
+    assert_eq!(names(&room.run(DAY, |server| server == "alive")), ["dead", "gone", "alive"]);
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn a_server_that_only_the_resident_named_does_not_end_the_wait_for_a_witness() {
+    let mut room = Room::new(
+        &["hub"],
+        vec![wade("via", Vouched), wade("sock", Listed), wade("puppet", Listed)],
+    );
+    let asked = room.run(30 * DAY, |server| server != "via");
+    assert_eq!(names(&asked).iter().filter(|&&name| name != "via").count(), 1);
+    assert!(asked.len() < 31 * 24, "{} questions", asked.len());
+    assert_eq!(room.unchecked.len(), 1);
+
+    assert_eq!(names(&room.run(LONGEST_PAUSE, |_| true)), ["via"]);
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn with_nobody_else_in_the_room_the_check_waits_for_somebody() {
+    let mut room = Room::new(&["hub"], vec![plain("hub", Vouched)]);
+    assert_eq!(room.run(DAY, |_| true), []);
+    room.candidates.push(plain("lurker", Listed));
+    assert_eq!(names(&room.run(LONGEST_PAUSE, |_| true)), ["lurker"]);
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn strangers_who_cry_wolf_get_ever_less_of_our_time_and_delay_no_witness() {
+    let (mut room, mut settled) = (Room::new(&[], Vec::new()), 0);
+    for liar in 0..24 * 60 {
+        room.machine.dispute(wade(&format!("liar{liar}"), Sender));
+        settled += room.run(Duration::from_mins(1), |_| true).len();
+    }
+    assert!(settled < 40, "{settled} disputes in a day");
+
+    room.machine.dispute(wade("mod", Vouched));
+    assert_eq!(names(&room.run(Duration::ZERO, |_| true)), ["mod"]);
+}

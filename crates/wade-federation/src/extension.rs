@@ -1,0 +1,72 @@
+//! What Wade servers say to each other beyond the specification (ruling 1).
+//!
+//! A server lists its extensions in its key document, which everyone who hears from it has
+//! fetched anyway. So nobody is probed, and a plain peer is sent nothing but plain requests.
+
+use std::collections::BTreeSet;
+
+use http::Uri;
+use ruma::api::{Metadata, OutgoingRequest, error::IntoHttpError, path_builder::PathBuilder};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Extension {
+    /// See [`crate::digests`].
+    StateDigests,
+}
+
+pub(crate) type Extensions = BTreeSet<Extension>;
+
+/// How much of the protocol this server speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Dialect {
+    #[default]
+    Extended,
+    /// The specification and nothing else.
+    Plain,
+}
+
+impl Dialect {
+    pub(crate) fn extensions(self) -> Extensions {
+        match self {
+            Self::Extended => [Extension::StateDigests].into(),
+            Self::Plain => [].into(),
+        }
+    }
+}
+
+/// A standard request, perhaps with one more `name=value` in its query, where it is signed too.
+#[derive(Clone)]
+pub(crate) struct Extended<R> {
+    pub(crate) request: R,
+    pub(crate) parameter: Option<String>,
+}
+
+impl<R: Metadata> Metadata for Extended<R> {
+    const METHOD: http::Method = R::METHOD;
+    const RATE_LIMITED: bool = R::RATE_LIMITED;
+    type Authentication = R::Authentication;
+    type PathBuilder = R::PathBuilder;
+    const PATH_BUILDER: R::PathBuilder = R::PATH_BUILDER;
+}
+
+impl<R: OutgoingRequest> OutgoingRequest for Extended<R> {
+    type Body = R::Body;
+    type EndpointError = R::EndpointError;
+    type IncomingResponse = R::IncomingResponse;
+
+    fn try_into_http_request_inner(
+        self,
+        base_url: &str,
+        input: <R::PathBuilder as PathBuilder>::Input<'_>,
+    ) -> Result<http::Request<R::Body>, IntoHttpError> {
+        let mut request = self.request.try_into_http_request_inner(base_url, input)?;
+        if let Some(parameter) = self.parameter {
+            let separator = if request.uri().query().is_some() { '&' } else { '?' };
+            let uri = Uri::try_from(format!("{}{separator}{parameter}", request.uri()));
+            *request.uri_mut() = uri.map_err(http::Error::from)?;
+        }
+        Ok(request)
+    }
+}

@@ -1,0 +1,88 @@
+//! Asking which events make up the state before an event.
+
+use std::{collections::BTreeSet, fs::File, io::BufReader, sync::Arc, time::Duration};
+
+use ruma::{EventId, api::federation::event::get_room_state_ids};
+use serde::{Deserialize, de::Error as _};
+use wade_graph::{Event, EventHash, FullState, Graph};
+use wade_rooms::{Error, StateIds, View};
+
+use super::Source;
+use crate::{
+    digests::{Difference, Encoded, Landmark},
+    extension::{Extended, Extension},
+    failure::Result,
+};
+
+impl Source {
+    /// The server's word on the state before `event`, which must be held.
+    pub(crate) async fn state_ids(
+        &self,
+        event: &EventId,
+        patience: Duration,
+    ) -> Result<Arc<StateIds>> {
+        let (room, source) = (self.room.id(), &self.server);
+        let (id, has_digests) = (event.to_owned(), self.has_digests());
+        let near = move |view: &View| {
+            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+            if has_digests { landmark_near(view, event) } else { Ok(None) }
+        };
+        let (landmark, base) = self.room.read(near).await?.unzip();
+
+        tracing::info!(%room, %source, %event, "asking for the state's event IDs");
+        let request = get_room_state_ids::v1::Request::new(event.to_owned(), room.to_owned());
+        let request = Extended { request, parameter: landmark.as_ref().map(Landmark::parameter) };
+        self.means.bulk.spool(source, request, patience, move |file| read(file, base)).await
+    }
+
+    pub(crate) fn has_digests(&self) -> bool {
+        self.means.keys.shares(&self.server, Extension::StateDigests)
+    }
+}
+
+/// Of the full states that we have, the one likeliest to be close to that before `event`.
+fn landmark_near(view: &View, event: Arc<Event>) -> Result<Option<(Landmark, FullState)>, Error> {
+    let mut candidates = vec![event.clone()];
+    candidates.extend(view.anchors()?);
+    candidates.extend(view.status().heads.last().map(|&head| view.event(head)).transpose()?);
+    candidates.sort_by_key(|candidate| candidate.depth().abs_diff(event.depth()));
+    for candidate in candidates {
+        if let Some(state) = view.standing(candidate.index)?.state_before().and_then(|s| s.full()) {
+            let (event, digest) = (candidate.id().to_owned(), Encoded::of(view, state)?);
+            return Ok(Some((Landmark { event, digest }, state)));
+        }
+    }
+    Ok(None)
+}
+
+/// The auth chain's IDs are skipped: a held event has its whole chain.
+fn read(file: File, base: Option<FullState>) -> serde_json::Result<Arc<StateIds>> {
+    #[derive(Deserialize)]
+    struct Answer {
+        pdu_ids: Option<Vec<Id>>,
+        #[serde(rename = "org.riverbendcommons.difference")]
+        difference: Option<Difference<Id>>,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(try_from = "String")]
+    struct Id(EventHash);
+
+    impl TryFrom<String> for Id {
+        type Error = &'static str;
+
+        fn try_from(id: String) -> Result<Self, Self::Error> {
+            EventHash::parse(&id).map(Self).ok_or("not an event ID")
+        }
+    }
+
+    let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
+    let Answer { pdu_ids, difference } = serde_json::from_reader(BufReader::new(file))?;
+    Ok(Arc::new(match (pdu_ids, base.zip(difference)) {
+        (Some(ids), _) => StateIds::Whole(set(ids)),
+        (None, Some((base, Difference { removed, added }))) => {
+            StateIds::Relative { base, removed: set(removed), added: set(added) }
+        }
+        (None, None) => return Err(serde_json::Error::missing_field("pdu_ids")),
+    }))
+}

@@ -1,0 +1,148 @@
+//! Making sense of the states that peers tell us.
+
+use std::collections::BTreeSet;
+
+use wade_graph::{
+    Edits, Entry, EventHash, EventIndex, FullState, Graph, Prefix, State, Trust, reconcile,
+};
+
+use crate::{Error, Result, View, scratch::Scratch};
+
+/// Beyond this many, one `/state` costs less than asking for each event.
+const FEW: usize = 500;
+
+/// A peer's word on a state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StateIds {
+    Whole(BTreeSet<EventHash>),
+    /// How it differs from a state that the peer and we both have.
+    Relative {
+        base: FullState,
+        removed: BTreeSet<EventHash>,
+        added: BTreeSet<EventHash>,
+    },
+}
+
+/// Nothing changed, because the room must first hold some of a state's events.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lacking {
+    Few(Vec<EventHash>),
+    /// So many that the whole state is better fetched.
+    Many,
+}
+
+pub(crate) struct Reconciled {
+    pub(crate) ours: State,
+    pub(crate) differing: usize,
+    /// What a witness has proved `ours` to need.
+    pub(crate) edits: Edits,
+}
+
+impl View {
+    /// The state before `event`, if it is full and no review may be about to change it.
+    pub fn steady_state_before(&self, event: EventIndex) -> Result<Option<FullState>> {
+        let is_steady = self.status.is_steady && !self.status.state.is_partial();
+        let settled = self.standing(event)?.settled.filter(|_| is_steady);
+        Ok(settled.map(|judgement| FullState(judgement.before)))
+    }
+
+    /// Whether `ids` are exactly the events of `state`.
+    pub fn is_same(&self, state: FullState, ids: &StateIds) -> Result<bool> {
+        match ids {
+            StateIds::Whole(events) => {
+                for entry in state.entries(self, Prefix::ALL) {
+                    if !events.contains(&entry?.hash) {
+                        return Ok(false);
+                    }
+                }
+                Ok(state.0.tally(self, Prefix::ALL)?.entries as usize == events.len())
+            }
+            StateIds::Relative { base, removed, added } => {
+                let changes = base.0.diff(self, state.0, Prefix::ALL)?;
+                let olds = BTreeSet::from_iter(changes.iter().filter_map(|c| Some(c.old?.hash)));
+                let news = BTreeSet::from_iter(changes.iter().filter_map(|c| Some(c.new?.hash)));
+                Ok((&olds, &news) == (removed, added))
+            }
+        }
+    }
+
+    pub(crate) fn reconcile(
+        &self,
+        anchor: EventIndex,
+        theirs: &StateIds,
+        trust: Trust,
+    ) -> Result<Result<Reconciled, Lacking>> {
+        let ours =
+            self.standing(anchor)?.told.ok_or_else(|| Error::invalid("that is no anchor"))?;
+        let towards_theirs = match self.edits_towards(ours, theirs)? {
+            Ok(edits) => edits,
+            Err(lacking) => return Ok(Err(lacking)),
+        };
+        let (depth, scratch) = (self.event(anchor)?.depth(), &mut Scratch::over(&self.archive));
+        let theirs = ours.edited(scratch, towards_theirs)?;
+        let mut differing = 0;
+        ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |_| differing += 1)?;
+        let mut edits = reconcile(scratch, self.version(), ours, theirs, depth, trust)?;
+        if trust == Trust::Stranger {
+            // They must win against the present too, or a stranger could keep any right that it
+            // had at the anchor, such as that of joining a room which has since been closed.
+            let undo = edits.keys().map(|&slot| Ok((slot, ours.get(scratch, slot)?)));
+            let undo = undo.collect::<Result<_>>()?;
+            let without = self.status.state.known().edited(scratch, undo)?;
+            let with = without.edited(scratch, edits)?;
+            edits = reconcile(scratch, self.version(), without, with, depth, trust)?;
+        }
+        Ok(Ok(Reconciled { ours, differing, edits }))
+    }
+
+    /// How to turn `reference` into the state that `ids` describe. Only the events that it does
+    /// not have already are looked up.
+    pub(crate) fn edits_towards(
+        &self,
+        reference: State,
+        ids: &StateIds,
+    ) -> Result<Result<Edits, Lacking>> {
+        let (store, room) = (&self.archive.store, self.archive.number);
+        let mut edits = Edits::new();
+        let new: Vec<_> = match ids {
+            StateIds::Whole(events) => {
+                let mut kept = Vec::new();
+                for entry in reference.entries(self, Prefix::ALL) {
+                    match entry? {
+                        entry if events.contains(&entry.hash) => kept.push(entry.hash),
+                        entry => drop(edits.insert(entry.slot, None)),
+                    }
+                }
+                kept.sort_unstable();
+                events.iter().filter(|hash| kept.binary_search(hash).is_err()).collect()
+            }
+            StateIds::Relative { base, removed, added } => {
+                reference.visit_diff(self, base.0, Prefix::ALL, &mut |change| {
+                    edits.insert(change.slot, change.new);
+                })?;
+                for &hash in removed {
+                    let slot = store.find_event(room, hash)?.and_then(|found| found.summary.slot);
+                    edits.extend(slot.map(|slot| (slot, None)));
+                }
+                added.iter().collect()
+            }
+        };
+
+        let mut lacking = Vec::new();
+        for &hash in new {
+            match store.find_event(room, hash)? {
+                None if lacking.len() == FEW => return Ok(Err(Lacking::Many)),
+                None => lacking.push(hash),
+                Some(found) if found.standing.is_rejected() => {
+                    tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
+                }
+                Some(found) => {
+                    let (event, membership) = (found.index, found.summary.membership);
+                    let entry = |slot| (slot, Some(Entry { slot, event, hash, membership }));
+                    edits.extend(found.summary.slot.map(entry));
+                }
+            }
+        }
+        Ok(if lacking.is_empty() { Ok(edits) } else { Err(Lacking::Few(lacking)) })
+    }
+}

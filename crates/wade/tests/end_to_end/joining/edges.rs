@@ -1,0 +1,103 @@
+//! Events that do not descend from the join, and whose state it says nothing about.
+
+use std::sync::{Arc, Mutex};
+
+use serde_json::{Value, json};
+
+use super::{Pen, converge, pdu, promote, public_room, push};
+use crate::harness::{Puppet, Speaks, World, escape};
+
+/// A moderator bans Mallory and then speaks, while the hub, which has heard neither, lets Bob in.
+/// Returns what the hub answered when it was asked for states.
+async fn a_ban_in_flight_beside_the_join(hub_speaks: Speaks) -> Vec<Value> {
+    let world = World::new();
+    let ((hub, gate), (other, others_gate), newcomer, rogue) = tokio::join!(
+        world.gated(hub_speaks),
+        world.gated(hub_speaks),
+        world.wade(),
+        Puppet::new(&world)
+    );
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), other.user("cleo"));
+    cleo.join(&room, hub.name()).await;
+    promote(&ada, &room, &cleo.id).await;
+    let mallory = Pen::of(&rogue, &hub, &ada, &room).await;
+    converge(&cleo, &ada, &room).await;
+    let answers = Arc::new(Mutex::new(Vec::new()));
+    for gate in [&gate, &others_gate] {
+        let record = answers.clone();
+        gate.falsify("/state_ids/", move |answer| record.lock().unwrap().push(answer.clone()));
+    }
+
+    // Each side goes on alone, and the hub's further, so that the ban lies below the join's depth.
+    for gate in [&gate, &others_gate] {
+        gate.hold("/send/");
+    }
+    cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
+    cleo.say(&room, "Good riddance").await;
+    for _ in 0..12 {
+        ada.say(&room, "Meanwhile").await;
+    }
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    let hello = bob.say(&room, "Hello").await;
+    gate.release();
+    others_gate.release();
+    ada.sees(&room, &hello).await;
+    converge(&cleo, &ada, &room).await;
+    let merge = ada.say(&room, "All together now").await;
+    let spam = mallory.message("Spam", &merge);
+    push(&rogue, &newcomer, &[pdu(&spam)]).await.ok();
+
+    bob.sees(&room, &merge).await;
+    converge(&bob, &ada, &room).await;
+    let member = bob.content(&room, &format!("m.room.member/{}", mallory.sender)).await.ok();
+    assert_eq!(member["membership"], "ban");
+    bob.event(&room, &escape(spam.id().as_str())).await.refused(404, "M_NOT_FOUND");
+    bob.event(&room, &escape(&hello)).await.ok();
+    answers.lock().unwrap().clone()
+}
+
+#[tokio::test]
+async fn a_ban_in_flight_beside_the_join_is_learned_from_plain_peers() {
+    let answers = a_ban_in_flight_beside_the_join(Speaks::PlainMatrix).await;
+    assert!(answers.iter().all(|answer| answer["pdu_ids"].is_array()));
+}
+
+#[tokio::test]
+async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_servers() {
+    let answers = a_ban_in_flight_beside_the_join(Speaks::Wade).await;
+    let added = |answer: &Value| {
+        answer["org.riverbendcommons.difference"]["added"].as_array().map(Vec::len)
+    };
+    assert!(answers.iter().any(|answer| added(answer) == Some(1)), "{answers:?}");
+}
+
+#[tokio::test]
+async fn a_fork_from_long_before_the_join_counts_as_it_does_for_those_who_were_there() {
+    for speaks in [Speaks::PlainMatrix, Speaks::Wade] {
+        let world = World::new();
+        let ((hub, _gate), newcomer, sleeper) =
+            tokio::join!(world.gated(speaks), world.wade(), Puppet::new(&world));
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+        promote(&ada, &room, sleeper.user().as_str()).await;
+        let pen = Pen::of(&sleeper, &hub, &ada, &room).await;
+        let long_ago = ada.set_topic(&room, "Old").await;
+        for number in 0..30 {
+            ada.set_topic(&room, &format!("Topic {number}")).await;
+        }
+        hub.user("gus").await.join(&room, hub.name()).await;
+        bob.join(&room, hub.name()).await;
+        converge(&bob, &ada, &room).await;
+
+        let avatar = pen.event("m.room.avatar", Some(""), json!({ "url": "mxc://a/b" }), &long_ago);
+        for server in [&hub, &newcomer] {
+            push(&sleeper, server, &[pdu(&avatar)]).await.ok();
+        }
+        bob.sees(&room, &ada.say(&room, "Good morning").await).await;
+
+        converge(&bob, &ada, &room).await;
+        bob.content(&room, "m.room.avatar").await.ok();
+        assert_eq!(bob.content(&room, "m.room.topic").await.ok()["topic"], "Topic 29");
+    }
+}

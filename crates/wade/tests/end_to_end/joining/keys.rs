@@ -1,0 +1,82 @@
+//! Signatures and keys that are wrong, late, or only to be had second-hand.
+
+use serde_json::json;
+use wade_graph::Identity;
+
+use super::{Pen, converge, is_partial, pdu, promote, public_room, push, scroll_back, state_ids};
+use crate::harness::{Puppet, World, escape, eventually, key_document};
+
+#[tokio::test]
+async fn a_copy_with_a_bad_signature_does_not_keep_out_the_good_one() {
+    let world = World::new();
+    let (hub, puppet, relay) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let parent = ada.say(&room, "First").await;
+    let event = pen.message("Genuine", &parent);
+    let mut spoiled = pdu(&event);
+    spoiled["signatures"] = pdu(&pen.message("Other", &parent))["signatures"].take();
+
+    let report = push(&relay, &hub, &[spoiled]).await.ok();
+    assert!(report["pdus"][event.id().as_str()]["error"].is_string());
+    push(&puppet, &hub, &[pdu(&event)]).await.ok();
+
+    assert_eq!(scroll_back(&ada, &room).await, ["First", "Genuine"]);
+}
+
+#[tokio::test]
+async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
+    let world = World::new();
+    let ((hub, gate), mut doomed, newcomer, (rogue, rogues_gate)) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade(), world.gated_wade());
+    let ((ada, room), bob, dan, mallory) = tokio::join!(
+        public_room(&hub),
+        newcomer.user("bob"),
+        doomed.user("dan"),
+        rogue.user("mallory")
+    );
+    dan.join(&room, hub.name()).await;
+    promote(&ada, &room, &dan.id).await;
+    mallory.join(&room, hub.name()).await;
+    doomed.kill();
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    let invented = Identity::from_seed(doomed.name().parse().unwrap(), "new".into(), &[9; 32]);
+    let document = key_document(&invented);
+    rogues_gate.falsify("/key/v2/query", move |answer| answer["server_keys"] = json!([document]));
+    let cites = [("m.room.power_levels", ""), ("m.room.member", &dan.id)];
+    let auth_events = state_ids(&ada, &room, &cites).await;
+    let forger =
+        Pen { identity: &invented, sender: dan.id.clone(), room: room.clone(), auth_events };
+    let forged = forger.message("Forged", &bob.say(&room, "Hello").await);
+    let key_queries = || gate.requests().iter().filter(|line| line.contains("/query")).count();
+    let before = key_queries();
+    push(&Puppet::in_place_of(&world, &rogue), &newcomer, &[pdu(&forged)]).await.ok();
+    eventually("the key is sought again", async || (key_queries() > before + 1).then_some(()))
+        .await;
+
+    bob.event(&room, &escape(forged.id().as_str())).await.refused(404, "M_NOT_FOUND");
+    assert!(rogues_gate.requests().iter().all(|line| !line.contains("/query")));
+}
+
+#[tokio::test]
+async fn a_room_stays_partial_until_the_key_of_a_member_turns_up() {
+    let world = World::new();
+    let ((hub, gate), mut absent, newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), bob, dan) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), absent.user("dan"));
+    dan.join(&room, hub.name()).await;
+    ada.say(&room, "Welcome").await;
+    absent.kill();
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+
+    bob.join(&room, hub.name()).await;
+    newcomer.logs("cannot be had or verified").await;
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    assert!(is_partial(&bob, &room).await);
+
+    absent.start().await;
+    converge(&bob, &ada, &room).await;
+}

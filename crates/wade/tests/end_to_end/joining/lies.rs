@@ -1,0 +1,211 @@
+//! A resident that lies about the state is found out by another server (ruling 9).
+
+use std::sync::{Arc, Mutex};
+
+use serde_json::{Value, json, value::to_raw_value};
+use wade_graph::{RoomVersion, Unverified};
+
+use super::{Pen, converge, pdu, promote, public_room, push, state_ids};
+use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
+
+const CORRECTED: &str = "a witness has corrected the state";
+const CHECKED: &str = "checked the state with other servers";
+const MISMATCH: &str = "a peer has another state";
+
+/// Ada's room on a hub whose gate can lie, with Cleo on an honest server, and Bob about to join.
+struct Scene {
+    world: World,
+    hub: Server,
+    liar: Gate,
+    honest: Server,
+    witness: Gate,
+    newcomer: Server,
+    room: String,
+    ada: User,
+    bob: User,
+    cleo: User,
+}
+
+impl Scene {
+    async fn new(witness_speaks: Speaks) -> Self {
+        let world = World::new();
+        let ((hub, liar), (honest, witness), newcomer) = tokio::join!(
+            world.gated(Speaks::PlainMatrix),
+            world.gated(witness_speaks),
+            world.wade()
+        );
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&hub), newcomer.user("bob"), honest.user("cleo"));
+        cleo.join(&room, hub.name()).await;
+        converge(&cleo, &ada, &room).await;
+        Self { world, hub, liar, honest, witness, newcomer, room, ada, bob, cleo }
+    }
+
+    /// From now on the hub leaves `hidden` out of every state, and lists `instead`.
+    async fn lie(&self, hidden: Vec<String>, instead: Vec<String>) {
+        self.cleo.sees(&self.room, &self.ada.say(&self.room, "Nothing to see").await).await;
+        let also_hidden = hidden.clone();
+        self.liar.falsify("/state_ids/", move |answer| {
+            let ids = answer["pdu_ids"].as_array_mut().unwrap();
+            ids.retain(|id| hidden.iter().all(|hidden| id != hidden));
+            ids.extend(instead.iter().map(|id| json!(id)));
+        });
+        self.liar.falsify("/state/", move |answer| {
+            answer["pdus"].as_array_mut().unwrap().retain(|pdu| !also_hidden.contains(&id_of(pdu)));
+        });
+    }
+
+    async fn member_event(&self, user: &str) -> Vec<String> {
+        state_ids(&self.ada, &self.room, &[("m.room.member", user)]).await
+    }
+
+    async fn ends_right(&self) {
+        self.newcomer.logs(CORRECTED).await;
+        converge(&self.bob, &self.ada, &self.room).await;
+    }
+}
+
+fn id_of(pdu: &Value) -> String {
+    Unverified::parse(RoomVersion::V12, &to_raw_value(pdu).unwrap()).unwrap().id().to_string()
+}
+
+#[tokio::test]
+async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, newcomer, room, ada, bob, .. } = &scene;
+    let rogue = Puppet::new(&scene.world).await;
+    promote(ada, room, &scene.cleo.id).await;
+    let mallory = Pen::of(&rogue, hub, ada, room).await;
+    let old_join = scene.member_event(&mallory.sender).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
+    scene.lie(scene.member_event(&mallory.sender).await, old_join).await;
+    scene.witness.hold("/state");
+
+    bob.join(room, hub.name()).await;
+    scene.witness.is_asked("/state_ids/").await;
+    let spam = mallory.message("Spam", &bob.say(room, "Hello").await);
+    push(&rogue, newcomer, &[pdu(&spam)]).await.ok();
+    bob.sees(room, spam.id().as_str()).await;
+    scene.witness.release();
+
+    scene.ends_right().await;
+    bob.event(room, &escape(spam.id().as_str())).await.refused(404, "M_NOT_FOUND");
+    assert_eq!(bob.history(room).await, ["Nothing to see", "Hello"]);
+}
+
+#[tokio::test]
+async fn stale_state_is_put_right_by_a_server_that_merely_speaks() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, room, ada, bob, cleo, .. } = &scene;
+    let gus = hub.user("gus").await;
+    gus.join(room, hub.name()).await;
+    let mut old = scene.member_event(&gus.id).await;
+    old.push(ada.set_topic(room, "Old").await);
+    gus.leave(room).await;
+    let mut new = scene.member_event(&gus.id).await;
+    new.push(ada.set_topic(room, "New").await);
+    scene.lie(new, old).await;
+
+    bob.join(room, hub.name()).await;
+    cleo.say(room, "Who is new?").await;
+
+    scene.ends_right().await;
+}
+
+#[tokio::test]
+async fn a_list_cut_short_is_completed_by_a_plain_server_that_only_the_user_named_despite_a_crash()
+{
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    let mut cut = scene.member_event(&scene.cleo.id).await;
+    cut.extend(scene.member_event(&format!("@fay:{}", scene.hub.name())).await);
+    scene.lie(cut, Vec::new()).await;
+    scene.liar.falsify("/send_join/", |answer| answer["servers_in_room"] = json!([]));
+    scene.witness.hold("/make_join/");
+
+    let via = format!("{}&via={}", scene.hub.name(), scene.honest.name());
+    scene.bob.join(&scene.room, &via).await;
+    scene.newcomer.logs("the room has full state").await;
+    scene.newcomer.crash_and_restart().await;
+
+    scene.ends_right().await;
+    let Scene { room, bob, cleo, .. } = &scene;
+    cleo.sees(room, &bob.say(room, "There you are").await).await;
+    let requests = [scene.witness.requests(), scene.liar.requests()].concat();
+    assert!(requests.iter().all(|request| !request.contains("riverbend")), "{requests:?}");
+}
+
+#[tokio::test]
+async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_same() {
+    let scene = Scene::new(Speaks::Wade).await;
+    scene.lie(Vec::new(), Vec::new()).await;
+    scene.liar.falsify("/send_join/", |answer| answer["members_omitted"] = false.into());
+
+    scene.bob.join(&scene.room, scene.hub.name()).await;
+    converge_speaking(&scene.cleo, &scene).await;
+}
+
+/// Keeps `speaker` talking until Bob's server has been corrected.
+async fn converge_speaking(speaker: &User, scene: &Scene) {
+    let speak = async || {
+        speaker.say(&scene.room, "Are we agreed?").await;
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        scene.newcomer.log().contains(CORRECTED).then_some(())
+    };
+    eventually("the newcomer is corrected", speak).await;
+    scene.ends_right().await;
+}
+
+/// The hub's accomplice confirms its lie, and the honest server is silent and so is not asked.
+async fn a_lie_that_passed_its_check() -> (Scene, Server, Gate) {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let (accomplice, echo) = scene.world.gated_wade().await;
+    let dan = accomplice.user("dan").await;
+    dan.join(&scene.room, scene.hub.name()).await;
+    promote(&scene.ada, &scene.room, &dan.id).await;
+    converge(&dan, &scene.ada, &scene.room).await;
+    let fay = scene.member_event(&format!("@fay:{}", scene.hub.name())).await;
+    scene.lie(fay, Vec::new()).await;
+    echo.falsify("/state_ids/", |answer| {
+        *answer = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
+    });
+    echo.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
+
+    scene.bob.join(&scene.room, scene.hub.name()).await;
+    scene.newcomer.logs(CHECKED).await;
+    scene.newcomer.crash_and_restart().await;
+    assert_ne!(scene.bob.state(&scene.room).await, scene.ada.state(&scene.room).await);
+    (scene, accomplice, echo)
+}
+
+#[tokio::test]
+async fn a_wrong_server_that_only_listens_is_repaired_by_the_digests_that_it_is_sent() {
+    let (scene, ..) = &a_lie_that_passed_its_check().await;
+    converge_speaking(&scene.cleo, scene).await;
+    scene.newcomer.logs(MISMATCH).await;
+}
+
+#[tokio::test]
+async fn a_wrong_server_that_only_speaks_is_repaired_by_the_answers_and_misleads_nobody() {
+    let (scene, ..) = &a_lie_that_passed_its_check().await;
+    converge_speaking(&scene.bob, scene).await;
+    scene.honest.logs(MISMATCH).await;
+    converge(&scene.cleo, &scene.ada, &scene.room).await;
+}
+
+#[tokio::test]
+async fn checking_an_honest_resident_costs_one_digest_and_is_not_done_twice() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    promote(&scene.ada, &scene.room, &scene.cleo.id).await;
+    scene.lie(Vec::new(), Vec::new()).await;
+    let answers = Arc::new(Mutex::new(Vec::new()));
+    let record = answers.clone();
+    scene.witness.falsify("/state_ids/", move |answer| record.lock().unwrap().push(answer.clone()));
+
+    scene.bob.join(&scene.room, scene.hub.name()).await;
+    scene.newcomer.logs(CHECKED).await;
+    scene.newcomer.crash_and_restart().await;
+    scene.cleo.sees(&scene.room, &scene.bob.say(&scene.room, "Back again").await).await;
+
+    let same = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
+    assert_eq!(*answers.lock().unwrap(), [same]);
+}

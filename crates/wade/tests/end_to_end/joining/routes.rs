@@ -1,0 +1,316 @@
+//! No endpoint passes partial state off as complete.
+//!
+//! The routes are those that a running server says it serves, so one that is added tomorrow fails
+//! this test until [`client`] or [`federation`] says what it does during partial state.
+
+use std::collections::BTreeSet;
+
+use ruma::{
+    api::federation::{
+        authorization::get_event_authorization,
+        backfill::get_backfill,
+        event::{get_event, get_missing_events, get_room_state, get_room_state_ids},
+        membership::{
+            create_join_event, create_knock_event, create_leave_event, prepare_knock_event,
+            prepare_leave_event,
+        },
+        query::get_room_information,
+    },
+    uint,
+};
+use serde_json::{Value, json};
+
+use self::Conduct::{Acts, Flagged, Refused, Same};
+use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
+use crate::harness::{Answer, Puppet, Server, User, World, escape};
+
+const FLAG: &str = "org.riverbendcommons.partial_state";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Conduct {
+    /// With a word about partial state, or a 404 that sends a joining server elsewhere.
+    Refused,
+    Flagged,
+    /// The very answer that full state gives.
+    Same,
+    /// It does what it is asked, and says nothing of the state.
+    Acts,
+}
+
+/// The starts of the paths that never read a room's state.
+const UNRELATED: [&str; 15] = [
+    "/.well-known/",
+    "/account/",
+    "/capabilities",
+    "/createRoom",
+    "/invite/",
+    "/login",
+    "/logout",
+    "/profile/",
+    "/pushrules/",
+    "/query/profile",
+    "/register",
+    "/user/{user_id}/filter",
+    "/version",
+    "/_matrix/key/",
+    "/_synapse/admin/v1/register",
+];
+
+struct Scene {
+    newcomer: Server,
+    room: String,
+    alias: String,
+    bob: User,
+    /// A member whom the resident omitted.
+    omitted: String,
+    message: String,
+    peer: Puppet,
+    /// A server that is not in the room, and the hub's template for its join.
+    stranger: Puppet,
+    template: Value,
+    news: Value,
+}
+
+/// What Bob gets from a client route, and what that ought to be.
+async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
+    let Scene { room, alias, bob, omitted, message, newcomer, .. } = scene;
+    let (target, nothing) = (json!({ "user_id": omitted }), json!({}));
+    let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
+    let visitor = async || newcomer.user(&format!("v{}", rand::random::<u32>())).await;
+    let within = |path: &str| format!("/rooms/{room}/{path}");
+    let spare = format!("/directory/room/{}", escape(&alias.replace('#', "#spare")));
+
+    Some(match route.replace("/rooms/{room_id}/", "").as_str() {
+        "GET members" | "GET joined_members" | "GET state" => {
+            (Refused, bob.get(&within(route.rsplit('/').next()?)).await)
+        }
+        "GET state/{event_type}/{state_key}" => {
+            (Refused, bob.content(room, &format!("m.room.member/{omitted}")).await)
+        }
+        "POST kick" | "POST ban" | "POST unban" | "POST invite" => {
+            (Refused, bob.post(&within(route.rsplit('/').next()?), target).await)
+        }
+        "PUT state/{event_type}/{state_key}" => {
+            let path = within(&format!("state/m.room.member/{omitted}"));
+            (Refused, bob.put(&path, json!({ "membership": "ban" })).await)
+        }
+
+        "GET /sync" => (Flagged, bob.get(&format!("/sync?filter={lazy}")).await),
+        "GET /directory/room/{room_alias}" => {
+            (Flagged, bob.get(&format!("/directory/room/{}", escape(alias))).await)
+        }
+
+        "GET /joined_rooms" => (Same, bob.get("/joined_rooms").await),
+        "GET aliases" => (Same, bob.get(&within("aliases")).await),
+        "GET event/{event_id}" => (Same, bob.event(room, message).await),
+        "GET messages" => {
+            let filter = escape(r#"{"lazy_load_members":true}"#);
+            (Same, bob.get(&within(&format!("messages?dir=b&limit=2&filter={filter}"))).await)
+        }
+
+        "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
+        "PUT redact/{event_id}/{txn_id}" => {
+            let oops = bob.say(room, "Oops").await;
+            (Acts, bob.put(&within(&format!("redact/{oops}/{}", escape(&oops))), nothing).await)
+        }
+        "PUT /directory/room/{room_alias}" | "DELETE /directory/room/{room_alias}" => {
+            let put = bob.put(&spare, json!({ "room_id": room })).await;
+            let delete = bob.delete(&spare).await;
+            (Acts, if route.starts_with("PUT") { put } else { delete })
+        }
+        "POST /join/{room_id_or_alias}" => {
+            (Acts, visitor().await.post(&format!("/join/{room}"), nothing).await)
+        }
+        "POST join" => (Acts, visitor().await.post(&within("join"), nothing).await),
+        "POST leave" | "POST forget" => {
+            let visitor = visitor().await;
+            visitor.post(&within("join"), json!({})).await.ok();
+            let leave = visitor.post(&within("leave"), json!({})).await;
+            let forget = visitor.post(&within("forget"), nothing).await;
+            (Acts, if route.ends_with("leave") { leave } else { forget })
+        }
+        // The room is public, so there is no knocking whoever its members are.
+        "POST /knock/{room_id_or_alias}" => {
+            (Same, visitor().await.post(&format!("/knock/{room}"), nothing).await)
+        }
+        _ => return None,
+    })
+}
+
+/// What a peer gets from a federation route, and what that ought to be.
+async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
+    let Scene { newcomer, peer, stranger, template, .. } = scene;
+    let (us, user) = (newcomer.name(), stranger.user());
+    let (room, id) = (scene.room.parse().unwrap(), scene.message.parse().unwrap());
+    let signed = |membership: &str| {
+        let mut template = template.clone();
+        template["event"]["content"]["membership"] = membership.into();
+        stranger.sign(&template)
+    };
+
+    Some(match route.split("/{").next()? {
+        "GET /state" => (Refused, peer.ask(us, get_room_state::v1::Request::new(id, room)).await),
+        "GET /state_ids" => {
+            (Refused, peer.ask(us, get_room_state_ids::v1::Request::new(id, room)).await)
+        }
+        "GET /make_join" => (Refused, stranger.make_join(&scene.room, us).await),
+        "GET /make_knock" => {
+            (Refused, stranger.ask(us, prepare_knock_event::v1::Request::new(room, user)).await)
+        }
+        "GET /make_leave" => {
+            (Refused, stranger.ask(us, prepare_leave_event::v1::Request::new(room, user)).await)
+        }
+        "PUT /send_join" => {
+            let (id, pdu) = signed("join");
+            (Refused, stranger.ask(us, create_join_event::v2::Request::new(room, id, pdu)).await)
+        }
+        "PUT /send_knock" => {
+            let (id, pdu) = signed("knock");
+            (Refused, stranger.ask(us, create_knock_event::v1::Request::new(room, id, pdu)).await)
+        }
+        "PUT /send_leave" => {
+            let (id, pdu) = signed("leave");
+            (Refused, stranger.ask(us, create_leave_event::v2::Request::new(room, id, pdu)).await)
+        }
+
+        "GET /event" => (Same, peer.ask(us, get_event::v1::Request::new(id)).await),
+        "GET /event_auth" => {
+            (Same, peer.ask(us, get_event_authorization::v1::Request::new(room, id)).await)
+        }
+        "GET /backfill" => {
+            (Same, peer.ask(us, get_backfill::v1::Request::new(room, vec![id], uint!(1))).await)
+        }
+        "POST /get_missing_events" => {
+            let mut request = get_missing_events::v1::Request::new(room, vec![], vec![id]);
+            request.limit = uint!(1);
+            (Same, peer.ask(us, request).await)
+        }
+        "GET /query/directory" => {
+            let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());
+            (Same, peer.ask(us, request).await)
+        }
+
+        "PUT /send" => (Acts, push(peer, newcomer, std::slice::from_ref(&scene.news)).await),
+        _ => return None,
+    })
+}
+
+async fn ask(scene: &Scene, route: &str) -> (Conduct, Answer) {
+    let asked = match client(scene, route).await {
+        None => federation(scene, route).await,
+        asked => asked,
+    };
+    asked.unwrap_or_else(|| panic!("nobody has said what {route} does during partial state"))
+}
+
+/// As in `GET /rooms/{room_id}/state`, whatever the version.
+fn routes_about_rooms(server: &Server) -> BTreeSet<String> {
+    let log = server.log();
+    let routes = log.lines().filter_map(|line| line.split_once("serving ")?.1.split_once(' '));
+    let routes = routes.filter(|(_, path)| path.starts_with('/'));
+    let related = routes.filter_map(|(method, path)| {
+        let api = path.strip_prefix("/_matrix/client").or(path.strip_prefix("/_matrix/federation"));
+        let mut path = api.unwrap_or(path);
+        for version in [
+            "/r0/",
+            "/v1/",
+            "/v2/",
+            "/v3/",
+            "/unstable/",
+            "/org.matrix.msc3231/",
+            "/xyz.amorgan.knock/",
+            "/org.matrix.msc2432/",
+        ] {
+            path = if path.starts_with(version) { &path[version.len() - 1..] } else { path };
+        }
+        let is_unrelated = UNRELATED.iter().any(|start| path.starts_with(start));
+        (!is_unrelated).then(|| format!("{method} {path}"))
+    });
+    related.collect()
+}
+
+/// Without what changes from one moment to the next, and the wording of errors.
+fn timeless(mut value: Value) -> Value {
+    match &mut value {
+        Value::Object(object) => {
+            object.retain(|key, _| {
+                !["age", "error", "origin_server_ts", "start"].contains(&key.as_str())
+            });
+            object.values_mut().for_each(|value| *value = timeless(value.take()));
+        }
+        Value::Array(array) => array.iter_mut().for_each(|value| *value = timeless(value.take())),
+        _ => {}
+    }
+    value
+}
+
+/// Bob, a moderator, is in a room whose state the hub keeps back until the gate is released.
+async fn scene(world: &World, hub: &Server, ada: &User, room: &str) -> Scene {
+    let mut newcomer = Server::new(world);
+    newcomer.set("rooms.partial_state_wait_s", 0).set("log", "info,wade_http=trace");
+    let (newcomer, peer, stranger) =
+        tokio::join!(newcomer.started(), Puppet::new(world), Puppet::new(world));
+    let bob = newcomer.user("bob").await;
+    promote(ada, room, &bob.id).await;
+    let pen = Pen::of(&peer, hub, ada, room).await;
+    ada.say(room, "Welcome").await;
+    bob.join(room, hub.name()).await;
+
+    let alias = format!("#workshop:{}", newcomer.name());
+    bob.put(&format!("/directory/room/{}", escape(&alias)), json!({ "room_id": room })).await.ok();
+    let message = bob.say(room, "Hello").await;
+    let news = pdu(&pen.message("News", &message));
+    let template = stranger.make_join(room, hub.name()).await.ok();
+    let (room, omitted) = (room.to_owned(), format!("@dora:{}", hub.name()));
+    Scene { newcomer, room, alias, bob, omitted, message, peer, stranger, template, news }
+}
+
+#[tokio::test]
+async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_would() {
+    let world = World::new();
+    let (hub, gate) = world.gated_wade().await;
+    let (ada, room) = public_room(&hub).await;
+    gate.hold("/state");
+    let scene = scene(&world, &hub, &ada, &room).await;
+    let routes = routes_about_rooms(&scene.newcomer);
+    assert!(
+        routes.contains("GET /sync") && routes.contains("GET /state_ids/{room_id}"),
+        "{routes:?}"
+    );
+
+    let mut to_compare = Vec::new();
+    for route in &routes {
+        let (conduct, Answer { status, body, .. }) = ask(&scene, route).await;
+        let is_flagged = |value: &Value| value[FLAG] == true;
+        let is_right = match conduct {
+            Refused if status == 404 => body["error"] == "This server is still joining the room",
+            Refused => body["errcode"].as_str().is_some_and(|code| code.ends_with("PARTIAL_STATE")),
+            Flagged => is_flagged(&body) || is_flagged(&body["rooms"]["join"][&room]),
+            Acts => status == 200,
+            Same => {
+                to_compare.push(route);
+                true
+            }
+        };
+        assert!(is_right, "{route} is not {conduct:?}: {status} {body}");
+    }
+
+    // These are asked again now that nothing else changes, and once more under full state.
+    ada.sees(&room, &scene.bob.say(&room, "Done").await).await;
+    scene.bob.sees(&room, &ada.say(&room, "Good").await).await;
+    let mut partial = Vec::new();
+    for route in &to_compare {
+        partial.push(ask(&scene, route).await.1);
+    }
+    assert!(is_partial(&scene.bob, &room).await);
+    gate.release();
+    converge(&scene.bob, &ada, &room).await;
+    for (route, partial) in to_compare.into_iter().zip(partial) {
+        let full = ask(&scene, route).await.1;
+        assert_eq!(
+            (partial.status, timeless(partial.body)),
+            (full.status, timeless(full.body)),
+            "{route}"
+        );
+    }
+}
