@@ -24,6 +24,7 @@ Ruling 2 says to agree with Synapse. Each of these has a test that shows the dif
 
 Wade also asks for the authorizing server's signature on joins only, where ruma asks on any event
 that names one. The third row reaches into resolution: see [005](005-resolving-the-difference.md).
+Comparing with Synapse on random rooms later found a dozen more: see [085](085-synapse-as-a-second-oracle.md).
 
 One thing we found ourselves. Who must sign an event depends on its content, and a third-party
 invite needs no signature from its sender. In version 10 a redaction strips `third_party_invite`. Our

@@ -1,9 +1,11 @@
 //! The authorization rules: ruma's, fed from our states and corrected where Synapse differs.
 
 mod levels;
+mod own_rules;
+mod restated;
 mod subject;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use ruma::{
     UserId,
@@ -14,8 +16,14 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 
+pub(crate) use self::restated::{AUTHORIZER, Restated};
 use self::subject::Subject;
 use crate::{Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot};
+
+/// Without join rules ruma lets nobody join, and Synapse lets in the invited (ruling 2).
+static DEFAULT_JOIN_RULES: LazyLock<Box<RawValue>> = LazyLock::new(|| {
+    RawValue::from_string(r#"{"join_rule":"invite"}"#.to_owned()).expect("it is JSON")
+});
 
 /// Why the rules do not allow an event.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,10 +86,17 @@ impl AuthEvents {
 
     /// The rules that depend on state, with these events as the state.
     pub fn check(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
-        let content = self.as_synapse_reads_levels(version, pdu);
-        let subject = Subject { pdu, content: content.as_deref().unwrap_or(pdu.content()) };
+        self.check_federation(pdu)?;
+        if let Some(verdict) = self.check_third_party_invite(pdu) {
+            return verdict;
+        }
+        let (subject, content) = (Subject::new(pdu), self.as_synapse_reads_levels(version, pdu)?);
+        let subject = content.as_deref().map_or(subject, |content| subject.with_content(content));
         let state = |kind: &StateEventType, state_key: &str| {
-            self.find(&kind.clone().into(), state_key).map(|event| Subject::new(event))
+            let kind = kind.clone().into();
+            let found = self.iter().map(|e| Subject::new(e)).find(|e| e.is(&kind, state_key));
+            let is_join_rules = kind == TimelineEventType::RoomJoinRules;
+            found.or_else(|| is_join_rules.then(|| subject.with_content(&DEFAULT_JOIN_RULES)))
         };
         check_state_dependent_auth_rules(&version.rules().authorization, subject, state)
             .map_err(Unauthorized)
@@ -114,6 +129,9 @@ pub(crate) fn slots_for(
     content: &RawValue,
 ) -> Result<Vec<Slot>, Unauthorized> {
     let rules = &version.rules().authorization;
+    let restated = (*kind == TimelineEventType::RoomMember)
+        .then(|| restated::restate_content("m.room.member", content));
+    let content = restated.as_ref().and_then(Option::as_deref).unwrap_or(content);
     let mut keys =
         auth_types_for_event(kind, sender, state_key, content, rules).map_err(Unauthorized)?;
     if rules.room_create_event_id_as_room_id && *kind != TimelineEventType::RoomCreate {

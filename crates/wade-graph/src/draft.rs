@@ -2,11 +2,13 @@
 
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
-    RoomId, UInt, UserId, events::TimelineEventType, signatures::hash_and_sign_event,
+    RoomId, UInt, UserId, events::TimelineEventType, signatures::add_content_hash_to_event,
 };
 use serde_json::value::to_raw_value;
 
-use crate::{Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth};
+use crate::{
+    Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth, redaction,
+};
 
 /// What the sender chooses. A redaction names its target in `content.redacts` in every version.
 #[derive(Clone, Debug)]
@@ -81,10 +83,9 @@ impl Draft {
         let mut object: CanonicalJsonObject =
             fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
 
-        let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
         // We built every field that ruma looks at, so size is all that it can object to.
-        hash_and_sign_event(name, &identity.key_pair, &mut object, rules)
-            .map_err(|_| Malformed::TooLarge)?;
+        add_content_hash_to_event(&mut object).map_err(|_| Malformed::TooLarge)?;
+        redaction::sign(version, &mut object, identity)?;
         Ok(Unverified::from_object(version, object)?.vouch())
     }
 }

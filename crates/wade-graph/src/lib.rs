@@ -16,6 +16,7 @@ mod membership;
 mod pdu;
 mod receipt;
 mod reconcile;
+mod redaction;
 mod resolve;
 mod state;
 mod version;

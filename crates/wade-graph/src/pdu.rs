@@ -1,14 +1,17 @@
 //! An event as servers exchange it.
 
+use std::sync::OnceLock;
+
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
-    OwnedUserId, RoomId, UInt, UserId, canonical_json::redact_in_place, events::TimelineEventType,
-    signatures::sign_event,
+    OwnedUserId, RoomId, UInt, UserId, events::TimelineEventType,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::{EventHash, Identity, Malformed, Membership, RoomVersion, Slot};
+use crate::{
+    EventHash, Identity, Malformed, Membership, RoomVersion, Slot, auth::Restated, redaction,
+};
 
 /// A well-formed event whose signatures were checked, or that this server signed or vouches for.
 ///
@@ -18,8 +21,10 @@ pub struct Pdu {
     id: OwnedEventId,
     hash: EventHash,
     room_id: OwnedRoomId,
+    kind: TimelineEventType,
     json: Box<RawValue>,
     fields: Fields,
+    restated: OnceLock<Option<Box<Restated>>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -27,7 +32,7 @@ struct Fields {
     room_id: Option<OwnedRoomId>,
     sender: OwnedUserId,
     #[serde(rename = "type")]
-    kind: TimelineEventType,
+    type_name: Box<str>,
     state_key: Option<String>,
     content: Box<RawValue>,
     prev_events: Vec<OwnedEventId>,
@@ -57,7 +62,15 @@ impl Pdu {
             Some(room_id) => room_id.clone(),
             None => id.as_str().replacen('$', "!", 1).try_into().map_err(Malformed::because)?,
         };
-        Ok(Self { id, hash, room_id, json, fields })
+        Ok(Self {
+            id,
+            hash,
+            room_id,
+            kind: (*fields.type_name).into(),
+            json,
+            fields,
+            restated: OnceLock::new(),
+        })
     }
 
     pub fn id(&self) -> &EventId {
@@ -77,7 +90,12 @@ impl Pdu {
     }
 
     pub fn kind(&self) -> &TimelineEventType {
-        &self.fields.kind
+        &self.kind
+    }
+
+    /// The `type` as it was sent. [`Self::kind`] reads some unstable names as their stable ones.
+    pub fn type_name(&self) -> &str {
+        &self.fields.type_name
     }
 
     pub fn state_key(&self) -> Option<&str> {
@@ -121,7 +139,7 @@ impl Pdu {
 
     /// Where the event goes in the state, if it is a state event.
     pub fn slot(&self) -> Option<Slot> {
-        Some(Slot::new(&self.kind().to_string(), self.state_key()?))
+        Some(Slot::new(self.type_name(), self.state_key()?))
     }
 
     /// What an `m.room.member` state event makes of its target.
@@ -164,7 +182,7 @@ impl Pdu {
 
     /// The same event, stripped to what its ID and signatures cover.
     pub fn redacted(&self, version: RoomVersion) -> Self {
-        self.edited(|object| redact_in_place(object, &version.rules().redaction, None).is_ok())
+        self.edited(|object| redaction::redact(version, object).is_ok())
     }
 
     /// Whether a redaction may strip something from it that the authorization rules read.
@@ -176,13 +194,12 @@ impl Pdu {
 
     /// The same event with our signature added, as invites and restricted joins need.
     pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
-        let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
         self.edited(|object| {
             // Whatever a peer wrote under our name must not get in the way of the real thing.
             if let Some(signatures) = object.get_mut("signatures").and_then(|s| s.as_object_mut()) {
-                signatures.remove(name);
+                signatures.remove(identity.server_name.as_str());
             }
-            sign_event(name, &identity.key_pair, object, rules).is_ok()
+            redaction::sign(version, object, identity).is_ok()
         })
     }
 
@@ -195,6 +212,11 @@ impl Pdu {
     /// The `room_id` field, which a version 12 create event must not have.
     pub(crate) fn stated_room_id(&self) -> Option<&RoomId> {
         self.fields.room_id.as_deref()
+    }
+
+    pub(crate) fn restated(&self) -> Option<&Restated> {
+        let restate = || Restated::new(self.type_name(), self.state_key(), self.content());
+        self.restated.get_or_init(|| restate().map(Box::new)).as_deref()
     }
 
     pub(crate) fn owned_id(&self) -> &OwnedEventId {

@@ -1,8 +1,7 @@
 //! The checks on a received event that need no room: format, signatures and content hash.
 
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedUserId, RoomId, ServerName,
-    canonical_json::RedactingSerializer,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, ServerName,
     serde::{Base64, base64::Standard},
     signatures::content_hash,
     state_res::check_pdu_format,
@@ -10,7 +9,10 @@ use ruma::{
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
-use crate::{EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, VerifyKey};
+use crate::{
+    EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, VerifyKey,
+    auth::AUTHORIZER, redaction,
+};
 
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).
 pub const MAX_PDU_BYTES: usize = 65_536;
@@ -65,10 +67,7 @@ impl Unverified {
     ) -> Result<Self, Malformed> {
         // Nobody signed it, so nobody may rely on it.
         object.remove("unsigned");
-        let signed_bytes = RedactingSerializer::new()
-            .rules(&version.rules().redaction)
-            .custom_redacted_root_fields(&["signatures"])
-            .serialize(&object)?;
+        let signed_bytes = redaction::signed_bytes(version, &mut object)?;
         let pdu = Pdu::from_object(EventHash(Sha256::digest(&signed_bytes).into()), &object)?;
         if pdu.json().get().len() > MAX_PDU_BYTES {
             return Err(Malformed::TooLarge);
@@ -85,8 +84,7 @@ impl Unverified {
             }
         };
         let signers = required_signers(&pdu, &object)?;
-        let required = signers.iter().map(|user| Signatures::of(user.server_name(), &object));
-        let required = required.collect();
+        let required = signers.iter().map(|server| Signatures::of(server, &object)).collect();
         Ok(Self { pdu, body, signed_bytes, required })
     }
 
@@ -182,6 +180,9 @@ fn check_format(version: RoomVersion, object: &mut CanonicalJsonObject) -> Resul
     if ["signatures", "content"].iter().any(|&f| object.get(f).is_none_or(|v| !v.is_object())) {
         return Err(Malformed::because("`signatures` and `content` must be objects"));
     }
+    if object.get("state_key").is_some_and(|key| key.as_str().is_none()) {
+        return Err(Malformed::because("`state_key` must be a string"));
+    }
     if object.contains_key("event_id") {
         return Err(Malformed::because("the event ID is derived, and must not be stated"));
     }
@@ -202,19 +203,19 @@ fn body_of(object: &CanonicalJsonObject) -> Result<Body, Malformed> {
     Ok(if claimed.as_bytes() == actual.as_bytes() { Body::Intact } else { Body::Stripped })
 }
 
-/// The users whose servers must have signed. ruma asks for the authorizing server's signature on
+/// The servers that must have signed. ruma asks for the authorizing server's signature on
 /// any event that names one; Synapse asks on joins only (ruling 2).
 fn required_signers(
     pdu: &Pdu,
     object: &CanonicalJsonObject,
-) -> Result<Vec<OwnedUserId>, Malformed> {
+) -> Result<Vec<OwnedServerName>, Malformed> {
     let content = |field| object.get("content")?.as_object()?.get(field);
-    let sender = pdu.sender().to_owned();
-    Ok(match (pdu.membership(), content("join_authorised_via_users_server")) {
+    let sender = pdu.sender().server_name().to_owned();
+    Ok(match (pdu.membership(), content(AUTHORIZER)) {
         (Some(Membership::Invite), _) if content("third_party_invite").is_some() => vec![],
         (Some(Membership::Join), Some(authorizer)) => {
-            let authorizer = authorizer.as_str().unwrap_or_default();
-            vec![sender, authorizer.try_into().map_err(Malformed::because)?]
+            let (_, server) = authorizer.as_str().and_then(|user| user.split_once(':')).unzip();
+            vec![sender, server.unwrap_or_default().try_into().map_err(Malformed::because)?]
         }
         _ => vec![sender],
     })

@@ -113,3 +113,24 @@ fn what_is_not_an_event_is_malformed() {
         assert!(parse(&event).is_err(), "{event}");
     }
 }
+
+/// ruma would keep the field, and so sign and name the event differently from Synapse.
+#[test]
+fn a_third_party_invite_that_is_no_object_is_redacted_away() {
+    let content = json!({"membership": "join", "third_party_invite": 7});
+    let mut join = signed(RoomVersion::V11, "m.room.member", Some("@ada:hub"), content).unwrap();
+    let whole = verify(parse(&join).unwrap(), Some(identity(1).verify_key())).unwrap();
+    assert_eq!(whole.body(), Body::Intact);
+    assert_eq!(whole.redacted(RoomVersion::V11).content().get(), r#"{"membership":"join"}"#);
+
+    join["content"] = json!({"membership": "join"});
+    let stripped = verify(parse(&join).unwrap(), Some(identity(1).verify_key())).unwrap();
+    assert_eq!(stripped.id(), whole.id());
+}
+
+#[test]
+fn a_null_state_key_does_not_make_a_message() {
+    let mut event = message("hello");
+    event["state_key"] = json!(null);
+    assert!(matches!(parse(&event), Err(Malformed::Invalid(_))));
+}

@@ -12,7 +12,7 @@ const MANIFESTS: &str = "crates/wade/tests/interop";
 pub(crate) fn test(filters: &[String]) -> Result<()> {
     install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
-    run(cargo("test --locked --workspace --test end_to_end -- --ignored").args(filters))
+    run(cargo("test --locked --workspace --lib --test end_to_end -- --ignored").args(filters))
 }
 
 pub(crate) fn install() -> Result<()> {

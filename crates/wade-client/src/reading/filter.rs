@@ -16,10 +16,10 @@ pub(crate) fn allows_room(
 }
 
 pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
-    let kind = event.kind().to_string();
+    let kind = event.type_name();
     allows_room(filter.rooms.as_deref(), &filter.not_rooms, event.room_id())
         && allows(filter.senders.as_deref(), &filter.not_senders, |user| user == event.sender())
-        && allows(filter.types.as_deref(), &filter.not_types, |pattern| fits(pattern, &kind))
+        && allows(filter.types.as_deref(), &filter.not_types, |pattern| fits(pattern, kind))
         && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
 }
 

@@ -170,7 +170,7 @@ impl<'w> Plan<'w> {
         }
         let key = |&event| {
             let event = self.view.event(event)?;
-            Ok((event.kind().to_string(), event.state_key().unwrap_or_default().to_owned()))
+            Ok((event.type_name().to_owned(), event.state_key().unwrap_or_default().to_owned()))
         };
         let removed = self.removed.values().map(key).collect::<Result<_>>()?;
         Ok(StateUpdate { events: self.events, removed })

@@ -1,6 +1,6 @@
 //! Power levels.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::HashSet};
 
 use ruma::{
     Int, OwnedUserId, UserId,
@@ -9,7 +9,7 @@ use ruma::{
 };
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::{AuthEvents, subject::Subject};
+use super::{AuthEvents, Unauthorized, restated::STAND_IN, subject::Subject};
 use crate::{Pdu, RoomVersion};
 
 const LEVELS: [Level; 7] = [
@@ -26,11 +26,7 @@ impl AuthEvents {
     /// `user`'s power under these events.
     pub fn power_of(&self, version: RoomVersion, user: &UserId) -> UserPowerLevel {
         let rules = &version.rules().authorization;
-        let is_creator = || {
-            let create = self.find(&TimelineEventType::RoomCreate, "");
-            let creators = create.map(|e| RoomCreateEvent::new(Subject::new(e)).creators(rules));
-            creators.is_some_and(|creators| creators.is_ok_and(|all| all.contains(user)))
-        };
+        let is_creator = || self.creators(version).contains(user);
         match self.power_levels() {
             _ if rules.explicitly_privilege_room_creators && is_creator() => {
                 UserPowerLevel::Infinite
@@ -52,10 +48,7 @@ impl AuthEvents {
     /// The creators and listed users who may ban, the most powerful first.
     pub fn moderators(&self, version: RoomVersion) -> Vec<OwnedUserId> {
         let rules = &version.rules().authorization;
-        let create = self.find(&TimelineEventType::RoomCreate, "");
-        let creators =
-            create.and_then(|e| RoomCreateEvent::new(Subject::new(e)).creators(rules).ok());
-        let mut users = Vec::from_iter(creators.into_iter().flatten());
+        let mut users = Vec::from_iter(self.creators(version));
         let levels = self.power_levels();
         let listed = levels.as_ref().and_then(|levels| levels.users(rules).ok()?);
         let ban = levels.as_ref().and_then(|levels| levels.get_as_int(Level::Ban, rules).ok()?);
@@ -68,6 +61,7 @@ impl AuthEvents {
         listed.retain(|(user, _)| !users.contains(user));
         listed.sort_by_key(|&(_, power)| Reverse(*power));
         users.extend(listed.into_iter().map(|(user, _)| user.clone()));
+        users.retain(|user| !user.as_str().ends_with(STAND_IN));
         users
     }
 
@@ -77,26 +71,57 @@ impl AuthEvents {
         self.power_of(version, user) >= stated.unwrap_or_else(|| level.default_value())
     }
 
+    fn creators(&self, version: RoomVersion) -> HashSet<OwnedUserId> {
+        let create = self.find(&TimelineEventType::RoomCreate, "");
+        let create = create.map(|event| RoomCreateEvent::new(Subject::new(event)));
+        create.and_then(|e| e.creators(&version.rules().authorization).ok()).unwrap_or_default()
+    }
+
     fn power_levels(&self) -> Option<RoomPowerLevelsEvent<Subject<'_>>> {
         let event = self.find(&TimelineEventType::RoomPowerLevels, "")?;
         Some(RoomPowerLevelsEvent::new(Subject::new(event)))
     }
 
-    /// When a change adds or removes a level such as `ban`, ruma also holds the absent side's
-    /// default against the sender, and Synapse does not (ruling 2). This gives the content in
-    /// which the additions and removals that Synapse allows look like no change at all.
+    /// The content, if any, that ruma must be shown in place of a power-level event's own.
     pub(super) fn as_synapse_reads_levels(
         &self,
         version: RoomVersion,
         pdu: &Pdu,
-    ) -> Option<Box<RawValue>> {
-        if *pdu.kind() != TimelineEventType::RoomPowerLevels {
-            return None;
+    ) -> Result<Option<Box<RawValue>>, Unauthorized> {
+        match pdu.state_key() {
+            _ if *pdu.kind() != TimelineEventType::RoomPowerLevels => Ok(None),
+            Some("") => Ok(self.hiding_allowed_changes(version, pdu)),
+            // These govern nothing, so Synapse checks their form and compares them with nothing.
+            Some(_) => {
+                self.check_form_of_levels(version, pdu).map_err(Unauthorized)?;
+                Ok(self.power_levels().map(|current| current.content.to_owned()))
+            }
+            None => Err(Unauthorized("power levels must have a state key".to_owned())),
         }
+    }
+
+    fn check_form_of_levels(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), String> {
+        let rules = &version.rules().authorization;
+        let levels = RoomPowerLevelsEvent::new(Subject::new(pdu));
+        LEVELS.iter().try_for_each(|&level| levels.get_as_int(level, rules).map(drop))?;
+        levels.events(rules)?;
+        levels.notifications(rules)?;
+        let creators = self.creators(version);
+        let users = levels.users(rules)?.filter(|_| rules.explicitly_privilege_room_creators);
+        if users.is_some_and(|users| creators.iter().any(|user| users.contains_key(user))) {
+            return Err("a creator must not be given a power level".to_owned());
+        }
+        Ok(())
+    }
+
+    /// When a change adds or removes a level such as `ban`, ruma also holds the absent side's
+    /// default against the sender, and Synapse does not (ruling 2). This gives the content in
+    /// which the additions and removals that Synapse allows look like no change at all.
+    fn hiding_allowed_changes(&self, version: RoomVersion, pdu: &Pdu) -> Option<Box<RawValue>> {
         let rules = &version.rules().authorization;
         let (old, new) = (self.power_levels()?, RoomPowerLevelsEvent::new(Subject::new(pdu)));
         let power = self.power_of(version, pdu.sender());
-        let mut content: serde_json::Map<_, _> = pdu.content_as()?;
+        let mut content: serde_json::Map<_, _> = serde_json::from_str(new.content.get()).ok()?;
         for level in LEVELS {
             match (old.get_as_int(level, rules).ok()?, new.get_as_int(level, rules).ok()?) {
                 (None, Some(added)) if power >= added => content.remove(level.as_str()),

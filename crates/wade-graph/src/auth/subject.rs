@@ -9,13 +9,29 @@ use crate::Pdu;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Subject<'a> {
-    pub(super) pdu: &'a Pdu,
+    pdu: &'a Pdu,
+    kind: &'a TimelineEventType,
+    state_key: Option<&'a str>,
     pub(super) content: &'a RawValue,
 }
 
 impl<'a> Subject<'a> {
     pub(super) fn new(pdu: &'a Pdu) -> Self {
-        Self { pdu, content: pdu.content() }
+        let restated = pdu.restated();
+        Self {
+            pdu,
+            kind: restated.and_then(|new| new.kind.as_ref()).unwrap_or(pdu.kind()),
+            state_key: restated.and_then(|new| new.state_key.as_deref()).or(pdu.state_key()),
+            content: restated.and_then(|new| new.content.as_deref()).unwrap_or(pdu.content()),
+        }
+    }
+
+    pub(super) fn with_content(self, content: &'a RawValue) -> Self {
+        Self { content, ..self }
+    }
+
+    pub(super) fn is(&self, kind: &TimelineEventType, state_key: &str) -> bool {
+        self.kind == kind && self.state_key == Some(state_key)
     }
 }
 
@@ -39,7 +55,7 @@ impl state_res::Event for Subject<'_> {
     }
 
     fn event_type(&self) -> &TimelineEventType {
-        self.pdu.kind()
+        self.kind
     }
 
     fn content(&self) -> &RawValue {
@@ -47,7 +63,7 @@ impl state_res::Event for Subject<'_> {
     }
 
     fn state_key(&self) -> Option<&str> {
-        self.pdu.state_key()
+        self.state_key
     }
 
     fn prev_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {

@@ -51,7 +51,11 @@ impl Engine {
         for change in changes {
             let Some(entry) = change.new.or(change.old) else { continue };
             let event = self.ledger.event(entry.event)?;
-            let Some(server) = event.target().map(|user| user.server_name()) else { continue };
+            // Not `target`: a ban may name no valid user, and still stand here for its whole server.
+            let server = event.state_key().and_then(|user| user.split_once(':'));
+            let Some(Ok(server)) = server.map(|(_, name)| <&ServerName>::try_from(name)) else {
+                continue;
+            };
             let is_in = new.known_on(&self.ledger, server)?.joined > 0;
             if is_in && !self.audience.contains(server) {
                 // During partial state it may have been here all along, unlisted.

@@ -1,4 +1,5 @@
-//! The engine against a model of the room that keeps whole states and resolves them with ruma.
+//! The engine against a model of the room that keeps whole states and resolves them with ruma,
+//! or with Synapse.
 
 mod arrival;
 mod cases;
@@ -10,4 +11,5 @@ mod partial;
 mod random;
 mod server;
 mod stories;
+mod synapse;
 mod witnesses;

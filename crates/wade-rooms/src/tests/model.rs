@@ -3,14 +3,15 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, ServerName, UInt,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedUserId, ServerName, UInt, signatures::hash_and_sign_event,
 };
 use serde_json::{Value, json};
-use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Verified};
+use wade_graph::{Citations, Draft, Identity, RoomVersion, Slot, Unverified, Verified};
 
 use super::{
     cases,
-    oracle::{Judged, Oracle, WholeState},
+    oracle::{Judged, Oracle, Rules, WholeState},
 };
 
 pub(super) const FOUNDER: &str = "@founder:hub";
@@ -36,6 +37,24 @@ pub(super) fn topic(sender: &str, topic: &str) -> Draft {
     draft(sender, "m.room.topic", Some(""), json!({"topic": topic}))
 }
 
+pub(super) fn stripped(version: RoomVersion, event: &Verified) -> Verified {
+    Unverified::parse(version, event.redacted(version).json()).unwrap().vouch()
+}
+
+/// Another event, which differs in a `field` that a draft cannot choose freely.
+pub(super) fn reissued(
+    version: RoomVersion,
+    event: &Verified,
+    field: &str,
+    value: Value,
+) -> Verified {
+    let (mut object, server) = (event.to_object(), event.sender().server_name());
+    object.insert(field.to_owned(), value.try_into().unwrap());
+    let rules = &version.rules().redaction;
+    hash_and_sign_event(server.as_str(), &identity(server).key_pair, &mut object, rules).unwrap();
+    Unverified::from_object(version, object).unwrap().vouch()
+}
+
 pub(super) struct Model {
     pub(super) oracle: Oracle,
     pub(super) room_id: Option<OwnedRoomId>,
@@ -48,17 +67,25 @@ pub(super) struct Model {
 impl Model {
     /// A public room with shared history. `number` tells it from others in the same store.
     pub(super) fn new(version: RoomVersion, number: u64) -> Self {
-        let oracle = Oracle { version, events: HashMap::new() };
+        let mut model = Self::created(Oracle::new(version, Rules::Ruma), number, json!({}));
+        model.add(member(FOUNDER, FOUNDER, "join"));
+        model.add(model.levels(FOUNDER, json!({})));
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "public"})));
+        model
+    }
+
+    /// A room with only its create event, whose content has `extra` in it.
+    pub(super) fn created(oracle: Oracle, number: u64, extra: Value) -> Self {
+        let version = oracle.version;
         let room_id =
             format!("!{number}:hub").try_into().ok().filter(|_| version != RoomVersion::V12);
         let mut model =
             Self { oracle, room_id, order: vec![], clock: 0, identities: HashMap::new() };
         let content = json!({"room_version": version.id(), "creator": FOUNDER, "number": number});
-        let create = model.add(draft(FOUNDER, "m.room.create", Some(""), content));
+        let mut create = draft(FOUNDER, "m.room.create", Some(""), content);
+        create.content.extend(serde_json::from_value::<CanonicalJsonObject>(extra).unwrap());
+        let create = model.add(create);
         model.room_id = Some(model[&create].event.room_id().to_owned());
-        model.add(member(FOUNDER, FOUNDER, "join"));
-        model.add(model.levels(FOUNDER, json!({})));
-        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "public"})));
         model
     }
 
@@ -112,13 +139,24 @@ impl Model {
         parents: &[OwnedEventId],
         preferred: &[OwnedEventId],
     ) -> OwnedEventId {
+        let event = self.sign_after(draft, parents, preferred);
+        self.adopt(event)
+    }
+
+    /// The event that [`Self::add_after`] would add.
+    pub(super) fn sign_after(
+        &mut self,
+        draft: Draft,
+        parents: &[OwnedEventId],
+        preferred: &[OwnedEventId],
+    ) -> Verified {
         let version = self.oracle.version;
         let mut source = self.oracle.resolve_after(parents);
         source.extend(self.oracle.state_of(preferred.iter().cloned()));
         source.retain(|(kind, _), _| {
             version != RoomVersion::V12 || kind.to_string() != "m.room.create"
         });
-        let slots = draft.auth_slots(version).unwrap();
+        let slots = self.oracle.auth_slots(&draft);
         source.retain(|(kind, key), _| slots.contains(&Slot::new(&kind.to_string(), key)));
         let mut auth_events: Vec<_> = source.into_values().collect();
         auth_events.sort();
@@ -132,8 +170,7 @@ impl Model {
         };
         let signer = self.identities.entry(draft.sender.clone());
         let signer = signer.or_insert_with(|| identity(draft.sender.server_name()));
-        let event = draft.sign(version, self.room_id.as_deref(), &citations, signer).unwrap();
-        self.adopt(event)
+        draft.sign(version, self.room_id.as_deref(), &citations, signer).unwrap()
     }
 
     /// Adds an event that a real engine made.
@@ -166,7 +203,7 @@ impl Drop for Model {
         let lines = self.order.iter().enumerate().map(|(number, id)| {
             let Judged { event, accepted, .. } = &self[id];
             let (parents, auth) = (numbers(event.prev_events()), numbers(event.auth_events()));
-            let (sender, kind, key) = (event.sender(), event.kind(), event.state_key());
+            let (sender, kind, key) = (event.sender(), event.type_name(), event.state_key());
             let (time, content) = (event.origin_server_ts().0, event.content());
             let verdict = if *accepted { "" } else { " REJECTED" };
             format!("{number}: after {parents:?} citing {auth:?} at {time} {sender} {kind} {key:?} {content}{verdict}\n")

@@ -1,14 +1,21 @@
-//! ruma's rules and resolution on whole states, with none of the engine's shortcuts.
+//! ruma's or Synapse's rules and resolution on whole states, with none of the engine's shortcuts.
 
 use std::collections::{HashMap, HashSet};
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UInt, UserId,
     events::{StateEventType, TimelineEventType},
     state_res::{self, StateMap},
 };
-use serde_json::value::RawValue;
-use wade_graph::{RoomVersion, Verified};
+use serde_json::{json, value::RawValue};
+use wade_graph::{Citations, Draft, Membership, RoomVersion, Slot, Verified};
+
+use super::{
+    model::{FOUNDER, draft, identity},
+    synapse,
+};
+
+const JOIN_RULES: (StateEventType, String) = (StateEventType::RoomJoinRules, String::new());
 
 pub(super) type WholeState = StateMap<OwnedEventId>;
 
@@ -18,34 +25,89 @@ pub(super) struct Judged {
     pub(super) accepted: bool,
     pub(super) before: WholeState,
     pub(super) after: WholeState,
+    /// What ruma is told that it cites, beside its `auth_events`.
+    also_cited: Option<OwnedEventId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rules {
+    Ruma,
+    /// For one room at a time on each thread.
+    Synapse,
 }
 
 pub(super) struct Oracle {
+    rules: Rules,
+    /// Resolution can leave a room without join rules, and then ruma and Synapse disagree on
+    /// joins. This event, which is in no state, tells ruma what Synapse assumes.
+    default_join_rules: Option<OwnedEventId>,
     pub(super) version: RoomVersion,
     pub(super) events: HashMap<OwnedEventId, Judged>,
 }
 
 impl Oracle {
+    pub(super) fn new(version: RoomVersion, rules: Rules) -> Self {
+        if rules == Rules::Synapse {
+            synapse::ask::<()>("begin", version.id());
+        }
+        Self { rules, default_join_rules: None, version, events: HashMap::new() }
+    }
+
+    pub(super) fn auth_slots(&self, draft: &Draft) -> Vec<Slot> {
+        if self.rules == Rules::Ruma {
+            return draft.auth_slots(self.version).unwrap();
+        }
+        let Draft { sender, kind, state_key, content } = draft;
+        let draft =
+            json!({"sender": sender, "type": kind, "state_key": state_key, "content": content});
+        let types: Vec<(String, String)> = synapse::ask("auth_types", draft);
+        types.iter().map(|(kind, state_key)| Slot::new(kind, state_key)).collect()
+    }
+
     pub(super) fn judge(&mut self, event: Verified, before: WholeState) {
-        let id = event.id().to_owned();
-        let mut new = Judged { id, event, accepted: true, after: before.clone(), before };
-        let rules = &self.version.rules().authorization;
+        let mut new = Judged::accepted(event, before);
+        if self.default_join_rules.is_none() {
+            self.default_join_rules = Some(self.make_default_join_rules(new.event.room_id()));
+        }
         let cited = self.state_of(new.event.authorizers(self.version));
-        let allows = |state: &WholeState| {
-            let get = |kind: &StateEventType, key: &str| {
-                self.events.get(state.get(&(kind.clone(), key.to_owned()))?)
-            };
-            state_res::check_state_dependent_auth_rules(rules, &new, get).is_ok()
+        if new.event.membership() == Some(Membership::Join) && !cited.contains_key(&JOIN_RULES) {
+            new.also_cited.clone_from(&self.default_join_rules);
+        }
+        new.accepted = match self.rules {
+            Rules::Ruma => self.ruma_accepts(&new),
+            Rules::Synapse => synapse_accepts(&new),
         };
-        new.accepted =
-            state_res::check_state_independent_auth_rules(rules, &new, |id| self.events.get(id))
-                .is_ok()
-                && allows(&cited)
-                && allows(&new.before);
         if let Some(key) = key_of(&new.event).filter(|_| new.accepted) {
             new.after.insert(key, new.id.clone());
         }
         self.events.insert(new.id.clone(), new);
+    }
+
+    fn make_default_join_rules(&mut self, room: &RoomId) -> OwnedEventId {
+        let rules = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+        let origin_server_ts = MilliSecondsSinceUnixEpoch(UInt::MIN);
+        let nothing =
+            Citations { prev_events: vec![], auth_events: vec![], depth: 0, origin_server_ts };
+        let event =
+            rules.sign(self.version, Some(room), &nothing, &identity(rules.sender.server_name()));
+        let judged = Judged::accepted(event.unwrap(), WholeState::new());
+        self.events.entry(judged.id.clone()).or_insert(judged).id.clone()
+    }
+
+    fn ruma_accepts(&self, new: &Judged) -> bool {
+        let rules = &self.version.rules().authorization;
+        let cited = self.state_of(new.event.authorizers(self.version));
+        let allows = |state: &WholeState| {
+            let get = |kind: &StateEventType, key: &str| {
+                let slot = (kind.clone(), key.to_owned());
+                let default = self.default_join_rules.as_ref().filter(|_| slot == JOIN_RULES);
+                self.events.get(state.get(&slot).or(default)?)
+            };
+            state_res::check_state_dependent_auth_rules(rules, new, get).is_ok()
+        };
+        state_res::check_state_independent_auth_rules(rules, new, |id| self.events.get(id)).is_ok()
+            && allows(&cited)
+            && allows(&new.before)
     }
 
     pub(super) fn state_of(&self, ids: impl IntoIterator<Item = OwnedEventId>) -> WholeState {
@@ -71,6 +133,10 @@ impl Oracle {
         if states.windows(2).all(|pair| pair[0] == pair[1]) {
             return states.first().map(|&state| state.clone()).unwrap_or_default();
         }
+        if self.rules == Rules::Synapse {
+            let states = Vec::from_iter(states.iter().map(|state| Vec::from_iter(state.values())));
+            return self.state_of(synapse::ask::<Vec<_>>("resolve", states));
+        }
         let chains =
             states.iter().map(|state| self.chain(state.values().cloned()).into_iter().collect());
         let subgraph = |conflicted: &StateMap<Vec<OwnedEventId>>| {
@@ -86,8 +152,22 @@ impl Oracle {
     }
 }
 
+fn synapse_accepts(new: &Judged) -> bool {
+    let question = json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
+    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", question);
+    assert_eq!(id, new.id, "the ID of {}", new.event.json());
+    accepted
+}
+
 pub(super) fn key_of(event: &Verified) -> Option<(StateEventType, String)> {
-    Some((event.kind().to_string().into(), event.state_key()?.to_owned()))
+    Some((event.type_name().into(), event.state_key()?.to_owned()))
+}
+
+impl Judged {
+    fn accepted(event: Verified, before: WholeState) -> Self {
+        let (id, after) = (event.id().to_owned(), before.clone());
+        Self { id, event, accepted: true, before, after, also_cited: None }
+    }
 }
 
 impl state_res::Event for Judged {
@@ -126,7 +206,7 @@ impl state_res::Event for Judged {
     }
 
     fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
-        Box::new(self.event.auth_events().iter())
+        Box::new(self.event.auth_events().iter().chain(&self.also_cited))
     }
 
     fn redacts(&self) -> Option<&OwnedEventId> {

@@ -28,6 +28,20 @@ pub(super) fn room(case: &Case) -> Model {
 
 /// Adds one event. It may cite a rejected one among the events from `known_from` on.
 pub(super) fn grow(model: &mut Model, rng: &mut StdRng, known_from: usize) -> OwnedEventId {
+    let (parents, preferred) = place(model, rng, known_from);
+    let (clock, draft) = (model.clock, any_draft(model, rng));
+    model.clock = (clock + rng.random_range(0..100)).saturating_sub(70) / 10 * 10;
+    let id = model.add_after(draft, &parents, &preferred);
+    model.clock = clock + 10;
+    id
+}
+
+/// The parents of a new event, and what it cites in place of its state.
+pub(super) fn place(
+    model: &Model,
+    rng: &mut StdRng,
+    known_from: usize,
+) -> (Vec<OwnedEventId>, Vec<OwnedEventId>) {
     let reach = if rng.random_bool(0.1) { model.order.len() - 4 } else { 5 };
     let recent = &model.order[model.order.len() - reach..];
     let count = rng.random_range(1..=3);
@@ -45,11 +59,7 @@ pub(super) fn grow(model: &mut Model, rng: &mut StdRng, known_from: usize) -> Ow
         // Not even an ancestor, so it may be judged only after the event that cites it.
         preferred.extend(model.order.iter().skip(known_from).rev().take(4).cloned());
     }
-    let (clock, draft) = (model.clock, any_draft(model, rng));
-    model.clock = (clock + rng.random_range(0..100)).saturating_sub(70) / 10 * 10;
-    let id = model.add_after(draft, &parents, &preferred);
-    model.clock = clock + 10;
-    id
+    (parents, preferred)
 }
 
 fn any_draft(model: &Model, rng: &mut StdRng) -> Draft {

@@ -9,14 +9,14 @@ use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt, api::Direction,
     owned_server_name,
 };
-use wade_graph::{Body, Draft, EventHash, Graph, Prefix, State, Trust, Unverified, Verified};
+use wade_graph::{Body, Draft, EventHash, Graph, Prefix, State, Trust, Verified};
 use wade_store::{
     Store,
     rooms::{RoomNumber, Verdict},
 };
 
 use super::{
-    model::{Model, identity},
+    model::{Model, identity, stripped},
     oracle::WholeState,
 };
 use crate::{
@@ -147,9 +147,7 @@ impl Server {
     }
 
     pub(super) fn push_stripped(&mut self, model: &Model, id: &EventId) {
-        let version = model.oracle.version;
-        let stripped = Unverified::parse(version, model[id].event.redacted(version).json());
-        self.receive(stripped.unwrap().vouch(), Arrival::Pushed);
+        self.receive(stripped(model.oracle.version, &model[id].event), Arrival::Pushed);
     }
 
     fn receive(&mut self, event: Verified, arrival: Arrival) {

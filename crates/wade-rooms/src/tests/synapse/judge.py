@@ -1,0 +1,112 @@
+"""Synapse's own authorization and resolution functions, over events kept in memory.
+
+Reads one question a line and writes one answer a line, both JSON.
+"""
+
+import asyncio
+import json
+import logging
+import sys
+from types import SimpleNamespace
+
+from synapse import event_auth
+from synapse.api.errors import AuthError
+from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
+from synapse.crypto.event_signing import check_event_content_hash
+from synapse.events import make_event_from_dict
+from synapse.events.utils import prune_event
+from synapse.federation.federation_base import event_from_pdu_json
+from synapse.state import v2
+from synapse.storage.databases.main.event_federation import StateDifference
+
+
+class Room:
+    """Answers the questions, and is the store and the clock that Synapse asks for."""
+
+    def __init__(self):
+        self.events, self.chains = {}, {}
+
+    async def begin(self, version):
+        self.__init__()
+        self.version = KNOWN_ROOM_VERSIONS[version]
+
+    async def auth_types(self, draft):
+        try:
+            types = event_auth.auth_types_for_event(self.version, SimpleNamespace(**draft))
+            return [key for key in types if isinstance(key[1], str)]
+        except (KeyError, TypeError):
+            return []
+
+    async def judge(self, question):
+        """Checks 3 to 5 on receipt, in the order of Synapse's federation handler."""
+        event = event_from_pdu_json(question["pdu"], self.version)
+        if not check_event_content_hash(event):
+            event = prune_event(event)
+        self.events[event.event_id] = event
+        cited = event.auth_event_ids()
+        self.chains[event.event_id] = {event.event_id}.union(*(self.chains[id] for id in cited))
+        try:
+            event_auth.validate_event_for_room_version(event)
+            await event_auth.check_state_independent_auth_rules(self, event)
+            for ids in cited, question["before"]:
+                wanted = event_auth.auth_types_for_event(self.version, event)
+                state = [self.events[id] for key, id in self.state(ids).items() if key in wanted]
+                event_auth.check_state_dependent_auth_rules(event, state)
+        except Exception as error:
+            # Synapse records an AuthError as a rejection, and drops the event on any other.
+            # Either way the event is in no state, and nothing that cites it is.
+            rejected = make_event_from_dict(event.get_pdu_json(), self.version, {}, repr(error))
+            self.events[event.event_id] = rejected
+            return [event.event_id, False]
+        return [event.event_id, True]
+
+    async def resolve(self, states):
+        room_id = self.events[states[0][0]].room_id
+        states = [self.state(ids) for ids in states]
+        state = await v2.resolve_events_with_store(self, room_id, self.version, states, None, self)
+        return list(state.values())
+
+    def state(self, ids):
+        return {(self.events[id].type, self.events[id].state_key): id for id in ids}
+
+    async def get_events(self, ids, **_):
+        return {id: self.events[id] for id in ids}
+
+    async def get_auth_chain_difference(self, _room_id, states, conflicted, _unpersisted):
+        """Synapse does this in SQL. A state's chain includes its own events, as it does there."""
+        chains = [self.chain(ids) for ids in states]
+        subgraph = conflicted and {id for id in self.chain(conflicted) if self.chains[id] & conflicted}
+        return StateDifference(set.union(*chains) - set.intersection(*chains), subgraph)
+
+    def chain(self, ids):
+        return set().union(*(self.chains[id] for id in ids))
+
+    async def sleep(self, _duration):
+        pass
+
+
+def check_or_refuse(event, state, check=event_auth.check_state_dependent_auth_rules):
+    """Replaying a third-party invite against malformed keys makes Synapse's whole resolution
+    raise. It then has no state to compare with, so here that one invite fails its check."""
+    try:
+        check(event, state)
+    except (KeyError, TypeError) as error:
+        if "third_party_invite" not in event.content:
+            raise
+        raise AuthError(403, repr(error))
+
+
+async def main():
+    room = Room()
+    for line in sys.stdin:
+        name, question = json.loads(line)
+        try:
+            answer = {"Ok": await getattr(room, name)(question)}
+        except Exception as error:
+            answer = {"Err": repr(error)}
+        print(json.dumps(answer), flush=True)
+
+
+event_auth.check_state_dependent_auth_rules = check_or_refuse
+logging.disable()
+asyncio.run(main())

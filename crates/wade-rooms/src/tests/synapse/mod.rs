@@ -1,0 +1,35 @@
+//! Ruling 2: the engine against Synapse's own functions, where the rules leave room to differ.
+
+mod corpus;
+mod process;
+mod stories;
+
+use rand::seq::SliceRandom;
+use wade_graph::AuthEvents;
+
+pub(super) use self::process::ask;
+use super::{cases::for_seeds, server::Server};
+
+#[test]
+#[ignore = "run by `cargo xtask interop`"]
+fn verdicts_and_states_are_those_of_synapse() {
+    for_seeds(1500, |case| {
+        let mut model = corpus::created(case);
+        let create = &model[&model.order[0]];
+        let ours = AuthEvents::default().check_cited(model.oracle.version, &create.event);
+        assert_eq!(ours.is_ok(), create.accepted, "the create event");
+        if !create.accepted {
+            return;
+        }
+        corpus::fill(&mut model, case);
+
+        let mut server = Server::founding(&case.store, "watcher", &model);
+        let mut order = model.order.clone();
+        order.shuffle(&mut case.rng());
+        for id in &order {
+            server.push(&model, id);
+        }
+        server.resync(&model);
+        server.assert_agrees(&model);
+    });
+}
