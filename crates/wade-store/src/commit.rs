@@ -8,7 +8,7 @@ use std::sync::{
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Batch, Database, Error, Result, Transaction, value::column_type};
+use crate::{Batch, Database, Error, Result, Transaction, runs::Run, value::column_type};
 
 pub(crate) const QUEUE_LIMIT: usize = 256;
 
@@ -31,14 +31,15 @@ pub(crate) struct Committer {
 
 impl Committer {
     /// Runs until every [`crate::Store`] is gone.
-    pub(crate) fn run(self, mut requests: mpsc::Receiver<Request>) {
+    pub(crate) fn run(self, run: Run, mut requests: mpsc::Receiver<Request>) {
         let mut given = self.durable.load(Ordering::Acquire);
-        let mut group = Vec::new();
+        let (mut group, mut unrecorded) = (Vec::new(), Some(run));
         while requests.blocking_recv_many(&mut group, QUEUE_LIMIT) > 0 {
             let (mut batches, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
             let mut outcomes = Vec::with_capacity(replies.len());
             // Positions are not reused after a failure, since a failed commit may yet be on disk.
             let committed = self.database.transaction(&mut |transaction| {
+                unrecorded.map(|run| run.record(transaction)).transpose()?;
                 for batch in batches.drain(..) {
                     given += 1;
                     outcomes.push(apply_alone(transaction, batch, StreamPosition(given))?);
@@ -46,7 +47,10 @@ impl Committer {
                 transaction.execute("UPDATE stream SET position = ?1", &[given.into()])
             });
             match committed {
-                Ok(()) => self.durable.store(given, Ordering::Release),
+                Ok(()) => {
+                    unrecorded = None;
+                    self.durable.store(given, Ordering::Release);
+                }
                 Err(error) => outcomes = vec![Err(error); replies.len()],
             }
             for (reply, outcome) in replies.into_iter().zip(outcomes) {

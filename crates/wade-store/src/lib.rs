@@ -16,6 +16,7 @@ mod error;
 mod keys;
 pub mod parked;
 pub mod rooms;
+mod runs;
 mod schema;
 mod sqlite;
 mod store;
@@ -26,6 +27,7 @@ pub use self::{
     commit::StreamPosition,
     database::{Database, Transaction},
     error::{Error, Result},
+    runs::Moment,
     sqlite::Sqlite,
     store::Store,
     value::Value,

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use crate::{
     Batch, Database, Error, Result, Sqlite, StreamPosition, Value,
     commit::{Committer, QUEUE_LIMIT, Request},
+    runs::{Run, last_position},
     schema,
     value::{Column, Row},
 };
@@ -25,7 +26,9 @@ const READS_AT_ONCE: usize = 16;
 /// from async code, call them inside [`Self::read`].
 #[derive(Clone)]
 pub struct Store {
-    database: Arc<dyn Database>,
+    pub(crate) database: Arc<dyn Database>,
+    /// Oldest first, and this one last.
+    pub(crate) runs: Arc<[Run]>,
     durable: Arc<AtomicU64>,
     commits: mpsc::Sender<Request>,
     reads: Arc<Semaphore>,
@@ -40,17 +43,22 @@ impl Store {
     /// Brings the schema up to date and starts committing.
     pub fn new(database: impl Database) -> Result<Self> {
         schema::migrate(&database)?;
+        let position = last_position(&database)?;
+        let (mut runs, run) = (Run::earlier(&database)?, Run::after(position));
+        runs.push(run);
         let (commits, requests) = mpsc::channel(QUEUE_LIMIT);
-        let reads = Arc::new(Semaphore::new(READS_AT_ONCE));
-        let store = Self { database: Arc::new(database), durable: Arc::default(), commits, reads };
-        let position = store.value("SELECT position FROM stream", vec![])?;
-        let position = position.ok_or_else(|| Error::damaged("the stream position is missing"))?;
-        store.durable.store(position, Ordering::Release);
+        let store = Self {
+            database: Arc::new(database),
+            runs: runs.into(),
+            durable: Arc::new(position.0.into()),
+            commits,
+            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
+        };
 
         let Self { database, durable, .. } = store.clone();
         std::thread::Builder::new()
             .name("commit".to_owned())
-            .spawn(move || Committer { database, durable }.run(requests))
+            .spawn(move || Committer { database, durable }.run(run, requests))
             .map_err(|error| Error::Failed(error.to_string()))?;
         Ok(store)
     }

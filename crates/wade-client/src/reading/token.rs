@@ -1,32 +1,55 @@
 //! The tokens with which clients say where they are.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
 
 use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
-use wade_store::StreamPosition;
+use wade_store::{Moment, Store, StreamPosition};
 
 /// Either kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Token {
     /// Just after a commit, in every room.
-    Stream(StreamPosition),
-    /// Just before a place in one room's log.
-    Place(LogIndex),
+    Stream(Moment),
+    /// Just before a place in one room's log, as that was at some moment.
+    Place(LogIndex, Moment),
 }
 
 impl Token {
-    pub(crate) fn parse(text: Option<&str>) -> Result<Option<Self>, MatrixError> {
-        text.filter(|text| !text.is_empty()).map(str::parse).transpose()
+    /// A token from a future that an old disk has lost is refused, now and for ever. We cannot
+    /// know what its holder was shown, so only starting afresh can put them right (journal/100).
+    pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
+        let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
+        let token @ (Self::Stream(moment) | Self::Place(_, moment)) = Self::read(text)
+            .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
+        if !store.has_seen(moment) {
+            let why = "The server was restored to a time before this token: sync again without it";
+            return Err(MatrixError::bad_request("M_UNKNOWN_POS", why));
+        }
+        Ok(Some(token))
+    }
+
+    fn read(text: &str) -> Option<Self> {
+        let (kind, numbers) = text.split_at_checked(1)?;
+        let numbers: Vec<u64> =
+            numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;
+        let moment = |position, run| Moment { position: StreamPosition(position), run };
+        match (kind, &numbers[..]) {
+            ("s", &[position, run]) => Some(Self::Stream(moment(position, run))),
+            ("t", &[place, position, run]) => {
+                Some(Self::Place(LogIndex(place).min(LogIndex::MAX), moment(position, run)))
+            }
+            _ => None,
+        }
     }
 
     /// Where the room stood at the token. `None` if it was not here yet.
     pub(crate) fn mark(self, view: &View) -> Result<Option<Mark>> {
         match self {
-            Self::Stream(position) => view.mark(position),
-            Self::Place(log_end) => {
+            Self::Stream(moment) => view.mark(moment.position),
+            Self::Place(log_end, _) => {
                 let next = view.log(log_end..LogIndex::MAX, Direction::Forward, Display::Hidden, 1);
                 let state = next?.pop().map_or(view.status().state, |entry| entry.state);
                 Ok(Some(Mark { log_end, state, withdrawals: 0 }))
@@ -39,23 +62,13 @@ impl Token {
     }
 }
 
-impl FromStr for Token {
-    type Err = MatrixError;
-
-    fn from_str(text: &str) -> Result<Self, MatrixError> {
-        match text.split_at_checked(1).map(|(kind, number)| (kind, number.parse())) {
-            Some(("s", Ok(number))) => Ok(Self::Stream(StreamPosition(number))),
-            Some(("t", Ok(number))) => Ok(Self::Place(LogIndex(number).min(LogIndex::MAX))),
-            _ => Err(MatrixError::invalid_param("That is not a token of this server")),
-        }
-    }
-}
-
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Stream(StreamPosition(number)) => write!(f, "s{number}"),
-            Self::Place(LogIndex(number)) => write!(f, "t{number}"),
+            Self::Stream(Moment { position, run }) => write!(f, "s{}_{run}", position.0),
+            Self::Place(place, Moment { position, run }) => {
+                write!(f, "t{}_{}_{run}", place.0, position.0)
+            }
         }
     }
 }

@@ -23,7 +23,7 @@ use wade_http::{Anyone, Json, MatrixError, Result, Routes};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store, aliases::Alias};
 
-use super::{find, find_joined, not_in_room};
+use super::{Patience, find, not_in_room};
 use crate::{services::Services, session::Session};
 
 /// Enough to join through, where the whole list could be thousands long.
@@ -205,13 +205,13 @@ async fn get(directory: Directory, _: Anyone, request: get::Request) -> Result<J
 }
 
 async fn create(
-    (directory, rooms): (Directory, Rooms),
+    (directory, rooms, patience): (Directory, Rooms, Patience),
     session: Session,
     request: create::Request,
 ) -> Result<create::Response> {
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
     let claim = directory.claim(&request.room_alias).await?.ok_or_else(taken)?;
-    find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    patience.find_joined(&rooms, &request.room_id, &session.user_id).await?;
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }

@@ -11,8 +11,9 @@ use wade_federation::Remote;
 use wade_graph::{EventIndex, Pdu};
 use wade_http::{Json, JsonStream, MatrixError, Result, Routes};
 use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
+use wade_store::{Moment, Store};
 
-use super::{find, not_in_room};
+use super::{Patience, not_in_room};
 use crate::{
     reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
     services::Services,
@@ -65,12 +66,13 @@ struct Messages {
 }
 
 async fn messages(
-    (rooms, remote): (Rooms, Remote),
+    (store, rooms, remote, patience): (Store, Rooms, Remote, Patience),
     session: Session,
     request: messages::Request,
 ) -> Result<JsonStream> {
-    let (from, to) = (Token::parse(request.from.as_deref())?, Token::parse(request.to.as_deref())?);
-    let (room, direction) = (find(&rooms, &request.room_id)?, request.dir);
+    let from = Token::parse(request.from.as_deref(), &store)?;
+    let (to, direction) = (Token::parse(request.to.as_deref(), &store)?, request.dir);
+    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
     let (viewer, range) = room
         .read(move |view| -> Result<_> {
             let viewer = Viewer::new(view, session)?;
@@ -83,14 +85,18 @@ async fn messages(
             Ok((viewer, start.unwrap_or(LogIndex::MIN)..end.unwrap_or(reach).min(reach)))
         })
         .await?;
-    let start = from.unwrap_or(Token::Place(near_end(&range, direction)));
+    let first = near_end(&range, direction);
 
     let pager = Arc::new(Pager { room: room.clone(), viewer, request });
     let page = match direction {
         Direction::Forward => pager.page(range, pager.limit()).await?,
         Direction::Backward => pager.page_back(&remote, range).await?,
     };
-    Ok(stream(room.read(move |_| pager.render(start, page)).await?))
+    let render = move |store: &Store| {
+        let now = store.latest_moment()?;
+        pager.render(from.unwrap_or(Token::Place(first, now)), page, now)
+    };
+    Ok(stream(store.read(render).await?))
 }
 
 /// Where a scan of `range` begins.
@@ -154,7 +160,7 @@ impl Pager {
         Ok(Page { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
     }
 
-    fn render(&self, start: Token, Page { entries, rest }: Page) -> Result<Messages> {
+    fn render(&self, start: Token, Page { entries, rest }: Page, now: Moment) -> Result<Messages> {
         let (viewer, direction) = (&self.viewer, self.request.dir);
         let past = |last: &LogEntry| match direction {
             Direction::Forward => last.place.next(),
@@ -166,7 +172,7 @@ impl Pager {
         let chunk = entries.into_iter().map(|entry| viewer.present(entry.event, Context::Alone));
         Ok(Messages {
             start,
-            end: end.map(Token::Place),
+            end: end.map(|end| Token::Place(end, now)),
             chunk: chunk.collect::<Result<_, _>>()?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
         })

@@ -11,7 +11,7 @@ use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
 use wade_store::{Batch, Store};
 
-use super::{Patience, find_joined, not_in_room, require_joined, texts};
+use super::{Patience, not_in_room, texts};
 
 #[derive(Clone)]
 pub(crate) struct Memberships {
@@ -84,6 +84,9 @@ impl Memberships {
         user: &UserId,
         reason: Option<String>,
     ) -> Result<()> {
+        if let Some(room) = self.rooms.get(id) {
+            self.patience.recognize(&room, user).await?;
+        }
         let record = self.record(id, user).await?.ok_or_else(not_in_room)?;
         let content = texts([("reason", reason)]);
         let room = match record.membership {
@@ -118,7 +121,7 @@ impl Memberships {
         from: &[Membership],
         reason: Option<String>,
     ) -> Result<()> {
-        let room = find_joined(&self.rooms, id, sender).await?;
+        let room = self.patience.find_joined(&self.rooms, id, sender).await?;
         let entry = self.patience.lookup(&room, Slot::member(target)).await?;
         let current = entry.and_then(|entry| entry.membership).unwrap_or(Membership::Leave);
         if !from.contains(&current) {
@@ -133,7 +136,7 @@ impl Memberships {
     /// Sends any member event into a room that one of our users is in.
     pub(super) async fn set(&self, room: &Room, mut draft: Draft) -> Result<OwnedEventId> {
         if !is_resident(room) {
-            require_joined(room, &draft.sender).await?;
+            self.patience.require_joined(room, &draft.sender).await?;
         }
         // We sign the event, so this would pass for our word.
         draft.content.remove(AUTHORISER);

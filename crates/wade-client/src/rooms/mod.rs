@@ -9,7 +9,7 @@ mod patience;
 mod send;
 mod state;
 
-use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId, UserId};
+use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId};
 use serde_json::value::RawValue;
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::{Room, Rooms};
@@ -35,17 +35,6 @@ pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
 /// A room that is not here gets the same answer as one that is closed to the user.
 fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
     rooms.get(id).ok_or_else(not_in_room)
-}
-
-async fn find_joined(rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
-    let room = find(rooms, id)?;
-    require_joined(&room, user).await?;
-    Ok(room)
-}
-
-async fn require_joined(room: &Room, user: &UserId) -> Result<()> {
-    let user = user.to_owned();
-    room.read(move |view| view.is_joined(&user)).await?.then_some(()).ok_or_else(not_in_room)
 }
 
 fn not_in_room() -> MatrixError {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ruma::{OwnedEventId, events::TimelineEventType};
+use ruma::{OwnedEventId, RoomId, UserId, events::TimelineEventType};
 use tokio::time::timeout;
 use wade_graph::{Draft, Entry, FullState, Lookup, Slot};
 use wade_http::Result;
-use wade_rooms::{ClientTransaction, Error, Room, View};
+use wade_rooms::{ClientTransaction, Error, Room, Rooms, View};
 
-use super::require_joined;
+use super::{find, not_in_room};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Patience(pub Duration);
@@ -29,6 +29,42 @@ impl Patience {
         }
     }
 
+    /// The room, once it can tell whether `user` is in it.
+    pub(super) async fn find(self, rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
+        let room = find(rooms, id)?;
+        self.recognize(&room, user).await?;
+        Ok(room)
+    }
+
+    pub(super) async fn find_joined(
+        self,
+        rooms: &Rooms,
+        id: &RoomId,
+        user: &UserId,
+    ) -> Result<Room> {
+        let room = find(rooms, id)?;
+        self.require_joined(&room, user).await?;
+        Ok(room)
+    }
+
+    pub(super) async fn require_joined(self, room: &Room, user: &UserId) -> Result<()> {
+        self.recognize(room, user).await?;
+        let user = user.to_owned();
+        room.read(move |view| view.is_joined(&user)).await?.then_some(()).ok_or_else(not_in_room)
+    }
+
+    /// One of our own users of whom we have no record may have joined before we lost our disk,
+    /// and be among the members whom the resident omitted.
+    pub(super) async fn recognize(self, room: &Room, user: &UserId) -> Result<()> {
+        let user = user.to_owned();
+        if room.status().state.is_partial()
+            && room.read(move |view| view.membership(&user)).await?.is_none()
+        {
+            self.full_state(room).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn send(
         self,
         room: &Room,
@@ -37,8 +73,6 @@ impl Patience {
     ) -> Result<OwnedEventId> {
         match room.send(draft.clone(), transaction.clone()).await {
             Err(Error::PartialState) => {
-                // No resident can omit a join of our own, so an outsider need not wait to hear no.
-                require_joined(room, &draft.sender).await?;
                 self.full_state(room).await?;
                 Ok(room.send(draft, transaction).await?)
             }

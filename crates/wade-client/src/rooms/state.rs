@@ -15,8 +15,9 @@ use serde_json::value::to_raw_value;
 use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot};
 use wade_http::{JsonStream, MatrixError, Result, Routes};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
+use wade_store::Store;
 
-use super::{Patience, find, find_joined, not_in_room};
+use super::{Patience, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     services::Services,
@@ -32,7 +33,7 @@ async fn get_one(
     session: Session,
     request: get_one::Request,
 ) -> Result<get_one::Response> {
-    let room = find(&rooms, &request.room_id)?;
+    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
     let mark = reach(&room, &session, None).await?;
     let state = match room.read(move |view| mark.state.lookup(view, slot)).await? {
@@ -56,13 +57,13 @@ async fn get_all(
     session: Session,
     request: get_all::Request,
 ) -> Result<JsonStream> {
-    let room = find(&rooms, &request.room_id)?;
+    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
     let state = full_state(patience, &room, &session, None).await?;
     Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
 }
 
 async fn members(
-    (rooms, patience): (Rooms, Patience),
+    (store, rooms, patience): (Store, Rooms, Patience),
     session: Session,
     members::Request { room_id, at, membership, not_membership, .. }: members::Request,
 ) -> Result<JsonStream> {
@@ -75,8 +76,8 @@ async fn members(
         membership.as_ref().is_none_or(|only| actual == Some(only.as_str()))
             && not_membership.as_ref().is_none_or(|not| actual != Some(not.as_str()))
     };
-    let room = find(&rooms, &room_id)?;
-    let state = full_state(patience, &room, &session, Token::parse(at.as_deref())?).await?;
+    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    let state = full_state(patience, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
     Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
 }
 
@@ -89,7 +90,7 @@ async fn joined_members(
     struct Response {
         joined: JoinedMembers,
     }
-    let room = find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    let room = patience.find_joined(&rooms, &request.room_id, &session.user_id).await?;
     let state = full_state(patience, &room, &session, None).await?;
     let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
     let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);

@@ -70,6 +70,7 @@ enum Style {
 
 impl Ask {
     async fn parse(
+        store: &Store,
         filters: &Filters,
         session: Session,
         incoming: &Incoming,
@@ -82,9 +83,9 @@ impl Ask {
         let request: Request = incoming.parse()?;
         let Query(unstable) = Query::<Unstable>::try_from_uri(incoming.http().uri())
             .map_err(MatrixError::invalid_param)?;
-        let since = match Token::parse(request.since.as_deref())? {
-            Some(Token::Stream(position)) => Some(position),
-            Some(Token::Place(_)) => return Err(not_a_sync_token()),
+        let since = match Token::parse(request.since.as_deref(), store)? {
+            Some(Token::Stream(moment)) => Some(moment.position),
+            Some(Token::Place(..)) => return Err(not_a_sync_token()),
             None => None,
         };
         let filter = match request.filter {
@@ -119,7 +120,7 @@ async fn sync(
     session: Session,
     incoming: Incoming,
 ) -> Result<JsonStream> {
-    let (ask, wait) = Ask::parse(&filters, session, &incoming).await?;
+    let (ask, wait) = Ask::parse(&store, &filters, session, &incoming).await?;
     let (ask, deadline) = (Arc::new(ask), Instant::now() + wait);
     let given = members.recall(&ask);
     loop {
@@ -127,7 +128,7 @@ async fn sync(
             let (ask, rooms, mut given) = (ask.clone(), rooms.clone(), given.clone());
             move |store: &Store| -> Result<_> {
                 let Some(snapshot) = Snapshot::take(store, &rooms, &ask)? else { return Ok(None) };
-                if ask.since > Some(snapshot.now) {
+                if ask.since > Some(snapshot.now.position) {
                     return Err(not_a_sync_token());
                 }
                 Ok(Some((snapshot.answer(&ask, &mut given)?, snapshot, given)))
@@ -139,12 +140,12 @@ async fn sync(
         };
         if response.rooms.is_empty() && Instant::now() < deadline {
             let joined = snapshot.joined_rooms();
-            let news = rooms.changed(&ask.session.user_id, &joined, snapshot.now);
+            let news = rooms.changed(&ask.session.user_id, &joined, snapshot.now.position);
             if timeout_at(deadline, news).await.is_ok() {
                 continue;
             }
         }
-        members.keep(&ask, snapshot.now, given);
+        members.keep(&ask, snapshot.now.position, given);
         return Ok(stream(response));
     }
 }

@@ -2,7 +2,7 @@
 
 use wade_graph::{Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
-use wade_store::StreamPosition;
+use wade_store::Moment;
 
 use super::{
     Ask, Style,
@@ -69,10 +69,12 @@ pub(super) fn joined(
     view: &View,
     ask: &Ask,
     record: &MembershipRecord,
-    now: StreamPosition,
+    now: Moment,
     given: &mut GivenInRoom,
 ) -> Result<Option<RoomEntry>> {
-    let Some(end) = view.mark(now)?.filter(|&end| !is_held_back(ask, end)) else { return Ok(None) };
+    let Some(end) = view.mark(now.position)?.filter(|&end| !is_held_back(ask, end)) else {
+        return Ok(None);
+    };
     let at_since = mark_at_since(view, ask)?;
     if at_since == Some(end) && !ask.full_state {
         return Ok(None);
@@ -103,7 +105,7 @@ pub(super) fn left(
     view: &View,
     ask: &Ask,
     record: &MembershipRecord,
-    now: StreamPosition,
+    now: Moment,
 ) -> Result<RoomEntry> {
     let at_since = mark_at_since(view, ask)?;
     let seen = at_since.map_or(LogIndex::MIN, |mark| mark.log_end);
@@ -140,23 +142,19 @@ pub(super) fn left(
 }
 
 impl Window<'_> {
-    fn entry(
-        &self,
-        timeline: Timeline,
-        state: StateUpdate,
-        now: StreamPosition,
-    ) -> Result<RoomEntry> {
+    fn entry(&self, timeline: Timeline, state: StateUpdate, now: Moment) -> Result<RoomEntry> {
         let Self { ask, viewer, .. } = self;
         let present = |event| viewer.present(event, Context::InRoom).map(TimelineEvent::InLog);
         let events = timeline.entries.into_iter().map(|entry| present(entry.event));
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
         let listing = Box::new(listing.filtered(ask.filter.state.clone()));
-        let withdrawn = ask.since.map(|since| viewer.view.withdrawn(since, now)).transpose()?;
+        let withdrawn =
+            ask.since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {
             timeline: TimelineSection {
                 events: events.collect::<Result<_>>()?,
                 limited: timeline.limited,
-                prev_batch: Some(Token::Place(timeline.start)),
+                prev_batch: Some(Token::Place(timeline.start, now)),
             },
             state: StateSection::new(ask.style, StateEvents::Held(listing)),
             summary: None,

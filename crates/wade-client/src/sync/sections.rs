@@ -4,7 +4,7 @@ use ruma::serde::Raw;
 use serde_json::{Map, Value, value::RawValue};
 use wade_graph::{Membership, Slot};
 use wade_rooms::{MembershipRecord, Outside, Result, Room, Rooms};
-use wade_store::{Store, StreamPosition};
+use wade_store::{Moment, Store};
 
 use super::{
     Ask, Style,
@@ -19,7 +19,7 @@ use crate::reading::{Token, allows_room};
 
 /// A user's memberships exactly as they were at one position.
 pub(super) struct Snapshot {
-    pub now: StreamPosition,
+    pub now: Moment,
     memberships: Vec<(MembershipRecord, Source)>,
 }
 
@@ -34,7 +34,8 @@ impl Snapshot {
         let position = store.position();
         let mut records = store.memberships(&ask.session.user_id)?;
         // A record keeps no past. One that is ahead was read with every commit before its own.
-        let now = records.iter().map(|record| record.position).fold(position, Ord::max);
+        let now =
+            store.moment(records.iter().map(|record| record.position).fold(position, Ord::max));
         let (only, not) = (ask.filter.rooms.as_deref(), &ask.filter.not_rooms);
         records.retain(|record| allows_room(only, not, &record.room_id));
 
@@ -94,7 +95,7 @@ impl Snapshot {
         match (source, ask.since) {
             (Source::Graph(room), Some(since)) if left_early && !record.is_forgotten => {
                 let has_left = matches!(record.membership, Membership::Leave | Membership::Ban);
-                Ok(has_left && !room.view().withdrawn(since, self.now)?.is_empty())
+                Ok(has_left && !room.view().withdrawn(since, self.now.position)?.is_empty())
             }
             _ => Ok(false),
         }
@@ -105,7 +106,8 @@ impl Snapshot {
         match source {
             Source::Graph(room) => {
                 let view = room.view();
-                let state = view.mark(self.now)?.map_or(view.status().state, |mark| mark.state);
+                let state =
+                    view.mark(self.now.position)?.map_or(view.status().state, |mark| mark.state);
                 let mut events = view.preview(state)?;
                 let (user, state) = (&ask.session.user_id, state.known());
                 let own = state.event(&view, Slot::member(user))?;

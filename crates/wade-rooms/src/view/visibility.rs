@@ -33,7 +33,7 @@ impl View {
         Ok(self.archive.store.membership(user, &self.archive.id)?)
     }
 
-    /// Whether one of our users is joined, which is known even during partial state.
+    /// Whether one of our users is known to be joined.
     pub fn is_joined(&self, user: &UserId) -> Result<bool> {
         Ok(self.joined_until(user)? == LogIndex::MAX)
     }

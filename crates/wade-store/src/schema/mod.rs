@@ -10,6 +10,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("rooms.sql"),
     include_str!("federation.sql"),
     include_str!("aliases.sql"),
+    include_str!("runs.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

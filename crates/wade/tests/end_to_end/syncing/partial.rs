@@ -92,7 +92,7 @@ async fn what_needs_every_member_is_refused_and_the_rest_is_answered() {
     assert_eq!(bob.content(&room, "m.room.name").await.ok()["name"], "Weir");
     bob.content(&room, "m.room.topic").await.refused(404, "M_NOT_FOUND");
     bob.content(&room, &format!("m.room.member/{}", bob.id)).await.ok();
-    newcomer.user("eve").await.try_say(&room, "Let me in").await.refused(403, "M_FORBIDDEN");
+    newcomer.user("eve").await.try_say(&room, "Let me in").await.refused(503, REFUSAL);
     let alias = format!("/directory/room/{}", escape(&format!("#weir:{}", newcomer.name())));
     bob.put(&alias, json!({ "room_id": room })).await.ok();
     assert_eq!(bob.get(&alias).await.ok()[PARTIAL], true);

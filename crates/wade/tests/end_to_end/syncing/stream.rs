@@ -91,7 +91,7 @@ async fn a_token_outlives_a_crash_and_a_foreign_one_is_refused() {
 
     hub.crash_and_restart().await;
     assert_eq!(bodies(&follower.sync().await), ["Unseen"]);
-    for query in ["since=s999999", "since=t1", "since=s72594_4483", "filter=%7Bbroken"] {
+    for query in ["since=s999999", "since=t1_0_0", "since=s72594_4483_1934", "filter=%7Bbroken"] {
         ada.get(&format!("/sync?{query}")).await.refused(400, "M_INVALID_PARAM");
     }
 }

@@ -1,0 +1,45 @@
+use std::fs;
+
+use serde_json::json;
+
+use crate::harness::{Server, World};
+
+async fn keep_only_the_key(server: &mut Server) {
+    server.kill();
+    let key = server.data_dir().join("signing.key");
+    let files = fs::read_dir(server.data_dir()).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| *file != key).for_each(|file| fs::remove_file(file).unwrap());
+    server.start().await;
+}
+
+#[tokio::test]
+async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ada = hub.user("ada").await;
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for name in ["bob", "cleo"] {
+        let user = home.user(name).await;
+        user.join(&room, hub.name()).await;
+        ada.sees(&room, &user.say(&room, "Hello").await).await;
+    }
+
+    keep_only_the_key(home.set("rooms.partial_state_wait_s", 0)).await;
+    let (bob, cleo) = (home.user("bob").await, home.user("cleo").await);
+    let stranger = home.user("sam").await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    for answer in [
+        cleo.try_say(&room, "Am I here?").await,
+        cleo.get(&format!("/rooms/{room}/messages?dir=b")).await,
+        cleo.content(&room, "m.room.name").await,
+        cleo.post(&format!("/rooms/{room}/leave"), json!({})).await,
+    ] {
+        answer.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
+    }
+
+    gate.release();
+    cleo.sync_until("the room is back", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
+    ada.sees(&room, &cleo.say(&room, "Still here").await).await;
+    stranger.try_say(&room, "And me?").await.refused(403, "M_FORBIDDEN");
+}

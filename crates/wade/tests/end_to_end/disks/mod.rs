@@ -1,0 +1,34 @@
+//! Servers whose disks are old, empty, full or damaged.
+
+mod empty;
+mod old;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use crate::harness::{Server, World};
+
+/// Copies the data folder as a snapshot of the machine would. Nothing tells the server of it.
+async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
+    let copy = world.folder("copy");
+    server.kill();
+    copy_files(&server.data_dir(), &copy);
+    server.start().await;
+    copy
+}
+
+async fn go_back_to(copy: &Path, server: &mut Server) {
+    server.kill();
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    fs::create_dir(server.data_dir()).unwrap();
+    copy_files(copy, &server.data_dir());
+    server.start().await;
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
