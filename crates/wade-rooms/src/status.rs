@@ -25,7 +25,7 @@ pub struct Status {
     pub local_members: u32,
     /// Accepted events with no accepted descendant, oldest first.
     pub heads: Vec<EventIndex>,
-    /// The parents of events with a lower `depth` than this are not followed.
+    /// The `depth` at which this stay began. Little below it is ever wanted.
     pub horizon: u64,
     /// The resident of this stay, and then the other servers that its first user named.
     pub via: Arc<[OwnedServerName]>,

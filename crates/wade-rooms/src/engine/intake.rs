@@ -40,7 +40,7 @@ impl Engine {
             let is_placed = self.world().judgement(&self.ledger.standing(index)?).is_some();
             // It is in the state that we joined with, or in history: placing it would make a
             // head of something that is long past.
-            let is_past = event.depth() < self.progress.horizon;
+            let is_past = self.progress.horizon.is_after(&event);
             if is_placed || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(());
             }
@@ -154,7 +154,7 @@ impl Engine {
 
     /// Whether we would sooner be told the state before it than follow its parents.
     pub(super) fn is_edge(&self, pdu: &Pdu) -> bool {
-        pdu.depth() < self.progress.horizon || self.is_join_parent(pdu)
+        self.progress.horizon.is_after(pdu) || self.is_join_parent(pdu)
     }
 
     pub(super) fn want_parents(&mut self, child: &Pdu, origin: &ServerName) -> Result<()> {

@@ -10,6 +10,7 @@ use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
 use super::{
     Engine,
     heads::{Author, Heads},
+    horizon::Horizon,
     intake::Arrival,
     judge::{Basis, World},
     speakers::Speakers,
@@ -91,7 +92,8 @@ impl Engine {
     pub(super) fn begin_stay(&mut self, first: &Event, state: State) -> Result<()> {
         let stay = self.progress.log_end.stay() + 1;
         self.progress.log_end = LogIndex::start_of(stay);
-        self.progress.horizon = first.depth();
+        self.progress.horizon = Horizon::default();
+        self.progress.horizon.reach(first);
         self.progress.floor = self.progress.log_end;
         (self.progress.review_start, self.review) = (None, None);
         (self.rewind, self.reviewed_until) = (None, None);

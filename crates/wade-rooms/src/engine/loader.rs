@@ -89,7 +89,7 @@ impl Loader {
                     engine.begin_stay(event, so_far)?;
                 }
                 engine.set_current(so_far);
-                engine.progress.horizon = engine.progress.horizon.max(event.depth());
+                engine.progress.horizon.reach(event);
                 *engine.heads = Heads::default();
                 engine.behind.clear();
                 Basis::firm(so_far)

@@ -9,6 +9,7 @@ mod current;
 mod heads;
 mod history;
 mod hold;
+mod horizon;
 mod intake;
 mod join;
 mod judge;
@@ -36,6 +37,7 @@ use wade_store::{
 use self::{
     current::Chase,
     heads::{Behind, Heads},
+    horizon::Horizon,
     join::PartialJoin,
     judge::World,
     ledger::Ledger,
@@ -104,7 +106,7 @@ struct Progress {
     log_end: LogIndex,
     withdrawals: u64,
     outbox_end: OutboxIndex,
-    horizon: u64,
+    horizon: Horizon,
     /// No review goes back beyond this: the start of the stay, or the end of an import.
     floor: LogIndex,
     /// Where the review that is under way began.
@@ -208,7 +210,7 @@ impl Engine {
             log_end: self.progress.log_end,
             local_members: self.local_members,
             heads: self.heads.indexes().collect(),
-            horizon: self.progress.horizon,
+            horizon: self.progress.horizon.depth,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
             audience: self.audience.clone(),

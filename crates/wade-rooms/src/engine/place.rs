@@ -51,7 +51,7 @@ impl Engine {
 
     /// An event that follows its parents is in order. The rest is about those that may not.
     fn display(&self, event: &Event, arrival: Arrival) -> Display {
-        let is_old = event.depth() < self.progress.horizon;
+        let is_old = self.progress.horizon.is_after(event);
         let is_behind = self.behind.contains(&event.hash());
         match self.speakers.turn(event) {
             // Backfill will show it where it belongs.
@@ -103,7 +103,7 @@ impl Engine {
 
     pub(super) fn author(&self, event: &Event) -> Author {
         let is_ours = event.sender().server_name() == self.identity.server_name;
-        if is_ours && event.depth() >= self.progress.horizon {
+        if is_ours && !self.progress.horizon.is_after(event) {
             Author::Ours
         } else {
             Author::Theirs

@@ -56,7 +56,7 @@ impl Engine {
         self.ledger.amend(anchor, |standing| standing.told = Some(new))?;
         if standing.settled.is_some() {
             // A parent of the join counts from the join's row, which is before its own.
-            let is_old = self.ledger.event(anchor)?.depth() < self.progress.horizon;
+            let is_old = self.is_edge(&self.ledger.event(anchor)?.pdu);
             self.review_from(standing.place.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
         }
         Ok(true)

@@ -332,3 +332,20 @@ fn a_parent_of_the_join_that_arrives_as_an_outlier_still_becomes_an_edge() {
 
     assert!(server.engine.status().edges.contains_key(&parent));
 }
+
+#[test]
+fn what_a_lagging_server_says_after_our_join_is_shown_however_shallow_it_is() {
+    let mut story = story();
+    let mut lagging = vec![story.last()];
+    (0..10).for_each(|n| drop(story.model.add(message(FOUNDER, &n.to_string()))));
+    let mut server = story.ada_joins();
+    for n in 0..3 {
+        lagging.push(story.model.add_after(message(MALLORY, &n.to_string()), &lagging[n..], &[]));
+    }
+
+    story.say(&mut server, message(FOUNDER, "the first to cite them"));
+    server.resync(&story.model);
+
+    assert_eq!(server.shown(Display::Live)[1..4], lagging[1..]);
+    server.assert_agrees(&story.model);
+}

@@ -1,0 +1,26 @@
+//! How far back we follow parents.
+
+use ruma::MilliSecondsSinceUnixEpoch;
+use serde::{Deserialize, Serialize};
+use wade_graph::Pdu;
+
+/// Where our stay began. Both halves are senders' claims, so a lie costs time and never a verdict.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Horizon {
+    pub(super) depth: u64,
+    time: Option<MilliSecondsSinceUnixEpoch>,
+}
+
+impl Horizon {
+    /// Moves it up to `event`.
+    pub(super) fn reach(&mut self, event: &Pdu) {
+        self.depth = self.depth.max(event.depth());
+        self.time = self.time.max(Some(event.origin_server_ts()));
+    }
+
+    /// Whether the event is from before the stay. Depth alone does not say: a server that lags
+    /// behind goes on making shallow events long after our join, and we are owed those.
+    pub(super) fn is_after(&self, event: &Pdu) -> bool {
+        event.depth() < self.depth && Some(event.origin_server_ts()) < self.time
+    }
+}
