@@ -18,7 +18,7 @@ use futures_util::{StreamExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{EventHash, Unverified, Verified};
+use wade_graph::{EventHash, Slot, Unverified, Verified};
 use wade_net::{FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 
@@ -56,10 +56,17 @@ pub(crate) struct Spooled {
     pub(crate) index: Index,
 }
 
+/// An event that an answer lists as state. It may not verify.
+#[derive(Clone, Copy)]
+pub(crate) struct Listed {
+    pub(crate) hash: EventHash,
+    pub(crate) slot: Slot,
+}
+
 /// What the second pass made of one batch.
 struct Batch {
     new: Vec<Verified>,
-    state: Vec<EventHash>,
+    state: Vec<Listed>,
 }
 
 impl Bulk {
@@ -91,7 +98,7 @@ impl Bulk {
         room: &Room,
         answer: &Spooled,
         search: &KeySearch,
-    ) -> Result<Vec<EventHash>> {
+    ) -> Result<Vec<Listed>> {
         self.examiner.find_keys(answer.index.keys(), search).await;
 
         let places = &answer.index.places;
@@ -149,19 +156,20 @@ impl Spooled {
     }
 }
 
-/// The event's hash if it is listed as state, and the event unless it is held.
+/// What the event claims if it is listed as state, and the event unless it is held.
 fn read_event(
     room: &Room,
     view: &View,
     file: &File,
     place: Place,
-) -> Result<(Option<EventHash>, Option<Unverified>)> {
+) -> Result<(Option<Listed>, Option<Unverified>)> {
     let mut bytes = vec![0; place.length];
     file.read_exact_at(&mut bytes, place.offset)?;
     let json: &RawValue = serde_json::from_slice(&bytes).map_err(std::io::Error::from)?;
     let Some(event) = usable(parse(room.version(), room.id(), json)) else {
         return Ok((None, None));
     };
-    let in_state = (place.listing == Listing::State).then(|| event.hash());
+    let in_state = (place.listing == Listing::State).then(|| event.claimed_slot()).flatten();
+    let in_state = in_state.map(|slot| Listed { hash: event.hash(), slot });
     Ok((in_state, (!view.holds(event.id())?).then_some(event)))
 }

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use crate::{
-    EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, VerifyKey,
+    EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
     auth::AUTHORIZER, redaction,
 };
 
@@ -107,6 +107,11 @@ impl Unverified {
     /// The copy to keep while a key is missing.
     pub fn json(&self) -> &RawValue {
         self.pdu.json()
+    }
+
+    /// Where it would go in the state.
+    pub fn claimed_slot(&self) -> Option<Slot> {
+        self.pdu.slot()
     }
 
     /// The moment at which the signing keys must have been valid.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
-use wade_graph::{EventIndex, RoomState, State};
+use wade_graph::{EventIndex, RoomState, Slot, State};
 use wade_store::{
     StreamPosition,
     rooms::{LogIndex, OutboxIndex},
@@ -93,5 +93,7 @@ pub struct Resync {
     pub join: OwnedEventId,
     /// Each is first wanted and then an edge. Telling the state at `join` itself does as well.
     pub join_parents: Vec<OwnedEventId>,
+    /// Slots that the resident filled with events which we could not verify in time.
+    pub unverified: imbl::OrdSet<Slot>,
     pub resident: OwnedServerName,
 }

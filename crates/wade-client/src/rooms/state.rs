@@ -36,7 +36,7 @@ async fn get_one(
     let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
     let mark = reach(&room, &session, None).await?;
-    let state = match room.read(move |view| mark.state.lookup(view, slot)).await? {
+    let state = match room.read(move |view| view.lookup(mark.state, slot)).await? {
         Lookup::Unknown => full_state(patience, &room, &session, None).await?.0,
         Lookup::Found(_) | Lookup::Absent => mark.state.known(),
     };

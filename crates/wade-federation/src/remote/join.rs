@@ -5,10 +5,11 @@ use std::time::Duration;
 use ruma::{
     CanonicalJsonObject, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
     api::federation::membership::{create_join_event, prepare_join_event},
+    events::StateEventType,
 };
 use serde::Deserialize;
 use tokio::time;
-use wade_graph::{EventHash, Membership, RoomVersion, Verified};
+use wade_graph::{EventHash, Membership, RoomVersion, Slot, Verified};
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
     handshake::{Offer, Signed, Wish, countersigned},
 };
 use crate::{
-    bulk::Spooled,
+    bulk::{Listed, Spooled},
     examine::{KeySearch, joined},
     failure::{Failure, RemoteError, Result},
     turns::Turns,
@@ -32,6 +33,12 @@ const KEY_PATIENCE_PER_EVENT: Duration = Duration::from_micros(200);
 /// For the keys without which there is no join.
 const LAST_KEY_PATIENCE: Duration = Duration::from_secs(30);
 
+/// Without these a room seems more open than it is: a client would send its secrets in the clear.
+const VITAL: [StateEventType; 3] = [
+    StateEventType::RoomEncryption,
+    StateEventType::RoomHistoryVisibility,
+    StateEventType::RoomServerAcl,
+];
 const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 
 /// The joins under way.
@@ -162,12 +169,17 @@ impl Remote {
         search: KeySearch,
     ) -> Result<()> {
         let mut listed = self.retrieval.bulk.load(room, answer, &search).await?;
-        listed.retain(|&hash| hash != join.hash());
-        let total = listed.len();
-        let state = room.read(|view| held_among(view, listed)).await?;
-        let left_out = total - state.len();
+        listed.retain(|listed| listed.hash != join.hash());
+        let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
+        if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {
+            return Err(Error::Lacks(vital.hash.event_id()).into());
+        }
+        let left_out = lacking.len();
         let members = if answer.index.members_omitted || left_out > 0 {
-            Members::Omitted { servers_in_room: answer.index.servers.iter().cloned().collect() }
+            Members::Omitted {
+                servers_in_room: answer.index.servers.iter().cloned().collect(),
+                unverified: lacking.iter().map(|it| it.slot).filter(|it| !it.is_member()).collect(),
+            }
         } else {
             Members::Included
         };
@@ -184,9 +196,13 @@ impl Remote {
     }
 }
 
-fn held_among(view: &View, events: Vec<EventHash>) -> Result<Vec<EventHash>> {
-    let if_held = |hash| view.has(hash).map(|is_held| is_held.then_some(hash)).transpose();
-    Ok(events.into_iter().filter_map(if_held).collect::<Result<_, _>>()?)
+/// The events that are held, and the rest.
+fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<EventHash>, Vec<Listed>)> {
+    let (mut held, mut lacking) = (Vec::new(), Vec::new());
+    for event in events {
+        if view.has(event.hash)? { held.push(event.hash) } else { lacking.push(event) }
+    }
+    Ok((held, lacking))
 }
 
 async fn is_joined(room: &Room, user: &UserId) -> Result<bool> {

@@ -1,10 +1,10 @@
 //! Joining with partial state, and learning the states that will end it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{EventId, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu, State, Verified};
+use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
 use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
 
 use super::{
@@ -21,7 +21,11 @@ use crate::{Error, Need, Result, Resync, Unchecked};
 #[derive(Clone, Debug)]
 pub enum Members {
     Included,
-    Omitted { servers_in_room: Vec<OwnedServerName> },
+    Omitted {
+        servers_in_room: Vec<OwnedServerName>,
+        /// The events that it listed and that could not be verified in time fill these slots.
+        unverified: BTreeSet<Slot>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +41,7 @@ pub(super) struct PartialJoin {
     /// The edges that were placed by a guess and still await their state, with their origins.
     pub(super) guessed: BTreeMap<EventIndex, OwnedServerName>,
     pub(super) last_told: State,
+    unverified: BTreeSet<Slot>,
 }
 
 impl Engine {
@@ -73,6 +78,10 @@ impl Engine {
             confirmed: state,
             guessed: BTreeMap::new(),
             last_told: State::EMPTY,
+            unverified: match &members {
+                Members::Included => BTreeSet::new(),
+                Members::Omitted { unverified, .. } => unverified.clone(),
+            },
         });
         self.place(&join, Basis::firm(state), Arrival::Pushed)?;
         let listed = match members {
@@ -80,7 +89,7 @@ impl Engine {
                 self.tell(join.id(), state, &resident)?;
                 self.servers_in(state)?
             }
-            Members::Omitted { servers_in_room } => servers_in_room.into_iter().collect(),
+            Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
         self.replace_audience(listed.into_iter().chain([resident]).collect(), |_| outbox_start);
         self.review_from(self.progress.floor);
@@ -116,6 +125,7 @@ impl Engine {
         }
 
         self.resync = Some(Resync {
+            unverified: partial.unverified.iter().copied().collect(),
             join: join.id().to_owned(),
             join_parents: join.prev_events().to_vec(),
             resident,

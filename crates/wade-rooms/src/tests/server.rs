@@ -77,7 +77,7 @@ impl Server {
             .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
         self.hold(model, model[join].event.authorizers(model.oracle.version));
         let state = self.make_state(model, &state);
-        let members = Members::Omitted { servers_in_room: vec![] };
+        let members = Members::Omitted { servers_in_room: vec![], unverified: [].into() };
         self.engine
             .join(model[join].event.clone(), owned_server_name!("hub"), Vec::new(), state, members)
             .unwrap();

@@ -10,7 +10,9 @@ mod visibility;
 use std::{ops::Range, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, api::Direction};
-use wade_graph::{Event, EventHash, EventIndex, Graph, Node, NodeId, RoomState, RoomVersion};
+use wade_graph::{
+    Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
+};
 use wade_store::{
     StreamPosition,
     rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
@@ -60,6 +62,17 @@ impl View {
     /// The status when the view was taken. What is on disk may be ahead of it.
     pub fn status(&self) -> &Status {
         &self.status
+    }
+
+    /// What `state` has in `slot`. Beside the members, a partial state may lack what could not be
+    /// verified at the join.
+    pub fn lookup(&self, state: RoomState, slot: Slot) -> Result<Lookup> {
+        let is_unverified =
+            self.status.resync.as_ref().is_some_and(|r| r.unverified.contains(&slot));
+        Ok(match state.lookup(self, slot)? {
+            Lookup::Absent if state.is_partial() && is_unverified => Lookup::Unknown,
+            known => known,
+        })
     }
 
     /// How far the room had come at `position`. `None` if it was not here yet.

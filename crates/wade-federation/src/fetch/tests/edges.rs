@@ -19,7 +19,12 @@ impl Story {
     fn just_joined() -> Self {
         let mut story = Self::new(sources(&["resident", "via"], &["a", "b", "origin"]));
         let (join, resident) = (event("join"), server("resident"));
-        let resync = Resync { join, join_parents: vec![event("parent")], resident };
+        let resync = Resync {
+            join,
+            join_parents: vec![event("parent")],
+            resident,
+            unverified: imbl::OrdSet::new(),
+        };
         assert_eq!(story.step(Input::Resyncing(Some(resync))), []);
         story
     }

@@ -8,6 +8,7 @@ mod lies;
 mod resync;
 mod routes;
 mod transactions;
+mod unverified;
 mod upheavals;
 
 use ruma::{
