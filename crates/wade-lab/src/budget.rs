@@ -19,7 +19,7 @@ const DISK_PER_SERVER: f64 = 8.0 * MIB;
 const DISK_PER_STORED_EVENT: f64 = 2000.0;
 const BYTES_PER_EXPORTED_EVENT: f64 = 850.0;
 const HISTORY_PER_DELIVERY: f64 = 150.0;
-const MEMORY_PER_SERVER: f64 = 20.0 * MIB;
+const MEMORY_PER_SERVER: f64 = 50.0 * MIB;
 const SERVER_MEMORY_PER_STATE_EVENT: f64 = 1100.0;
 const LAB_MEMORY_PER_STATE_EVENT: f64 = 4000.0;
 /// The load lasts until the last resync has ended, which at full size may take ten minutes.

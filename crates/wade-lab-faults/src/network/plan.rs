@@ -66,9 +66,9 @@ pub struct Plan {
     pub machines: Vec<SocketAddr>,
 }
 
-/// A relay may have 20,000 open files, and a connection takes two. This leaves room for each pair
-/// of servers to hold more than one.
-const CONNECTIONS_PER_RELAY: usize = 6_000;
+/// A relay may have 20,000 open files, and a connection takes two. This leaves room for each caller
+/// to hold five to each peer, since a server that falls behind opens more.
+const CONNECTIONS_PER_RELAY: usize = 2_000;
 
 impl Plan {
     /// How many relay processes each machine needs if every server calls every other.

@@ -8,11 +8,15 @@ use std::{
     fs, io,
     net::{IpAddr, SocketAddr},
     path::PathBuf,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt,
+    future::{Either, select},
+};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -83,6 +87,10 @@ enum Door {
     Host(HostId),
     Trunk,
 }
+
+/// How long a callee may go on after its caller has hung up. A silent one never closes, and every
+/// attempt to reach it would otherwise cost two files for the rest of the run.
+const LINGER: Duration = Duration::from_secs(20);
 
 /// Stands for a caller that is no host, in a trunk's header.
 const NOBODY: u32 = u32::MAX;
@@ -160,15 +168,24 @@ impl Relay {
         .await?;
         let ((requests, to_caller), (answers, to_callee)) = (caller.split(), callee.split());
         let (there, back) = (Pipe::new(self, flow), Pipe::new(self, flow.reversed()));
-        let carried =
-            tokio::try_join!(there.run(requests, to_callee), back.run(answers, to_caller));
-        carried.map(drop).inspect_err(|_| drop(callee.set_zero_linger()))
+        let carried = {
+            let there = pin!(there.run(requests, to_callee));
+            let back = pin!(back.run(answers, to_caller));
+            match select(there, back).await {
+                Either::Left((Ok(()), back)) => {
+                    timeout(LINGER, back).await.unwrap_or_else(|over| Err(over.into()))
+                }
+                Either::Right((Ok(()), there)) => there.await,
+                Either::Left((failed, _)) | Either::Right((failed, _)) => failed,
+            }
+        };
+        carried.inspect_err(|_| drop(callee.set_zero_linger()))
     }
 
     /// Spends the round trip of TCP's handshake, once both directions are open.
     async fn shake_hands(&self, caller: &TcpStream, flow: Flow) -> io::Result<()> {
         for flow in [flow, flow.reversed()] {
-            let mut healed = std::pin::pin!(self.until_healed(flow));
+            let mut healed = pin!(self.until_healed(flow));
             while timeout(Duration::from_secs(1), &mut healed).await.is_err() {
                 // Callers that gave up would otherwise pile up for as long as the partition lasts.
                 if let Some(ready) = caller.ready(Interest::READABLE).now_or_never()

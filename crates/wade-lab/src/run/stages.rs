@@ -59,6 +59,7 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
     let task = lab.progress.task("Load", None);
     loop {
         sleep(TICK).await;
+        lab.network.check()?;
         let ours = Notes {
             now: lab.recorder.now(),
             events: lab.ledger.made_count(),
