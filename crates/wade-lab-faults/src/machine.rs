@@ -13,7 +13,7 @@ use std::{
 };
 
 use rustix::{
-    process::{Resource, Rlimit, getrlimit, setrlimit},
+    process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process_group, setrlimit},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 use tempfile::TempDir;
@@ -68,6 +68,12 @@ impl Machine {
     pub fn spawn(&self, command: &mut Command) -> io::Result<Process> {
         let group = self.0.watchdog.id().cast_signed();
         Ok(Process::new(command.process_group(group).spawn()?, self.clone()))
+    }
+
+    /// Kills all its processes at once. Dropping them one by one waits for each in turn, which takes
+    /// most of a minute when hundreds of others are still busy.
+    pub fn kill_all(&self) -> io::Result<()> {
+        Ok(kill_process_group(Pid::from_child(&self.0.watchdog), Signal::KILL)?)
     }
 
     /// Starts a process that may run only on `cores`, from its first instruction.

@@ -19,7 +19,7 @@ use anyhow::Result;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use wade_lab_check::history::{Phase, Recorder, Stage, Time};
-use wade_lab_faults::{HostId, Network};
+use wade_lab_faults::{HostId, Machine, Network};
 use wade_lab_room::StandIns;
 
 pub(crate) use self::setup::{Setup, set_up};
@@ -31,7 +31,9 @@ pub(crate) struct Lab {
     pub(crate) plan: Plan,
     pub(crate) nodes: BTreeMap<HostId, Arc<Node>>,
     pub(crate) stand_ins: StandIns,
+    /// Its number in the roster.
     machine: usize,
+    processes: Machine,
     build: String,
     network: Network,
     peer: Peer,
@@ -72,6 +74,13 @@ pub(crate) async fn rehearse(lab: &Arc<Lab>, machines: &mut Machines) -> Result<
     stages::settle(lab, machines, senders).await?;
     lab.observers.dismiss_all();
     Ok(lab.recorder.finish()?)
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        // If this fails, each process still ends as it is dropped.
+        let _ = self.processes.kill_all();
+    }
 }
 
 impl Lab {

@@ -109,6 +109,7 @@ pub(crate) async fn set_up(
         arrivals: Default::default(),
         load_over: Default::default(),
         machine: here,
+        processes: machine,
         plan,
         nodes,
         stand_ins,
