@@ -16,7 +16,7 @@ use std::{
 
 use self::{history::History, judge::Case, oracle::Oracle, report::Measurements};
 pub use self::{
-    judge::{Findings, Promise, Tally, Violation},
+    judge::{Findings, Fork, Overturned, Promise, Tally, Violation},
     oracle::Confirmation,
     report::{Cost, Outcome, Report, Spread},
 };

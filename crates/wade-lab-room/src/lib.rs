@@ -25,5 +25,7 @@ pub use self::{
     room::{Form, Room, StateEntry},
     server::{Fate, Server},
     spec::{RoomSpec, SpecError},
-    standins::{Layout, Misbehaviour, Mischief, Scope, StandIns, StartError, Tally, Traffic},
+    standins::{
+        Conspiracy, Layout, Misbehaviour, Mischief, Scope, StandIns, StartError, Tally, Traffic,
+    },
 };

@@ -16,6 +16,8 @@ pub struct Server {
     pub members: Vec<OwnedUserId>,
     /// Those of its members who may ban and set state: the founder first, if this is their server.
     pub moderators: Vec<OwnedUserId>,
+    /// Those of its moderators who may also change the power levels.
+    pub admins: Vec<OwnedUserId>,
 }
 
 /// What meets a peer that connects to a server.

@@ -69,6 +69,11 @@ impl RoomSpec {
     /// state events and 300 messages a second. Its history is kept short and nobody has died.
     pub fn riverbend(seed: u64, servers: Vec<OwnedServerName>) -> Self {
         let count = servers.len();
+        Self::riverbend_at_scale(seed, servers, count)
+    }
+
+    /// As big and as busy as the Riverbend room of `count` servers, whatever the number it is on.
+    pub fn riverbend_at_scale(seed: u64, servers: Vec<OwnedServerName>, count: usize) -> Self {
         let scaled = |full_size: usize| (full_size * count + 1200) / 2400;
         let recent_messages = scaled(3000).max(100);
         Self {

@@ -5,6 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use ruma::RoomVersionId;
 use serde::Deserialize;
+use wade_lab_check::history::Aims;
 use wade_lab_faults::{Limits, Link};
 use wade_lab_room::Traffic;
 
@@ -29,6 +30,8 @@ pub(crate) struct Scenario {
     pub(crate) joins: Vec<Wave>,
     #[serde(default)]
     pub(crate) faults: Vec<Faults>,
+    #[serde(default)]
+    pub(crate) aims: Aims,
 }
 
 /// The Riverbend room, scaled to a number of servers.
@@ -36,6 +39,8 @@ pub(crate) struct Scenario {
 #[serde(deny_unknown_fields)]
 pub(crate) struct RoomShape {
     pub(crate) servers: usize,
+    /// Gives it the members and state that go with this many servers instead.
+    pub(crate) scale: Option<usize>,
     pub(crate) version: Option<RoomVersionId>,
     #[serde(default)]
     pub(crate) graveyard: bool,
@@ -65,6 +70,8 @@ pub(crate) struct Servers {
 pub(crate) enum Size {
     /// The design's small server, on its link.
     Small,
+    /// Its cores and memory, on a perfect link.
+    TwoCores,
     Unlimited,
 }
 
@@ -76,6 +83,9 @@ pub(crate) struct Load {
     pub(crate) founder_churn: f64,
     pub(crate) stand_in_messages: f64,
     pub(crate) stand_in_churn: f64,
+    /// These two come at an even rate, from each joiner that is in and from each real server.
+    pub(crate) joiner_messages: f64,
+    pub(crate) side_room_messages: f64,
 }
 
 /// Cold servers that join together: one alone, or a storm.
@@ -120,6 +130,9 @@ pub(crate) struct Faults {
     pub(crate) within: Duration,
     #[serde(with = "humantime_serde")]
     pub(crate) lasting: Duration,
+    /// Events a second, for the kinds that make events.
+    #[serde(default)]
+    pub(crate) per_s: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -145,6 +158,8 @@ pub(crate) enum Kind {
     OmitServers,
     StaleState,
     BadSignatures,
+    Forgery,
+    Fork,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -163,7 +178,7 @@ pub(crate) enum Victims {
 impl Size {
     pub(crate) fn limits(self) -> Limits {
         match self {
-            Self::Small => Limits::SMALL,
+            Self::Small | Self::TwoCores => Limits::SMALL,
             Self::Unlimited => Limits::default(),
         }
     }
@@ -171,7 +186,7 @@ impl Size {
     pub(crate) fn link(self) -> Link {
         match self {
             Self::Small => Link::SMALL,
-            Self::Unlimited => Link::PERFECT,
+            Self::TwoCores | Self::Unlimited => Link::PERFECT,
         }
     }
 }
@@ -215,7 +230,10 @@ impl Scenario {
         ensure!(room.servers >= 2, "a room needs at least two servers");
         let founders = [load.founder_messages, load.founder_churn];
         let stand_ins = [load.stand_in_messages, load.stand_in_churn];
-        let mut rates = founders.into_iter().chain(stand_ins);
+        let mut rates = founders
+            .into_iter()
+            .chain(stand_ins)
+            .chain([load.joiner_messages, load.side_room_messages]);
         ensure!(rates.all(|rate| (0.0..=1e6).contains(&rate)), "a rate is out of range");
         ensure!(
             joins.iter().all(|wave| wave.joiners > 0 && wave.clumps != Some(0)),

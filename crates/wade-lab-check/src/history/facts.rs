@@ -20,6 +20,21 @@ pub struct Run {
     pub conditions: Vec<String>,
     /// What the link model leaves out, a sentence each.
     pub left_out: Vec<String>,
+    #[serde(default)]
+    pub aims: Aims,
+}
+
+/// What a run sets out to put the servers through. It is inconclusive if its history shows less.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Aims {
+    /// The verdicts that full state overturns on each joiner.
+    pub overturned: usize,
+    /// The events on each branch of a fork, and the pieces of state that both branches change.
+    pub fork_depth: usize,
+    pub fork_conflicts: usize,
+    /// Users on every real server send and read at once throughout, here and in a side room.
+    pub carry_on: bool,
 }
 
 /// A machine that took part.

@@ -56,5 +56,5 @@ macro_rules! records {
 
 records!(
     Run, Machine, Server, Room, KnownState, Client, Phase, Fault, Usage, Upload, StoredSet, Pdu,
-    Sent, Join, Synced, Probe, Publish, Push, Delivery, Audit
+    Sent, Join, Synced, Probe, Publish, Push, Delivery, Audit, SideSent, SideShown
 );

@@ -47,6 +47,22 @@ pub struct Sent {
     pub outcome: Result<Id, Failure>,
 }
 
+/// A message in the side room, which every real server is in and which no fault is aimed at.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SideSent {
+    pub server: String,
+    pub due: Time,
+    pub outcome: Result<Id, Failure>,
+}
+
+/// The side room's timeline in one answer to `/sync`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SideShown {
+    pub server: String,
+    pub at: Time,
+    pub events: Vec<Id>,
+}
+
 /// One attempt at `POST /join`, by a server that is not in the room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {

@@ -32,6 +32,8 @@ pub(crate) struct History {
     pub published: Vec<Publish>,
     pub pushes: Vec<Push>,
     pub audits: Vec<Audit>,
+    pub side_sent: Vec<SideSent>,
+    pub side_shown: Vec<SideShown>,
     sets: HashMap<Id, StoredSet>,
 }
 
@@ -59,6 +61,8 @@ impl History {
                 Record::Publish(publish) => history.published.push(publish),
                 Record::Push(push) => history.pushes.push(push),
                 Record::Audit(audit) => history.audits.push(audit),
+                Record::SideSent(send) => history.side_sent.push(send),
+                Record::SideShown(sync) => history.side_shown.push(sync),
                 Record::Synced(_) | Record::Delivery(_) => {
                     return Err(Error::Malformed("a line is not as the recorder writes it".into()));
                 }

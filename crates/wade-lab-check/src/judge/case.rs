@@ -6,6 +6,7 @@ use std::{
 };
 
 use roaring::RoaringBitmap;
+use ruma::events::room::member::MembershipState;
 
 use super::outages::Outages;
 use crate::{
@@ -74,6 +75,8 @@ pub(crate) struct Case<'h> {
     pub made: Vec<Made<'h>>,
     pub stays: BTreeMap<&'h str, Vec<Stay<'h>>>,
     pub holdings: BTreeMap<&'h str, Holdings<'h>>,
+    /// The unauthorized bans, by the user whom they name.
+    pub false_bans: HashMap<&'h str, Vec<Ix>>,
     pub first_state: State,
     /// The state of a server that holds every event.
     pub last_state: State,
@@ -96,6 +99,7 @@ impl<'h> Case<'h> {
             made: made(history, oracle),
             stays: stays(history, oracle, &outages),
             holdings: holdings(history, oracle)?,
+            false_bans: false_bans(oracle),
             first_state: oracle.current_state(first_heads())?,
             last_state: oracle.current_state(first_heads().chain(oracle.graph.live()))?,
             start: history.start_of(Stage::Load).unwrap_or_default(),
@@ -168,6 +172,17 @@ fn made<'h>(history: &'h History, oracle: &Oracle) -> Vec<Made<'h>> {
     made.iter_mut().for_each(|made| made.receipts.sort_by_key(|&(_, _, done)| done));
     made.sort_by_key(|made| (made.due, made.id));
     made
+}
+
+fn false_bans(oracle: &Oracle) -> HashMap<&str, Vec<Ix>> {
+    let mut bans: HashMap<_, Vec<_>> = HashMap::new();
+    for ix in oracle.graph.live().filter(|&ix| oracle.is_rejected(ix)) {
+        let event = &oracle.graph[ix].event;
+        if let (Some(user), Some(MembershipState::Ban)) = (event.member(), &event.membership) {
+            bans.entry(user).or_default().push(ix);
+        }
+    }
+    bans
 }
 
 fn stays<'h>(

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::history::{Failure, Join, Members, Sent, ServerKind, Time};
 
-const AT_ONCE: Duration = Duration::from_secs(3);
+pub(super) const AT_ONCE: Duration = Duration::from_secs(3);
 const FULL_STATE: Duration = Duration::from_secs(600);
 
 /// One user's way into the room, over however many attempts. `None` is what never happened.

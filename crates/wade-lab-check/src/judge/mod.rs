@@ -10,16 +10,22 @@ mod order;
 mod outages;
 mod partial;
 mod saved;
+mod service;
 mod sightings;
 mod streams;
+mod upsets;
 mod view;
 
-pub use self::findings::{Findings, Promise, Tally, Violation};
 pub(crate) use self::{
     case::{Case, Made},
     findings::some_of,
     join::Arrival,
+    service::Service,
     sightings::Sightings,
+};
+pub use self::{
+    findings::{Findings, Promise, Tally, Violation},
+    upsets::{Fork, Overturned},
 };
 use crate::Error;
 
@@ -28,6 +34,9 @@ pub(crate) struct Judgement<'h> {
     pub findings: Findings,
     pub sightings: Sightings,
     pub arrivals: Vec<Arrival<'h>>,
+    pub service: Service,
+    pub overturned: Option<Overturned>,
+    pub fork: Option<Fork>,
 }
 
 pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
@@ -40,6 +49,9 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     partial::judge(case, &streams, &mut findings)?;
     converge::judge(case, &streams, &mut findings)?;
     order::judge_descent(case, &mut findings);
+    let service = service::judge(case, &sightings, &mut findings);
+    let overturned = upsets::overturned(case, &streams, &sightings, &mut findings);
+    let fork = upsets::fork(case, &streams, &sightings, &mut findings);
     findings.violations.sort_by_key(|violation| violation.promise);
-    Ok(Judgement { findings, sightings, arrivals })
+    Ok(Judgement { findings, sightings, arrivals, service, overturned, fork })
 }

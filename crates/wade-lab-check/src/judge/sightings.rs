@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::case::Case;
 use crate::{
     history::Time,
     oracle::{Ix, Oracle},
@@ -46,6 +47,17 @@ impl Sightings {
         let events = self.0.get(server).map_or(&[][..], |seen| &seen.events);
         let from = events.partition_point(|&(ix, _)| ix < event);
         events[from..].iter().take_while(move |&&(ix, _)| ix == event).map(|&(_, at)| at)
+    }
+
+    /// Whether a server's timelines left out an event after they had shown a false ban of its
+    /// sender. Such an event turns valid too late for them, which the `order` promise allows.
+    pub(crate) fn is_framed(&self, case: &Case, server: &str, event: Ix) -> bool {
+        let oracle = case.oracle;
+        let bans = case.false_bans.get(oracle.graph[event].event.pdu.sender.as_str());
+        let obeyed = |&ban: &Ix| {
+            oracle.place(ban) < oracle.place(event) && self.first(server, ban).is_some()
+        };
+        bans.is_some_and(|bans| bans.iter().any(obeyed)) && self.first(server, event).is_none()
     }
 
     /// When a server's clients saw an event or, failing that, a limited sync went past it. A server

@@ -55,7 +55,7 @@ impl Stream<'_> {
                 self.flags.restart();
             }
             Some(update) => {
-                self.view.apply(case.history, case.oracle, update)?;
+                self.view.apply(case.history, case.oracle, sync.at, update)?;
                 self.flags.take(case, self.client, sync.at, update, &self.view, findings);
                 converge::judge_update(
                     case,

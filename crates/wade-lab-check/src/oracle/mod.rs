@@ -211,6 +211,17 @@ impl Oracle {
         false
     }
 
+    /// An event of the run, and those that it descends from.
+    pub(crate) fn live_ancestry(&self, event: Ix) -> HashSet<Ix> {
+        let (mut ancestry, mut stack) = (HashSet::new(), vec![event]);
+        while let Some(ix) = stack.pop() {
+            if self.graph.is_live(ix) && ancestry.insert(ix) {
+                stack.extend(&self.graph[ix].parents);
+            }
+        }
+        ancestry
+    }
+
     /// Repeats the merges that matter on whole states, and fails if any comes out differently.
     pub(crate) fn confirm(&self, seed: u64) -> Result<Confirmation, Error> {
         self.resolver.lock().confirm(&self.graph, seed)

@@ -29,6 +29,9 @@ pub(super) fn journeys(case: &Case, sightings: &Sightings) -> Vec<Journey> {
 fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Journey> {
     let real = case.stays.keys().filter_map(|&server| {
         let stay = case.stay_at(server, made.due).filter(|stay| stay.from <= made.due)?;
+        if sightings.is_framed(case, server, ix) {
+            return None;
+        }
         let hidden = || case.holdings.get(server).is_none_or(|it| it.hides(ix));
         let shown = sightings.passed(case.oracle, server, ix, made.due);
         let shown =

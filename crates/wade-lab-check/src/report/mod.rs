@@ -17,7 +17,7 @@ pub use self::{cost::Cost, spread::Spread};
 use self::{latency::Journey, spread::Samples};
 use crate::{
     history::{ServerKind, Stage, Time},
-    judge::{Arrival, Case, Findings, Judgement, Promise},
+    judge::{Arrival, Case, Findings, Fork, Judgement, Overturned, Promise, Service},
     oracle::{Confirmation, Ix},
 };
 
@@ -70,6 +70,12 @@ pub struct Report {
     pub sends_failed: usize,
     pub visible_ms: Option<Spread>,
     pub stall_ms: Option<f64>,
+    /// The longest from when an event was due until its own server's sync showed it.
+    pub echo_ms: Option<f64>,
+    /// The same for a message in the side room, and every server connected to its own.
+    pub side_room_ms: Option<f64>,
+    pub overturned: Option<Overturned>,
+    pub fork: Option<Fork>,
     pub cpu_us_per_delivery: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
@@ -90,6 +96,9 @@ pub(crate) struct Measurements<'h> {
     sends_failed: usize,
     visible: Samples,
     failover: Samples,
+    service: Service,
+    overturned: Option<Overturned>,
+    fork: Option<Fork>,
 }
 
 impl<'h> Measurements<'h> {
@@ -109,6 +118,9 @@ impl<'h> Measurements<'h> {
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
             visible: journeys.iter().map(|journey| journey.visible).collect(),
             failover: latency::failovers(case).collect(),
+            service: judgement.service,
+            overturned: judgement.overturned,
+            fork: judgement.fork,
             arrivals,
             journeys,
         }
@@ -127,6 +139,7 @@ impl Report {
         let servers = cost::costs(case);
         let worst =
             |figure: fn(&Cost) -> Option<f64>| servers.iter().filter_map(figure).reduce(f64::max);
+        let in_ms = |time: Duration| time.div_duration_f64(MILLISECOND);
         let stall = measured.journeys.iter().map(|journey| journey.stall).max();
         Self {
             scenario: history.run.scenario.clone(),
@@ -151,7 +164,11 @@ impl Report {
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
             visible_ms: measured.visible.spread(MILLISECOND),
-            stall_ms: stall.map(|stall| stall.div_duration_f64(MILLISECOND)),
+            stall_ms: stall.map(in_ms),
+            echo_ms: measured.service.echo.map(in_ms),
+            side_room_ms: measured.service.side_room.map(in_ms),
+            overturned: measured.overturned,
+            fork: measured.fork,
             cpu_us_per_delivery: cpu_us_per_delivery(case, &servers),
             peak_rss_mib: worst(|cost| Some(cost.peak_rss_mib)),
             peak_uplink_mbit: worst(|cost| cost.peak_uplink_mbit),
@@ -178,14 +195,31 @@ impl Report {
             Some((name, format!("{} {unit}", units::number(value?)), note.to_owned()))
         };
         let failed = format!("{} sends failed", units::count(self.sends_failed as u64));
-        let stall = self.stall_ms.map(|ms| units::duration(MILLISECOND.mul_f64(ms)));
+        let time = |name, ms: Option<f64>, note: &str| {
+            Some((name, units::duration(MILLISECOND.mul_f64(ms?)), note.to_owned()))
+        };
+        let count = |count: usize| units::count(count as u64);
+        let overturned = self.overturned.map(|it| {
+            let note =
+                format!("{} withdrawn, {} reinstated", count(it.withdrawn), count(it.reinstated));
+            ("Overturned", count(it.total()), note)
+        });
+        let fork = self.fork.map(|it| {
+            ("Fork", count(it.depth), format!("deep, with {} conflicts", count(it.conflicts)))
+        });
         let headlines = [
             spread("Time to speak", self.speak_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),
             spread("Failover", self.failover_s, SECOND),
-            stall.map(|stall| ("Longest stall", stall, "of a deliverable message".into())),
+            time("Longest stall", self.stall_ms, "of a deliverable message"),
+            time("Longest echo", self.echo_ms, "of a server's own event"),
+            time("Side room", self.side_room_ms, "its slowest message"),
+            overturned,
+            fork,
+            time("Right state", self.fork.map(|it| it.healed_ms), "after the partition healed"),
+            time("Resolved", self.fork.map(|it| it.resolved_ms), "after the fork's last event"),
             figure("Messages", self.messages_per_s, "/s", &failed),
             figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),

@@ -20,6 +20,7 @@ pub(super) fn servers(
             retired_key: None,
             members: Vec::new(),
             moderators: Vec::new(),
+            admins: Vec::new(),
         })
         .collect();
 

@@ -106,6 +106,9 @@ impl<'a> Chronicle<'a> {
         for Person { id, server } in self.staff.moderators().iter().map(|&who| &self.people[who]) {
             servers[server.0].moderators.push(id.clone());
         }
+        for Person { id, server } in self.staff.admins().iter().map(|&who| &self.people[who]) {
+            servers[server.0].admins.push(id.clone());
+        }
         self.graph
     }
 

@@ -1,6 +1,9 @@
 //! Turning a draft into an event, the way its sender's server would.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use rand::Rng;
 use ruma::{RoomId, events::StateEventType};
@@ -64,6 +67,17 @@ impl Graph {
             event_type: draft.event_type,
         };
         Proposal { pdu, parents, auth_events, key, membership, server }
+    }
+
+    /// Has a proposal cite `pretence` in place of those pieces of the true state. That must make it
+    /// unauthorized, for it will change no state here, whatever it says.
+    pub(crate) fn falsify(&self, proposal: &mut Proposal, pretence: &HashMap<StateKey, Index>) {
+        for (index, id) in proposal.auth_events.iter_mut().zip(&mut proposal.pdu.auth_events) {
+            if let Some(&pretended) = self[*index].key.as_ref().and_then(|key| pretence.get(key)) {
+                (*index, *id) = (pretended, self[pretended].node.id);
+            }
+        }
+        (proposal.key, proposal.membership) = (None, None);
     }
 
     /// Makes the proposal part of the graph. It is for the caller to [`keep`](Self::keep) it.

@@ -5,6 +5,7 @@
 
 mod api;
 mod audience;
+mod conspiracy;
 mod intake;
 mod keyring;
 mod layout;
@@ -25,16 +26,25 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use ruma::{OwnedEventId, OwnedServerName, ServerName};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use ruma::{OwnedEventId, OwnedServerName, ServerName, UserId};
 use tokio::{net::TcpListener, sync::watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wade_lab_check::history::Recorder;
 
 use self::{
-    api::Api, intake::Intake, keyring::Keyring, listener::Doors, misbehaviour::Conduct,
-    outbox::Outbox, replica::Replica, tally::Counter, traffic::Crowd,
+    api::Api,
+    intake::Intake,
+    keyring::Keyring,
+    listener::Doors,
+    misbehaviour::Conduct,
+    outbox::Outbox,
+    replica::Replica,
+    tally::Counter,
+    traffic::{Crowd, Stage},
 };
 pub use self::{
+    conspiracy::Conspiracy,
     layout::Layout,
     misbehaviour::{Misbehaviour, Mischief, Scope},
     tally::Tally,
@@ -49,9 +59,8 @@ use crate::{
 /// They record every `Pdu`, `Publish`, `Push` and `Delivery` in the run's history.
 pub struct StandIns {
     living: HashMap<OwnedServerName, Arc<StandIn>>,
-    replica: Arc<RwLock<Replica>>,
-    outbox: Arc<Outbox>,
-    counter: Counter,
+    stage: Stage,
+    seed: u64,
     traffic: watch::Sender<Traffic>,
     _silent: Vec<TcpListener>,
     _stop: DropGuard,
@@ -144,16 +153,11 @@ impl StandIns {
         }
 
         let (traffic, orders) = watch::channel(Traffic::SILENCE);
+        let stage = Stage { replica, outbox, recorder, counter };
         if let Some(crowd) = Crowd::new(room, layout, shard, living.values()) {
-            let stage = traffic::Stage {
-                replica: replica.clone(),
-                outbox: outbox.clone(),
-                recorder,
-                counter: counter.clone(),
-            };
-            tasks.spawn(stage.play(crowd, orders));
+            tasks.spawn(stage.clone().play(crowd, orders));
         }
-        Ok(Self { living, replica, outbox, counter, traffic, _silent: silent, _stop: stop })
+        Ok(Self { living, stage, seed: room.spec().seed, traffic, _silent: silent, _stop: stop })
     }
 
     /// Changes the traffic from now on. Give every shard the same: each takes its own part of it.
@@ -167,19 +171,29 @@ impl StandIns {
         Some(self.living.get(server)?.conduct.begin(how))
     }
 
+    /// Has an admin leave the room, so that their server can go on to forge events in their name.
+    /// `None` if that server is not a living one of this shard, or the admin has lost their power.
+    pub fn conspire(&self, admin: &UserId) -> Option<Conspiracy> {
+        let home = self.living.get(admin.server_name())?.clone();
+        let rng = Xoshiro256PlusPlus::seed_from_u64(!self.seed);
+        Conspiracy::hatch(self.stage.clone(), home, admin, rng)
+    }
+
     pub fn tally(&self) -> Tally {
-        let waiting = self.replica.read().waiting();
-        Tally { backlog: self.outbox.backlog(), waiting, ..self.counter.read() }
+        let Stage { replica, outbox, counter, .. } = &self.stage;
+        let waiting = replica.read().waiting();
+        Tally { backlog: outbox.backlog(), waiting, ..counter.read() }
     }
 
     /// The events that this shard holds and nothing cites yet.
     pub fn heads(&self) -> Vec<OwnedEventId> {
-        self.replica.read().graph.frontier.heads().iter().map(|head| head.id.into()).collect()
+        let replica = self.stage.replica.read();
+        replica.graph.frontier.heads().iter().map(|head| head.id.into()).collect()
     }
 
     /// The state after all the heads, sorted. See [`Tally::contested`] for when to trust it.
     pub fn state(&self) -> Vec<StateEntry> {
-        StateEntry::all_in(&self.replica.read().graph)
+        StateEntry::all_in(&self.stage.replica.read().graph)
     }
 }
 

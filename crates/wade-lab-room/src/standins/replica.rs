@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use rand::Rng;
 use ruma::{
-    RoomVersionId, UserId,
+    CanonicalJsonObject, RoomVersionId, UserId,
     events::StateEventType,
     state_res::{self, Event as _},
 };
@@ -104,6 +104,27 @@ impl Replica {
 
         let (event, mut unsigned) = self.graph.commit(proposal, now);
         Ok(self.keep(event, unsigned.sign(&by.caller.key)))
+    }
+
+    /// Makes an unauthorized event. The other stand-ins go on to cite it, as servers with partial
+    /// state would, so that nobody gets past it without judging it.
+    pub(super) fn forge(
+        &mut self,
+        draft: Draft,
+        pretence: &HashMap<StateKey, Index>,
+        by: &StandIn,
+        rng: &mut impl Rng,
+    ) -> Index {
+        let now = now();
+        let mut proposal = self.graph.propose(draft, by.rank, now, rng);
+        self.graph.falsify(&mut proposal, pretence);
+        let (event, mut unsigned) = self.graph.commit(proposal, now);
+        self.keep(event, unsigned.sign(&by.caller.key))
+    }
+
+    /// The content of the newest version of a piece of state.
+    pub(super) fn content(&self, key: &StateKey) -> Option<CanonicalJsonObject> {
+        serde_json::from_str(self.read(self.graph.newest(key)?).content().get()).ok()
     }
 
     /// Takes in a validly signed event that reached the stand-in of rank `at`.

@@ -1,6 +1,6 @@
 //! What the stand-ins' users do, on a schedule that no slow server can hold up.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 use rand::{
@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Fate, Room,
     draft::{self, Draft},
+    graph::{Index, StateKey},
     server::Rank,
 };
 
@@ -126,6 +127,7 @@ impl Crowd {
 }
 
 /// Where the crowd's events go.
+#[derive(Clone)]
 pub(super) struct Stage {
     pub(super) replica: Arc<RwLock<Replica>>,
     pub(super) outbox: Arc<Outbox>,
@@ -155,21 +157,34 @@ impl Stage {
         }
     }
 
-    fn publish(
+    pub(super) fn publish(
         &self,
         draft: Draft,
         home: &Arc<StandIn>,
         due: Instant,
         rng: &mut Xoshiro256PlusPlus,
-    ) {
-        let mut replica = self.replica.write();
-        let index = match replica.publish(draft, home, rng) {
-            Ok(index) => index,
-            Err(why) => return self.counter.complain(|tally| &mut tally.forbidden, why),
-        };
-        let (event, audience) = replica.outgoing(index);
-        drop(replica);
+    ) -> Option<Index> {
+        let made = self.replica.write().publish(draft, home, rng);
+        let index = made.map_err(|why| self.counter.complain(|it| &mut it.forbidden, why)).ok()?;
+        self.send_out(index, home, due);
+        Some(index)
+    }
 
+    pub(super) fn forge(
+        &self,
+        draft: Draft,
+        pretence: &HashMap<StateKey, Index>,
+        home: &Arc<StandIn>,
+        due: Instant,
+        rng: &mut Xoshiro256PlusPlus,
+    ) -> Index {
+        let index = self.replica.write().forge(draft, pretence, home, rng);
+        self.send_out(index, home, due);
+        index
+    }
+
+    fn send_out(&self, index: Index, home: &Arc<StandIn>, due: Instant) {
+        let (event, audience) = self.replica.read().outgoing(index);
         let Outgoing { id, pdu } = &event;
         self.recorder.pdu(short(*id), serde_json::from_slice(pdu).expect("held events parse"));
         let (server, due) =

@@ -107,6 +107,23 @@ impl User {
         Ok(Self { id: user_id, room: room.to_owned(), token: access_token, http: http.clone() })
     }
 
+    /// Makes a room that anyone may join, and returns its ID.
+    pub(crate) async fn create_room(&self) -> Result<String, Failure> {
+        #[derive(Deserialize)]
+        struct Created {
+            room_id: String,
+        }
+
+        let body = json!({ "preset": "public_chat" });
+        let response = self.request(Method::POST, "/v3/createRoom", Some(&body)).await?;
+        Ok(response.json::<Created>()?.room_id)
+    }
+
+    /// Makes another room the one that this user acts in.
+    pub(crate) fn turn_to(&mut self, room: &str) {
+        room.clone_into(&mut self.room);
+    }
+
     pub(crate) async fn join(&self, via: &[String]) -> Result<(), Failure> {
         let via: Vec<_> = via.iter().map(|server| format!("via={}", escape(server))).collect();
         let path = format!("/v3/join/{}?{}", escape(&self.room), via.join("&"));

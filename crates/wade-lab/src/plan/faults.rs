@@ -24,7 +24,20 @@ pub(crate) struct PlannedFault {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Blow {
     Server(HostId, Mishap),
-    Partition { cut: Cut, side: Vec<HostId>, others: Vec<HostId> },
+    Partition {
+        cut: Cut,
+        side: Vec<HostId>,
+        others: Vec<HostId>,
+    },
+    /// A partition, during which both sides change the same state.
+    Fork {
+        side: Vec<HostId>,
+        others: Vec<HostId>,
+        per_s: u32,
+    },
+    Forgery {
+        per_s: u32,
+    },
     SlowLink(HostId),
     Misbehave(Vec<HostId>, Misbehaviour),
 }
@@ -63,7 +76,7 @@ pub(super) fn draw(
 }
 
 fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Result<Vec<Blow>> {
-    let Faults { kind, on, servers, .. } = *faults;
+    let Faults { kind, on, servers, per_s, .. } = *faults;
     let role = match on {
         Victims::Founders => Role::Founder,
         Victims::Residents => Role::Resident,
@@ -109,6 +122,11 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
         }),
         Kind::SlowLink => Ok(victims.iter().copied().map(Blow::SlowLink).collect()),
         Kind::Partition => partition(Cut::BothWays, others),
+        Kind::Fork => Ok(vec![Blow::Fork { side: victims, others, per_s }]),
+        Kind::Forgery => {
+            ensure!(!role.is_real(), "only stand-ins forge events");
+            Ok(vec![Blow::Forgery { per_s }])
+        }
         Kind::OneWayPartition => partition(Cut::OneWay, others),
         Kind::Firewall => partition(Cut::Calls, others),
         Kind::NonTransitivePartition => {

@@ -19,7 +19,7 @@ pub(crate) use self::{
     cast::{Block, Cast, Part, Role},
     faults::{Blow, Mishap, PlannedFault},
     joins::PlannedJoin,
-    traffic::{Act, DRIFTER, accounts, founder_traffic},
+    traffic::{Act, DRIFTER, accounts, founder_traffic, silent_members},
 };
 use crate::scenario::Scenario;
 
@@ -52,7 +52,8 @@ impl Plan {
 
 pub(crate) fn room_spec(scenario: &Scenario, cast: &Cast) -> RoomSpec {
     let names = cast.all().filter(|part| part.role != Role::Joiner).map(|part| part.name.clone());
-    let mut spec = RoomSpec::riverbend(scenario.seed, names.collect());
+    let scale = scenario.room.scale.unwrap_or(scenario.room.servers);
+    let mut spec = RoomSpec::riverbend_at_scale(scenario.seed, names.collect(), scale);
     if scenario.room.graveyard {
         spec = spec.graveyard();
     }

@@ -72,6 +72,11 @@ fn ban(founders: &[Server], rank: usize, rng: &mut impl Rng) -> Option<(usize, A
     (!home.moderators.contains(&victim)).then_some((rank, ban))
 }
 
+/// The members who neither speak nor moderate, if the server is a founder.
+pub(crate) fn silent_members(server: &Server) -> impl Iterator<Item = &OwnedUserId> {
+    server.members.iter().skip(SPEAKERS).filter(|member| !server.moderators.contains(member))
+}
+
 fn speakers(server: &Server) -> &[OwnedUserId] {
     &server.members[..server.members.len().min(SPEAKERS)]
 }

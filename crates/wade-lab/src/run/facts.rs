@@ -78,6 +78,7 @@ pub(super) async fn record_run(
     let scenario = &lab.plan.scenario;
     let size = match scenario.servers.size {
         Size::Small => "Each real server has 2 cores, 1 GiB and 100 Mbit/s, 80 ms from its peers.",
+        Size::TwoCores => "Each real server has 2 cores and 1 GiB, and no limit is put on links.",
         Size::Unlimited => "No limit is put on cores, memory or links.",
     };
     let fsync = scenario.servers.fsync.map(|time| {
@@ -92,6 +93,7 @@ pub(super) async fn record_run(
         seed: scenario.seed,
         build: lab.build.clone(),
         conditions: conditions.chain(remarks.concat()).collect(),
+        aims: scenario.aims,
         left_out: left_out.map(ToString::to_string).collect(),
     });
     Ok(())

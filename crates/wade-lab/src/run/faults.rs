@@ -9,7 +9,7 @@ use wade_lab_check::history::{Fault, FaultKind, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
-use super::{Lab, joiner};
+use super::{Lab, joiner, upsets};
 use crate::{
     node::{KEY_FILE, Node},
     plan::{Blow, Mishap, PlannedFault},
@@ -27,7 +27,9 @@ pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Vec<Option<Fault>> {
     // A server suffers one mishap at a time, and the next waits its turn.
     let turns: HashMap<_, _> = lab.nodes.keys().map(|&host| (host, Mutex::new(()))).collect();
     let strike = async |PlannedFault { at, lasting, blow }: &PlannedFault| {
-        lab.sleep_until(start + *at).await;
+        // What a forgery denies must be in the past before it begins.
+        let is_prepared = matches!(blow, Blow::Forgery { .. });
+        lab.sleep_until(if is_prepared { start } else { start + *at }).await;
         let fault = match blow {
             Blow::Server(host, mishap) => {
                 let _turn = turns.get(host)?.lock().await;
@@ -36,6 +38,11 @@ pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Vec<Option<Fault>> {
             Blow::Partition { cut, side, others } => {
                 partition(&lab, *cut, side, others, *lasting).await
             }
+            Blow::Fork { side, others, per_s } => {
+                let apart = partition(&lab, Cut::BothWays, side, others, *lasting);
+                tokio::join!(apart, upsets::dispute(&lab, [side, others], *per_s, *lasting)).0
+            }
+            Blow::Forgery { per_s } => upsets::forge(&lab, start + *at, *per_s, *lasting).await,
             Blow::SlowLink(host) => slow_link(&lab, *host, *lasting).await,
             Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, *lasting).await,
         };
@@ -54,12 +61,12 @@ pub(super) fn merge(one: Fault, other: Fault) -> Fault {
     }
 }
 
-fn begin(lab: &Lab, kind: FaultKind, hosts: &[HostId]) -> Fault {
+pub(super) fn begin(lab: &Lab, kind: FaultKind, hosts: &[HostId]) -> Fault {
     let servers = lab.plan.cast.names(hosts);
     Fault { kind, servers, from: lab.recorder.now(), until: None, evidence: None }
 }
 
-fn end(lab: &Lab, fault: Fault, count: u64, what: &str) -> Fault {
+pub(super) fn end(lab: &Lab, fault: Fault, count: u64, what: &str) -> Fault {
     Fault { until: Some(lab.recorder.now()), evidence: counted(count, what), ..fault }
 }
 

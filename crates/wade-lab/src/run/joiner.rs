@@ -54,6 +54,10 @@ impl Arrivals {
         self.0.lock().clone().into_iter().collect()
     }
 
+    pub(super) fn has_spoken(&self, joiner: HostId) -> bool {
+        self.0.lock().get(&joiner).is_some_and(|it| matches!(it.step, Step::Spoke | Step::Full))
+    }
+
     pub(super) fn expect(&self, join: &PlannedJoin) {
         let arrival = Arrival { wave: join.wave, step: Step::Cold, joined: None };
         self.0.lock().insert(join.joiner, arrival);

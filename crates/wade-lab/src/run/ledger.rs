@@ -65,6 +65,12 @@ impl Ledger {
         self.book.lock().made.push(Made { id, due, by: resident });
     }
 
+    /// No timeline need show these events.
+    pub(crate) fn stop_awaiting(&self, events: &[Id]) {
+        let events: HashSet<_> = events.iter().collect();
+        self.book.lock().made.retain(|made| !events.contains(&made.id));
+    }
+
     /// A real server showed these to a client.
     pub(crate) fn shown<'a>(&self, server: HostId, event_ids: impl IntoIterator<Item = &'a str>) {
         let mut book = self.book.lock();

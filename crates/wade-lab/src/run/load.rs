@@ -1,7 +1,8 @@
 //! Open-loop load: each act starts when it is due, however many are still unanswered.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -17,7 +18,7 @@ use super::{
 use crate::{
     client::{Draft, User},
     node::Node,
-    plan::{Act, DRIFTER, founder_traffic},
+    plan::{Act, DRIFTER, Role, founder_traffic},
 };
 
 /// Keeps the lab within its open files when servers stall. A request that waits for a place has
@@ -61,9 +62,41 @@ impl Sender {
     }
 }
 
-/// Plays this machine's share of the founders' traffic until the load is over, and then waits for
-/// the last answers.
+/// Plays this machine's share of the real servers' traffic until the load is over, and then waits
+/// for the last answers.
 pub(super) async fn play(lab: Arc<Lab>, start: Time) {
+    let joiners = lab.nodes.values().filter(|node| node.part.role == Role::Joiner);
+    tokio::join!(play_founders(&lab, start), join_all(joiners.map(|it| play_joiner(&lab, it))));
+}
+
+/// Starts an act `per_s` times a second until the load is over, and waits for the last to end.
+pub(super) async fn beats<A>(lab: &Lab, per_s: f64, act: impl Fn(Time) -> A)
+where
+    A: Future<Output = ()> + Send + 'static,
+{
+    let Ok(gap) = Duration::try_from_secs_f64(per_s.recip()) else { return };
+    let (mut acts, mut due) = (JoinSet::new(), lab.recorder.now() + gap);
+    while lab.load_over.run_until_cancelled(lab.sleep_until(due)).await.is_some() {
+        while acts.try_join_next().is_some() {}
+        acts.spawn(act(due));
+        due = due + gap;
+    }
+    acts.join_all().await;
+}
+
+async fn play_joiner(lab: &Arc<Lab>, node: &Arc<Node>) {
+    let speak = |due: Time| {
+        let (lab, node) = (lab.clone(), node.clone());
+        async move {
+            if lab.arrivals.has_spoken(node.part.id) {
+                lab.sender.send(&node, &node.first_user(), &message(due.0 as usize), due).await;
+            }
+        }
+    };
+    beats(lab, lab.plan.scenario.load.joiner_messages, speak).await;
+}
+
+async fn play_founders(lab: &Arc<Lab>, start: Time) {
     let mut acts = JoinSet::new();
     let mut drifters: HashMap<_, Arc<Mutex<usize>>> = HashMap::new();
     for (number, (at, host, act)) in founder_traffic(&lab.plan).enumerate() {

@@ -11,7 +11,9 @@ mod observers;
 mod peer;
 mod retry;
 mod setup;
+mod side_room;
 mod stages;
+mod upsets;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,7 +25,10 @@ use wade_lab_faults::{HostId, Machine, Network};
 use wade_lab_room::StandIns;
 
 pub(crate) use self::setup::{Setup, set_up};
-use self::{joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer};
+use self::{
+    joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
+    side_room::SideRoom,
+};
 use crate::{machines::Machines, node::Node, plan::Plan, progress::Progress};
 
 /// This machine's share of a running federation. Dropping it ends every process.
@@ -52,11 +57,13 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let mut background = JoinSet::new();
     background.spawn(meter::sample(lab.clone()));
 
+    let side_room = SideRoom::open(lab, machines).await?.play(lab);
     let ticks = meter::Ticks::read();
     let senders = stages::load(lab, machines).await?;
     let busy = meter::Ticks::read().percent_busy_since(ticks);
     let unseen = stages::settle(lab, machines, senders).await?;
 
+    drop(side_room);
     lab.observers.dismiss_all();
     machines.exchange(()).await?;
     lab.enter(Stage::Audit);
