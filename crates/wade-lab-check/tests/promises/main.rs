@@ -9,3 +9,4 @@ mod report;
 mod room;
 mod saved;
 mod story;
+mod upsets;

@@ -39,6 +39,7 @@ pub(crate) struct Story {
     /// The room as it ends.
     pub room: Branch,
     names: HashMap<&'static str, Id>,
+    pub aims: Aims,
     pub phases: Vec<Phase>,
     pub sends: Vec<Sent>,
     pub joins: Vec<Join>,
@@ -73,6 +74,7 @@ impl Story {
             events,
             room,
             names: HashMap::new(),
+            aims: Aims::default(),
             sends: Vec::new(),
             joins: Vec::new(),
             probes: Vec::new(),
@@ -193,7 +195,7 @@ impl Story {
         });
     }
 
-    fn publish(&mut self, name: &'static str, event: Id, at: u64, shown_on: &[usize]) {
+    pub(crate) fn publish(&mut self, name: &'static str, event: Id, at: u64, shown_on: &[usize]) {
         self.more.push(Publish { server: "crowd".into(), due: ms(at), event }.into());
         for to in SERVERS {
             let (sent, done, acknowledged) = (ms(at), ms(at + 40), vec![event]);
@@ -256,7 +258,7 @@ impl Story {
         fs::write(folder.path().join("room.jsonl"), lines.join("\n")).expect("it can be written");
         let history =
             Recorder::create(&folder.path().join(FILE_NAME), Clock::start()).expect("it opens");
-        history.record(Run { scenario: "<story>".into(), ..Run::default() });
+        history.record(Run { scenario: "<story>".into(), aims: self.aims, ..Run::default() });
         let (id, version) = (self.events.room_id.clone(), self.events.version.to_string());
         history.record(Room { id, version, file: Some("room.jsonl".into()), history_messages: 0 });
         let kinds =
