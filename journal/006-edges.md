@@ -21,8 +21,8 @@ commit loses nothing but the pass's position.
 ## The edge of a join is ragged
 
 The join cites some heads, and later events cite the others. Those do not descend from the join, so
-the state at the join says nothing certain about them. We call an event an *edge* if it is shallower
-than our join and we lack its parents. Its parents are not followed; a peer is asked for the state
+the state at the join says nothing certain about them. We call an event an *edge* if it is from before
+our join and we lack its parents. Its parents are not followed; a peer is asked for the state
 before it.
 
 Assuming that this state equals the one at the join would save 19 MB for each edge, and is wrong
@@ -52,8 +52,17 @@ past*: it counts through its descendants and is never a head. What remains is an
 server pushes to us as if it were news. The standard protocol gives no way to tell that from a slow
 server's honest message; comparing heads with peers will.
 
-## Also left open
+## Another: an event is old if it is shallow
 
-An event may cite as an auth event something that is not its ancestor. If that is placed later and
-rejected by the state before it, we reject the outliers that cite it, but we do not yet go back over
-citers that are already settled.
+We first drew the line by `depth` alone, and every test of ours passed. The lab's crash runs did not:
+all 18 joiners in them lacked between 2 and 40 events that were sent *after* their join. A server that
+has fallen behind goes on making shallow events. We took the newest of those for an edge, asked for the
+state there, and never fetched the ones before it. The state was right and the messages were lost.
+
+Now an event is from before our stay only if it is both shallower and older than the join. A sender
+whose clock is slow *and* who lags can still slip through.
+
+## What edges cost
+
+We guessed at a dozen or so edges for each join. In the full-size room at its peak there were 81 to
+over 124, at 19 MB each from a plain peer: see [009](009-the-baseline-in-the-lab.md).

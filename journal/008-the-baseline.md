@@ -2,6 +2,7 @@
 
 Commit `1c9a27bb8aeee32d43ded09fad3141438e72c123`, tagged `baseline`, is the first that we saw do the
 main job from start to finish. It speaks plain Matrix only. Later versions are measured against it.
+(A working copy some ten commits earlier passed the referee too, but was never committed as it stood.)
 
 ## The referee's figures
 
