@@ -53,7 +53,7 @@ impl Engine {
         state: State,
         members: Members,
     ) -> Result<()> {
-        if self.local_members > 0 {
+        if self.local_members > 0 || self.resumes_stay(&join)? {
             return self.receive(vec![join], &resident, Arrival::Pushed);
         }
         let auth = self.held_authorizers(&join)?;
@@ -95,6 +95,18 @@ impl Engine {
         self.review_from(self.progress.floor);
         self.resume_resync()?;
         self.announce()
+    }
+
+    /// Whether a join follows straight on from an unfinished resync that our last user left. A new
+    /// stay would have to ask for the whole state once more, at an event that we can work out.
+    fn resumes_stay(&mut self, join: &Verified) -> Result<bool> {
+        if self.partial.is_none() {
+            return Ok(false);
+        }
+        let world = self.world();
+        let basis = self.derive_now(world, join)?.filter(|basis| basis.footing == Footing::Join);
+        let (Some(basis), Ok(auth)) = (basis, self.authorizers(join)?) else { return Ok(false) };
+        Ok(self.check_at(world, join, &auth, basis.state)?.is_ok())
     }
 
     /// Starts a stretch of the log whose first event is `first`, and forgets the old heads.

@@ -247,6 +247,22 @@ fn adding_an_absent_level_is_judged_as_synapse_judges_it() {
 }
 
 #[test]
+fn coming_straight_back_carries_on_with_the_same_resync() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    let resync = server.engine.status().resync;
+    server.send(&mut story.model, member(ADA, ADA, "leave")).unwrap();
+    let again = story.model.add(member(ADA, ADA, "join"));
+
+    server.join(&story.model, &again);
+
+    assert_eq!(server.engine.status().resync, resync);
+    assert_eq!(server.shown(Display::Live).last(), Some(&again));
+    server.resync(&story.model);
+    server.assert_agrees(&story.model);
+}
+
+#[test]
 fn an_intact_copy_replaces_a_stripped_one() {
     let mut story = story();
     let mut server = story.present_throughout();
