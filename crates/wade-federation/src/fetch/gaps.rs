@@ -28,6 +28,10 @@ const MAX_IN_FLIGHT: usize = 256;
 /// Single events cannot overlap, so the rest are asked for singly.
 pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
 
+/// A page that is not full was all that the server would give that way, so asking again soon is
+/// of no use. Synapse never asks again (ruling 10).
+const WALK_AFTER_A_SHORT_PAGE: u32 = 128;
+
 const REMEMBERED: usize = 4096;
 
 #[derive(Debug)]
@@ -78,6 +82,8 @@ pub(super) struct Request {
 struct Trail {
     need: Need,
     steps: u32,
+    /// After this many steps, the rest is asked for in one request.
+    longest_walk: u32,
 }
 
 pub(super) struct Gaps {
@@ -162,8 +168,12 @@ impl Gaps {
         let trail = self.trails.get(&want.wanted_by).filter(|trail| trail.need == want.need);
         let is_before_join =
             want.need == Need::Parent && self.join.as_ref() == Some(&want.wanted_by);
-        let steps = trail.map_or(is_before_join.into(), |trail| trail.steps);
-        let hunt = Hunt::new(now, want, steps, self.storing.0);
+        let trail = trail.copied().unwrap_or(Trail {
+            need: want.need,
+            steps: is_before_join.into(),
+            longest_walk: STEPS_BEFORE_ASKING_FOR_ALL,
+        });
+        let hunt = Hunt::new(now, want, trail, self.storing.0);
         self.agenda.set(&event, hunt.since);
         self.hunts.insert(event, hunt);
     }
@@ -216,8 +226,7 @@ impl Gaps {
         hunt.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
         self.total_in_flight += 1;
-        let trail = Trail { need: hunt.want.need, steps: hunt.steps };
-        Some(Request { server, question, wanted, trail, sent: now })
+        Some(Request { server, question, wanted, trail: hunt.trail, sent: now })
     }
 
     fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
@@ -238,17 +247,18 @@ impl Gaps {
             Outcome::Answered { size, brought } => {
                 sources.answered(&server);
                 self.answering.add((now - sent).min(SLOWEST_SAMPLE));
-                let steps = match question {
-                    Question::Event(..) => trail.steps + 1,
-                    Question::Gap { .. } if size >= FIRST_PAGE => STEPS_BEFORE_ASKING_FOR_ALL,
-                    Question::Gap { .. } | Question::AuthChain(_) => 1,
+                let (steps, longest_walk) = match question {
+                    Question::Event(..) => (trail.steps + 1, trail.longest_walk),
+                    Question::Gap { .. } if size >= FIRST_PAGE => (1, 1),
+                    Question::Gap { .. } => (1, WALK_AFTER_A_SHORT_PAGE),
+                    Question::AuthChain(_) => (1, STEPS_BEFORE_ASKING_FOR_ALL),
                 };
                 for event in brought {
                     if let Some(hunt) = self.hunts.get_mut(&event) {
                         hunt.first_denied = None;
                         self.agenda.set(&event, now + STORING + 3 * self.storing.0);
                     }
-                    self.trails.insert(event, Trail { steps, ..trail });
+                    self.trails.insert(event, Trail { steps, longest_walk, ..trail });
                 }
             }
             Outcome::Refused => {}

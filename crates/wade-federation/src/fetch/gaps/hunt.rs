@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use ruma::{EventId, OwnedServerName};
 use wade_rooms::{Need, Want};
 
+use super::Trail;
 use crate::{
     fetch::Sources,
-    source::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
+    source::{Copies, Question},
 };
 
 /// In a busy room many events overtake a parent, which is then nearly always here by this time.
@@ -29,8 +30,7 @@ const LATER_PAGES: usize = 100;
 
 pub(super) struct Hunt {
     pub(super) want: Want,
-    /// See [`super::Trail`].
-    pub(super) steps: u32,
+    pub(super) trail: Trail,
     pub(super) since: Instant,
     pub(super) attempts: u32,
     pub(super) tried: Vec<OwnedServerName>,
@@ -40,12 +40,12 @@ pub(super) struct Hunt {
 
 impl Hunt {
     /// `storing` is how long our own room has been taking over events.
-    pub(super) fn new(now: Instant, want: Want, steps: u32, storing: Duration) -> Self {
-        let may_be_coming = want.need == Need::Parent && steps == 0;
+    pub(super) fn new(now: Instant, want: Want, trail: Trail, storing: Duration) -> Self {
+        let may_be_coming = want.need == Need::Parent && trail.steps == 0;
         // A parent may be queued behind its sender's previous transaction, and then have its own.
         let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
         let (tried, outstanding) = (Vec::new(), Vec::new());
-        Self { want, steps, since, attempts: 0, tried, outstanding, first_denied: None }
+        Self { want, trail, since, attempts: 0, tried, outstanding, first_denied: None }
     }
 
     pub(super) fn is_eager(&self) -> bool {
@@ -59,9 +59,11 @@ impl Hunt {
     /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).
     pub(super) fn question(&self, wanted: &EventId) -> Question {
         let before = self.want.wanted_by.clone();
-        let goes_on = self.steps >= STEPS_BEFORE_ASKING_FOR_ALL;
+        let goes_on = self.trail.steps >= self.trail.longest_walk;
         match (self.attempts, self.want.need) {
-            (0, Need::Parent) if self.steps == 0 => Question::Gap { before, limit: FIRST_PAGE },
+            (0, Need::Parent) if self.trail.steps == 0 => {
+                Question::Gap { before, limit: FIRST_PAGE }
+            }
             (0, Need::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
             (0, Need::Auth) if goes_on => Question::AuthChain(before),
             (..EAGER_ATTEMPTS, _) => Question::Event(wanted.to_owned(), Copies::Intact),

@@ -111,6 +111,21 @@ fn a_long_gap_is_fetched_page_by_page_without_waiting() {
 }
 
 #[test]
+fn a_server_that_gave_a_short_page_is_not_asked_for_another() {
+    let mut story = Story::in_a_big_room();
+    story.want("100", Need::Parent, "101");
+    let gap = only_request(story.wait());
+    story.bring(gap, &["100"]);
+
+    for number in (0..100).rev() {
+        let (wanted, by) = (number.to_string(), (number + 1).to_string());
+        let request = only_request(story.want(&wanted, Need::Parent, &by));
+        assert_eq!(request.question, one(&wanted));
+        story.bring(request, &[&wanted]);
+    }
+}
+
+#[test]
 fn the_parents_of_our_join_are_asked_for_singly_and_at_once() {
     let mut story = Story::in_a_big_room();
     story.step(Input::Joined(event("join")));
