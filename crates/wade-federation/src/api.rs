@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::FromRef;
+use axum::{extract::FromRef, http::Method};
 use wade_graph::Identity;
 use wade_http::Routes;
 use wade_rooms::Rooms;
@@ -24,6 +24,9 @@ use crate::{
 
 /// A full transaction of the largest events and EDUs, with room to spare.
 const MAX_BODY_BYTES: usize = 200 * 65_536;
+
+const SEND_JOIN_V1: &str = "/_matrix/federation/v1/send_join/{room_id}/{event_id}";
+const SEND_LEAVE_V1: &str = "/_matrix/federation/v1/send_leave/{room_id}/{event_id}";
 
 /// Declares the parts, each of which a handler can ask for by its type.
 macro_rules! parts {
@@ -89,8 +92,10 @@ impl Api {
             .serve(invite::invite)
             .serve(membership::make_join)
             .serve(membership::send_join)
+            .serve_raw(Method::PUT, SEND_JOIN_V1, membership::send_join_v1)
             .serve(membership::make_leave)
             .serve(membership::send_leave)
+            .serve_raw(Method::PUT, SEND_LEAVE_V1, membership::send_leave_v1)
             .serve(membership::make_knock)
             .serve(membership::send_knock)
             .serve(query::directory)

@@ -44,6 +44,15 @@ impl JsonStream {
     pub fn spawn(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
         Self(Box::new(produce))
     }
+
+    /// The same JSON as a part of something larger.
+    pub fn between(self, before: &'static str, after: &'static str) -> Self {
+        Self::spawn(move |out| {
+            out.write_all(before.as_bytes())?;
+            self.0(out)?;
+            out.write_all(after.as_bytes())
+        })
+    }
 }
 
 impl Reply for JsonStream {

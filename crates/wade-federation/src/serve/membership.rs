@@ -14,9 +14,12 @@ use ruma::{
         },
     },
 };
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 use wade_graph::{Draft, Event, Identity, Membership};
-use wade_http::{JsonStream, MatrixError};
+use wade_http::{Incoming, Json, JsonStream, MatrixError};
 use wade_rooms::{Room, Rooms};
 
 use super::{
@@ -98,6 +101,26 @@ pub(crate) async fn send_leave(
     let offer = Offer { origin: &origin, room, id, membership: Membership::Leave };
     resident.admit(offer, &request.pdu).await?;
     Ok(send_leave::Response::new())
+}
+
+/// Gone from the specification, but gomatrixserverlib falls back on it after any 404, and would
+/// take our not knowing the path for the reason of the refusal.
+pub(crate) async fn send_join_v1(
+    parts: (Resident, Streams),
+    peer: Peer,
+    incoming: Incoming,
+) -> wade_http::Result<JsonStream> {
+    Ok(send_join(parts, peer, incoming.parse()?).await?.between("[200,", "]"))
+}
+
+/// See [`send_join_v1`].
+pub(crate) async fn send_leave_v1(
+    resident: Resident,
+    peer: Peer,
+    incoming: Incoming,
+) -> wade_http::Result<Json<Value>> {
+    send_leave(resident, peer, incoming.parse()?).await?;
+    Ok(Json(json!([200, {}])))
 }
 
 pub(crate) async fn send_knock(

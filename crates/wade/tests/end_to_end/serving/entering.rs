@@ -1,11 +1,14 @@
+use axum::http::{Method, Request};
 use ruma::{
     RoomVersionId,
     api::federation::membership::{
         RawStrippedState, create_invite, create_knock_event, create_leave_event,
         prepare_join_event, prepare_knock_event, prepare_leave_event,
     },
+    api::{Metadata, OutgoingRequest, error::IntoHttpError},
 };
 use serde_json::{Value, json, value::to_raw_value};
+use wade_net::FederationRequest;
 
 use super::{Scene, strings_at};
 use crate::harness::{Puppet, World};
@@ -160,4 +163,48 @@ async fn an_invite_is_countersigned_and_shown_with_its_preview() {
     assert!(signed["event"]["signatures"][hub.name()].is_object());
     let shown = &ada.sync(None).await["rooms"]["invite"][&room]["invite_state"]["events"];
     assert_eq!(strings_at(shown, "/content/name"), ["Loft"]);
+}
+
+/// A `send_join` or `send_leave` at the path that gomatrixserverlib falls back on.
+#[derive(Clone)]
+struct V1<R>(R);
+
+impl<R: FederationRequest> Metadata for V1<R> {
+    const METHOD: Method = R::METHOD;
+    const RATE_LIMITED: bool = false;
+    type Authentication = R::Authentication;
+    type PathBuilder = R::PathBuilder;
+    const PATH_BUILDER: R::PathBuilder = R::PATH_BUILDER;
+}
+
+impl<R: FederationRequest> OutgoingRequest for V1<R> {
+    type Body = R::Body;
+    type EndpointError = R::EndpointError;
+    type IncomingResponse = R::IncomingResponse;
+
+    fn try_into_http_request_inner(
+        self,
+        base: &str,
+        (): (),
+    ) -> Result<Request<R::Body>, IntoHttpError> {
+        let mut request = self.0.try_into_http_request_inner(base, ())?;
+        *request.uri_mut() = request.uri().to_string().replacen("/v2/", "/v1/", 1).parse().unwrap();
+        Ok(request)
+    }
+}
+
+#[tokio::test]
+async fn a_peer_can_come_and_go_by_the_old_paths() {
+    let scene = Scene::new().await;
+    let Scene { hub, room, peer, .. } = &scene;
+    let join = peer.send_join(room, &peer.make_join(room, hub.name()).await.ok());
+    let answer = peer.ask(hub.name(), V1(join)).await.ok();
+    assert_eq!(answer[0], 200);
+    assert!(strings_at(&answer[1]["state"], "/type").contains(&"m.room.create"));
+
+    let ask = prepare_leave_event::v1::Request::new(room.parse().unwrap(), peer.user());
+    let (id, leave) = peer.sign(&peer.ask(hub.name(), ask).await.ok());
+    let leave = create_leave_event::v2::Request::new(room.parse().unwrap(), id, leave);
+    assert_eq!(peer.ask(hub.name(), V1(leave)).await.ok(), json!([200, {}]));
+    assert_eq!(scene.membership_of(peer).await, "leave");
 }
