@@ -79,6 +79,8 @@ impl Incoming {
 
     /// Parses the path, query, headers and body as one of ruma's endpoints.
     pub fn parse<R: IncomingRequest>(&self) -> Result<R> {
+        // serde does not look inside the strings of fields that it skips.
+        str::from_utf8(self.json_body()).map_err(MatrixError::not_json)?;
         let mut request = http::Request::new(self.json_body());
         *request.method_mut() = self.http.method().clone();
         *request.uri_mut() = self.http.uri().clone();

@@ -5,6 +5,7 @@ use std::{io, time::Duration};
 use axum::{Router, body::Body, response::Response};
 use http::{Method, header};
 use http_body_util::BodyExt;
+use ruma::api::client::membership::leave_room::v3 as leave;
 use ruma::api::{auth_scheme::AccessToken, client::state::send_state_event::v3 as send_state};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
@@ -33,6 +34,10 @@ async fn echo_key(_: (), _: Friend, request: send_state::Request) -> Result<Json
     Ok(Json(request.state_key))
 }
 
+async fn leave(_: (), _: Friend, _: leave::Request) -> Result<Json<()>> {
+    Ok(Json(()))
+}
+
 async fn sum(_: (), _: Anyone, request: Incoming) -> Result<Json<u32>> {
     Ok(Json(request.json::<Vec<u32>>()?.iter().sum()))
 }
@@ -44,18 +49,19 @@ async fn busy(_: (), _: Anyone, _: Incoming) -> Result<Json<()>> {
 fn router() -> Router {
     let routes = Routes::new((), 100)
         .serve(echo_key)
+        .serve(leave)
         .serve_raw(Method::POST, "/sum", sum)
         .serve_raw(Method::GET, "/busy", busy);
     allow_browsers(routes.into_router())
 }
 
-async fn send(method: &str, uri: &str, body: &str) -> Response {
+async fn send(method: &str, uri: &str, body: impl AsRef<[u8]>) -> Response {
     let request = http::Request::builder().method(method).uri(uri);
-    let request = request.body(Body::from(body.to_owned())).expect("a valid request");
+    let request = request.body(Body::from(body.as_ref().to_vec())).expect("a valid request");
     router().oneshot(request).await.expect("routers do not fail")
 }
 
-async fn call(method: &str, uri: &str, body: &str) -> (u16, Value) {
+async fn call(method: &str, uri: &str, body: impl AsRef<[u8]>) -> (u16, Value) {
     let response = send(method, uri, body).await;
     let status = response.status().as_u16();
     let body = response.into_body().collect().await.expect("a whole body").to_bytes();
@@ -135,4 +141,11 @@ async fn a_stream_is_compressed_only_for_a_caller_that_asks() {
     assert_eq!(body_for("gzip;q=0").await, "[1]");
     let compressed = body_for("br, gzip").await;
     assert_eq!(io::read_to_string(flate2::read::GzDecoder::new(&*compressed)).unwrap(), "[1]");
+}
+
+#[tokio::test]
+async fn a_body_must_be_utf_8_even_where_nobody_reads_it() {
+    let (status, error) =
+        call("POST", "/_matrix/client/v3/rooms/!r:a/leave", b"{\"unread\":\"\x81\"}").await;
+    assert_eq!((status, &error["errcode"]), (400, &json!("M_NOT_JSON")));
 }
