@@ -5,8 +5,10 @@ use std::{io, time::Duration};
 use axum::{Router, body::Body, response::Response};
 use http::{Method, header};
 use http_body_util::BodyExt;
-use ruma::api::client::membership::leave_room::v3 as leave;
-use ruma::api::{auth_scheme::AccessToken, client::state::send_state_event::v3 as send_state};
+use ruma::api::{
+    auth_scheme::AccessToken,
+    client::{membership::leave_room::v3 as leave, state::send_state_event::v3 as send_state},
+};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tower::ServiceExt;

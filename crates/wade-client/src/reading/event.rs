@@ -2,10 +2,7 @@
 
 use std::sync::Arc;
 
-use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedTransactionId, RoomId, UserId,
-    events::TimelineEventType,
-};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedTransactionId, RoomId, UserId};
 use serde::{Serialize, Serializer};
 use serde_json::{
     Map,
@@ -45,7 +42,7 @@ impl ClientEvent {
         let now = MilliSecondsSinceUnixEpoch::now().get();
         let age = now.saturating_sub(event.origin_server_ts().get()).into();
         Wire {
-            kind: event.kind(),
+            kind: event.type_name(),
             state_key: event.state_key(),
             sender: event.sender(),
             content: match redacts.as_deref().and_then(|target| with_redacts(event, target)) {
@@ -74,6 +71,7 @@ impl Serialize for ClientEvent {
         let because = self.shown.redacted_because.as_deref();
         wire.unsigned.redacted_because = because.map(|redaction| Box::new(self.wire(redaction)));
         wire.unsigned.prev_content = self.replaced.as_deref().map(|event| event.content());
+        wire.unsigned.prev_sender = self.replaced.as_deref().map(|event| event.sender());
         wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
         wire.unsigned.transaction_id = self.transaction_id.as_ref();
         wire.serialize(serializer)
@@ -83,7 +81,7 @@ impl Serialize for ClientEvent {
 #[derive(Serialize)]
 struct Wire<'e> {
     #[serde(rename = "type")]
-    kind: &'e TimelineEventType,
+    kind: &'e str,
     #[serde(skip_serializing_if = "Option::is_none")]
     state_key: Option<&'e str>,
     sender: &'e UserId,
@@ -111,6 +109,8 @@ struct Unsigned<'e> {
     transaction_id: Option<&'e OwnedTransactionId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     prev_content: Option<&'e RawValue>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_sender: Option<&'e UserId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     replaces_state: Option<&'e EventId>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -133,14 +133,15 @@ impl<'r> Blueprint<'r> {
         let initial = self.request.initial_state.iter().map(|event| self.initial(event.json()));
         let mut initial = initial.collect::<Result<Vec<_>>>()?;
         let is_public = self.preset == RoomPreset::PublicChat;
-        let (join_rule, guests) =
-            if is_public { ("public", "forbidden") } else { ("invite", "can_join") };
+        let join_rule = if is_public { "public" } else { "invite" };
+        // Guests are forbidden unless an event says otherwise.
+        let guests = (!is_public).then(|| json!({ "guest_access": "can_join" }));
         let alias = self.alias.as_ref().map(|alias| json!({ "alias": alias }));
         let defaults = [
             (Kind::RoomCanonicalAlias, alias),
             (Kind::RoomJoinRules, Some(json!({ "join_rule": join_rule }))),
             (Kind::RoomHistoryVisibility, Some(json!({ "history_visibility": "shared" }))),
-            (Kind::RoomGuestAccess, Some(json!({ "guest_access": guests }))),
+            (Kind::RoomGuestAccess, guests),
         ];
         let topic = |text| json!({ "topic": text, "m.topic": { "m.text": [{ "body": text }] } });
         let labels = [

@@ -1,7 +1,7 @@
 //! Sending messages, redactions and state.
 
 use ruma::{
-    EventId, OwnedEventId, OwnedTransactionId,
+    EventId, OwnedEventId, OwnedTransactionId, OwnedUserId,
     api::client::{
         message::send_message_event::v3 as send_message, redact::redact_event::v3 as redact,
         state::send_state_event::v3 as send_state,
@@ -65,6 +65,11 @@ async fn send_state(
     }
     Ok(send_state::Response::new(match draft.kind {
         TimelineEventType::RoomMember => memberships.set(&room, draft).await?,
+        TimelineEventType::RoomPowerLevels => {
+            patience.require_joined(&room, &draft.sender).await?;
+            let draft = room.read(|view| check_levels(view, &draft).map(|()| draft)).await?;
+            patience.set_state(&room, draft).await?
+        }
         _ => patience.set_state(&room, draft).await?,
     }))
 }
@@ -73,8 +78,23 @@ async fn send_state(
 pub(super) fn check_state_kind(kind: &TimelineEventType) -> Result<()> {
     match kind {
         TimelineEventType::RoomRedaction => Err(MatrixError::bad_json("A redaction is not state")),
+        TimelineEventType::RoomCreate => Err(MatrixError::bad_json("A room is created only once")),
         _ => Ok(()),
     }
+}
+
+/// The rules would refuse this too, but as if the sender lacked the power, and nobody has it.
+fn check_levels(view: &View, draft: &Draft) -> Result<()> {
+    let create = [Slot::of(StateEventType::RoomCreate)];
+    let create = AuthEvents::select(view, view.status().state, &create, &AuthEvents::default())?;
+    let listed = draft.content.get("users").and_then(|users| users.as_object());
+    let is_listed = |user: &OwnedUserId| listed.is_some_and(|all| all.contains_key(user.as_str()));
+    if view.version().rules().authorization.explicitly_privilege_room_creators
+        && create.creators(view.version()).iter().any(is_listed)
+    {
+        return Err(MatrixError::bad_json("A room's creators cannot be given a power level"));
+    }
+    Ok(())
 }
 
 fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> ClientTransaction {

@@ -71,7 +71,7 @@ impl AuthEvents {
         self.power_of(version, user) >= stated.unwrap_or_else(|| level.default_value())
     }
 
-    fn creators(&self, version: RoomVersion) -> HashSet<OwnedUserId> {
+    pub fn creators(&self, version: RoomVersion) -> HashSet<OwnedUserId> {
         let create = self.find(&TimelineEventType::RoomCreate, "");
         let create = create.map(|event| RoomCreateEvent::new(Subject::new(event)));
         create.and_then(|e| e.creators(&version.rules().authorization).ok()).unwrap_or_default()

@@ -22,7 +22,7 @@ async fn a_new_room_has_its_events_in_the_specifications_order() {
     let page = ada.get(&format!("/rooms/{room}/messages?dir=f&limit=50")).await.ok();
     let kinds = texts(&page["chunk"], "/type").join(" ").replace("m.room.", "");
     let expected = "create member power_levels canonical_alias join_rules history_visibility \
-                    guest_access org.example.depth name name topic member";
+                    org.example.depth name name topic member";
     assert_eq!(kinds, expected);
     assert_eq!(ada.content(&room, "m.room.name").await.ok()["name"], "Weir");
     let visibility = ada.content(&room, "m.room.history_visibility").await.ok();

@@ -52,7 +52,9 @@ async fn a_bad_event_gets_the_specifications_error_and_changes_nothing() {
     }
     ada.try_say("!unknown:example.org", "Hello?").await.refused(403, "M_FORBIDDEN");
     let state = |key: &str| format!("/rooms/{room}/state/{key}");
-    ada.put(&state("m.room.create"), json!({})).await.refused(403, "M_FORBIDDEN");
+    ada.put(&state("m.room.create"), json!({})).await.refused(400, "M_BAD_JSON");
+    let creator_listed = json!({ "users": { &ada.id: 100 } });
+    ada.put(&state("m.room.power_levels"), creator_listed).await.refused(400, "M_BAD_JSON");
     ada.put(&state(&format!("org.example/{}", eve.id)), json!({}))
         .await
         .refused(403, "M_FORBIDDEN");
@@ -75,6 +77,7 @@ async fn setting_state_to_what_it_is_makes_no_event() {
     let event = ada.content(&room, "m.room.topic?format=event").await.ok();
     assert_eq!((&event["event_id"], &event["room_id"]), (&json!(second), &json!(room)));
     assert_eq!(event["unsigned"]["replaces_state"], first);
+    assert_eq!(event["unsigned"]["prev_sender"], ada.id);
     assert_eq!(event["unsigned"]["prev_content"], json!({ "topic": "Tides" }));
     ada.content(&room, "m.room.avatar").await.refused(404, "M_NOT_FOUND");
 }
