@@ -86,6 +86,7 @@ impl Federation {
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
+        remote.resume_joins().await?;
         let delivery =
             Delivery::start(us, store.clone(), rooms.clone(), transport, digests.clone()).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());

@@ -10,9 +10,11 @@ pub mod accounts;
 pub mod aliases;
 mod batch;
 mod commit;
+mod damage;
 mod database;
 mod delivery;
 mod error;
+pub mod joins;
 mod keys;
 pub mod parked;
 pub mod rooms;
@@ -28,7 +30,7 @@ pub use self::{
     database::{Database, Transaction},
     error::{Error, Result},
     runs::Moment,
-    sqlite::Sqlite,
+    sqlite::{Sqlite, SqliteFile},
     store::Store,
     value::Value,
 };

@@ -1,5 +1,7 @@
 //! SQLite in WAL mode: one connection that writes, and a few that read beside it.
 
+mod file;
+
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
@@ -8,6 +10,7 @@ use rusqlite::{
     types::{Assign, ValueRef},
 };
 
+pub use self::file::SqliteFile;
 use crate::{Database, Error, Result, Transaction, Value};
 
 const MAX_READERS: usize = 4;
@@ -36,6 +39,9 @@ pub struct Sqlite {
 }
 
 impl Sqlite {
+    /// Its name in a data folder. SQLite keeps further files beside it, whose names begin alike.
+    pub const FILE: &str = "wade.sqlite";
+
     pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
             path: Some(path.to_owned()),

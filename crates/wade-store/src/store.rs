@@ -8,11 +8,12 @@ use std::{
     },
 };
 
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
     Batch, Database, Error, Result, Sqlite, StreamPosition, Value,
     commit::{Committer, QUEUE_LIMIT, Request},
+    damage::Guarded,
     runs::{Run, last_position},
     schema,
     value::{Column, Row},
@@ -29,6 +30,7 @@ pub struct Store {
     pub(crate) database: Arc<dyn Database>,
     /// Oldest first, and this one last.
     pub(crate) runs: Arc<[Run]>,
+    pub(crate) damage: watch::Receiver<Option<Error>>,
     durable: Arc<AtomicU64>,
     commits: mpsc::Sender<Request>,
     reads: Arc<Semaphore>,
@@ -37,7 +39,7 @@ pub struct Store {
 impl Store {
     /// Opens the SQLite database in `folder`, creating it if need be.
     pub fn open_in(folder: &Path) -> Result<Self> {
-        Self::new(Sqlite::open(&folder.join("wade.sqlite"))?)
+        Self::new(Sqlite::open(&folder.join(Sqlite::FILE))?)
     }
 
     /// Brings the schema up to date and starts committing.
@@ -47,8 +49,10 @@ impl Store {
         let (mut runs, run) = (Run::earlier(&database)?, Run::after(position));
         runs.push(run);
         let (commits, requests) = mpsc::channel(QUEUE_LIMIT);
+        let (found, damage) = watch::channel(None);
         let store = Self {
-            database: Arc::new(database),
+            database: Arc::new(Guarded { database, damage: found }),
+            damage,
             runs: runs.into(),
             durable: Arc::new(position.0.into()),
             commits,
@@ -94,7 +98,12 @@ impl Store {
             let _turn = turn;
             read(&store)
         });
-        outcome.await.map_err(|error| Error::Failed(error.to_string()))?
+        match outcome.await {
+            Ok(outcome) => outcome,
+            // Only a runtime that is shutting down cancels it, and that ends the caller too.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            Err(error) => Err(Error::Failed(error.to_string()).into()),
+        }
     }
 
     pub(crate) fn rows<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<R>> {

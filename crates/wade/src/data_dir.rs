@@ -2,12 +2,16 @@
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
-    io::{self, Write},
+    io,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail};
+use wade_store::Sqlite;
+
+pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
+pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 
 /// A data folder that no other process is using, for as long as this value lives.
 pub(crate) struct DataDir {
@@ -33,31 +37,41 @@ impl DataDir {
         &self.path
     }
 
+    /// What to say before an error of the database.
+    pub(crate) fn cannot_use(&self) -> String {
+        format!("cannot use {}", self.path.join(Sqlite::FILE).display())
+    }
+
     /// Reads the secret in the file `name`, first creating it if it is missing.
     pub(crate) fn secret(&self, name: &str, generate: impl FnOnce() -> String) -> Result<String> {
         let path = self.path.join(name);
-        let read = || {
-            if !path.try_exists()? {
-                self.write_durably(&path, &generate())?;
-            }
-            fs::read_to_string(&path)
-        };
-        let secret = read().with_context(|| format!("cannot read or create {}", path.display()))?;
+        let cannot_read = || format!("cannot read {}", path.display());
+        if !path.try_exists().with_context(cannot_read)? {
+            self.create(name, |draft| Ok(fs::write(draft, generate() + "\n")?))?;
+        }
+        let secret = fs::read_to_string(&path).with_context(cannot_read)?;
         if secret.trim().is_empty() {
             bail!("{} is empty", path.display());
         }
         Ok(secret.trim().to_owned())
     }
 
-    /// After a power cut the file is whole or absent, and once this returns it is whole.
-    fn write_durably(&self, path: &Path, line: &str) -> io::Result<()> {
+    /// Makes a private file, which `fill` writes under another name. After a power cut the file is
+    /// whole or absent, and once this returns it is whole.
+    pub(crate) fn create(&self, name: &str, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let path = self.path.join(name);
         let draft = path.with_added_extension("draft");
-        let mut file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        writeln!(file, "{line}")?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        self.locked.sync_all()
+        let create = || -> Result<()> {
+            let file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            fill(&draft)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            Ok(self.locked.sync_all()?)
+        };
+        // A draft that filled the disk must not keep it full.
+        let created = create().inspect_err(|_| drop(fs::remove_file(&draft)));
+        created.with_context(|| format!("cannot create {}", path.display()))
     }
 }
 

@@ -9,11 +9,9 @@ use ruma::{
     serde::{Base64, base64::Standard},
 };
 use wade_graph::Identity;
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Sqlite, Store};
 
-use crate::data_dir::DataDir;
-
-const SIGNING_KEY_FILE: &str = "signing.key";
+use crate::data_dir::{DataDir, SIGNING_KEY_FILE};
 
 pub(crate) struct Home {
     pub identity: Arc<Identity>,
@@ -24,15 +22,19 @@ pub(crate) struct Home {
 impl Home {
     pub(crate) async fn open(folder: DataDir, server_name: &ServerName) -> Result<Self> {
         let path = folder.path().display().to_string();
-        let key = folder.secret(SIGNING_KEY_FILE, new_signing_key)?;
+        let key = folder.secret(SIGNING_KEY_FILE, || {
+            if folder.path().join(Sqlite::FILE).exists() {
+                tracing::warn!("{path}/{SIGNING_KEY_FILE} is missing, so a new key takes over");
+            }
+            new_signing_key()
+        })?;
         let identity = parse_signing_key(server_name, &key).with_context(|| {
             format!("{path}/{SIGNING_KEY_FILE} is not `ed25519 VERSION SEED`, with a base64 seed")
         })?;
-        let store = Store::open_in(folder.path())
-            .with_context(|| format!("cannot open the database in {path}"))?;
+        let store = Store::open_in(folder.path()).with_context(|| folder.cannot_use())?;
 
         // Every user ID and signature in the database carries the name.
-        match store.owner()? {
+        match store.owner().with_context(|| folder.cannot_use())? {
             Some(owner) => ensure!(
                 owner == server_name,
                 "the data folder {path} belongs to {owner}, and `server_name` cannot be changed"

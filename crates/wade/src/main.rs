@@ -3,6 +3,7 @@
 //! It owns the settings, the data folder, the listeners and the wiring of the other crates. It
 //! never knows a rule of Matrix.
 
+mod backup;
 mod data_dir;
 mod home;
 mod import;
@@ -39,6 +40,10 @@ enum Command {
         #[arg(value_name = "ROOM.jsonl")]
         events: PathBuf,
     },
+    /// Copy the database and the secrets into a folder. The server may be running.
+    Backup { folder: PathBuf },
+    /// Bring a backup into a data folder that has no database.
+    Restore { folder: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -59,6 +64,8 @@ fn run(arguments: Arguments) -> Result<()> {
     let outcome = match arguments.command {
         Command::Serve => runtime.block_on(serve::serve(settings)),
         Command::Import { events } => runtime.block_on(import::import(settings, &events)),
+        Command::Backup { folder } => backup::backup(&settings, &folder),
+        Command::Restore { folder } => backup::restore(&settings, &folder),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
     runtime.shutdown_timeout(Duration::from_secs(1));

@@ -1,6 +1,6 @@
 //! `wade serve`: puts the parts together and runs them until told to stop.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use axum::Router;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
@@ -10,14 +10,12 @@ use wade_net::Transport;
 use wade_rooms::Rooms;
 
 use crate::{
-    data_dir::DataDir,
+    data_dir::{DataDir, REGISTRATION_TOKEN_FILE},
     home::Home,
     listener::{Listener, tls_acceptor},
     process,
     settings::{self, RegistrationMode, Settings},
 };
-
-const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let stop_signal = process::stop_signal()?;
@@ -37,16 +35,20 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     tracing::info!(clients = %clients.url()?, peers = %peers.url()?, "{name} is ready");
 
     let stop = CancellationToken::new();
-    tokio::join!(
+    let ((), (), outcome) = tokio::join!(
         clients.serve(client_api, stop.clone()),
         peers.serve(federation_api, stop.clone()),
         async {
-            stop_signal.await;
+            let outcome = tokio::select! {
+                () = stop_signal => Ok(()),
+                damage = home.store.damage() => Err(damage),
+            };
             tracing::info!("stopping");
             stop.cancel();
+            outcome
         },
     );
-    Ok(())
+    outcome.with_context(|| home.folder.cannot_use())
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
@@ -54,7 +56,8 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let Home { identity, store, folder } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let transport = Transport::new(identity.clone(), outgoing)?;
-    let rooms = Rooms::open(store.clone(), identity.clone()).await?;
+    let rooms =
+        Rooms::open(store.clone(), identity.clone()).await.with_context(|| folder.cannot_use())?;
     let federation = Federation::start(
         identity.clone(),
         store.clone(),
@@ -63,7 +66,8 @@ async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
         folder.path(),
         conduct,
     )
-    .await?;
+    .await
+    .with_context(|| folder.cannot_use())?;
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,

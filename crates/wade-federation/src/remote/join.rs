@@ -11,6 +11,7 @@ use serde::Deserialize;
 use tokio::time;
 use wade_graph::{EventHash, Membership, RoomVersion, Slot, Verified};
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
+use wade_store::joins::BegunJoin;
 
 use super::{
     Remote,
@@ -44,7 +45,7 @@ const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 /// The joins under way.
 #[derive(Clone, Default)]
 pub(crate) struct Joins {
-    turns: Turns,
+    pub(super) turns: Turns,
 }
 
 impl Joins {
@@ -68,28 +69,35 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
-        let wish = Wish::new(room, user, Membership::Join, content);
-        let servers = self.servers_for(&wish, via).await?;
-        // The others are in the room by the word of an earlier resident.
-        let via = servers.iter().filter(|server| via.contains(server)).cloned().collect();
-        Ok(joined(tokio::spawn(self.clone().join_through(wish, servers, via))).await?)
+        let (room, user) = (room.to_owned(), user.to_owned());
+        let join = BegunJoin { room, user, via: via.to_vec(), content };
+        Ok(joined(tokio::spawn(self.clone().join_in_turn(join))).await?)
     }
 
-    async fn join_through(
-        self,
-        wish: Wish,
-        servers: Vec<OwnedServerName>,
-        via: Vec<OwnedServerName>,
-    ) -> Result<()> {
-        let is_second = self.joins.turns.is_taken(&wish.room);
-        let _turn = self.joins.turns.take(&wish.room).await;
+    async fn join_in_turn(self, join: BegunJoin) -> Result<()> {
+        let is_second = self.joins.turns.is_taken(&join.room);
+        let _turn = self.joins.turns.take(&join.room).await;
         // A client that grew impatient has asked again.
-        if let Some(room) = self.rooms.get(&wish.room).filter(|_| is_second)
-            && is_joined(&room, &wish.user).await?
+        if let Some(room) = self.rooms.get(&join.room).filter(|_| is_second)
+            && is_joined(&room, &join.user).await?
         {
             return Ok(());
         }
+        self.begin_join(&join).await?;
+        let outcome = self.shake_hands(&join).await;
+        if let Err(failure) = self.end_join(&join.room, &join.user).await {
+            tracing::warn!(room = %join.room, "a join stays noted until a restart: {failure}");
+        }
+        outcome
+    }
 
+    /// The caller holds the room's turn.
+    pub(super) async fn shake_hands(&self, join: &BegunJoin) -> Result<()> {
+        let wish = Wish::new(&join.room, &join.user, Membership::Join, join.content.clone());
+        let servers = self.servers_for(&wish, &join.via).await?;
+        // The others are in the room by the word of an earlier resident.
+        let via =
+            Vec::from_iter(servers.iter().filter(|server| join.via.contains(server)).cloned());
         let make = async |server: OwnedServerName| {
             let mut request =
                 prepare_join_event::v1::Request::new(wish.room.clone(), wish.user.clone());

@@ -11,6 +11,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("federation.sql"),
     include_str!("aliases.sql"),
     include_str!("runs.sql"),
+    include_str!("joins.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

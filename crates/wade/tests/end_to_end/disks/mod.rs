@@ -1,11 +1,16 @@
 //! Servers whose disks are old, empty, full or damaged.
 
+mod backups;
+mod damaged;
 mod empty;
+mod full;
+mod keys;
 mod old;
 
 use std::{
     fs,
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use crate::harness::{Server, World};
@@ -25,6 +30,13 @@ async fn go_back_to(copy: &Path, server: &mut Server) {
     fs::create_dir(server.data_dir()).unwrap();
     copy_files(copy, &server.data_dir());
     server.start().await;
+}
+
+/// The last words with which a command fails.
+fn complaint(command: &mut Command) -> String {
+    let output = command.env("WADE_LOG", "error").output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stderr).unwrap().lines().last().unwrap().to_owned()
 }
 
 fn copy_files(from: &Path, to: &Path) {

@@ -89,7 +89,7 @@ impl Client {
     }
 
     /// Each request has a connection of its own, so that none is left over from before a restart.
-    async fn try_request(
+    pub(crate) async fn try_request(
         &self,
         method: Method,
         path: &str,

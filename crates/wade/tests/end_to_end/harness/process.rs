@@ -31,8 +31,12 @@ impl Process {
         process
     }
 
-    pub(crate) async fn terminate(mut self) -> ExitStatus {
+    pub(crate) async fn terminate(self) -> ExitStatus {
         kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        self.exit().await
+    }
+
+    pub(crate) async fn exit(mut self) -> ExitStatus {
         eventually("the server has stopped", async || self.child.try_wait().unwrap()).await
     }
 }

@@ -118,6 +118,11 @@ impl Server {
         self.process.take().expect("the server is running").terminate().await
     }
 
+    /// Waits for it to end by itself.
+    pub(crate) async fn exit(&mut self) -> ExitStatus {
+        self.process.take().expect("the server was started").exit().await
+    }
+
     pub(crate) async fn crash_and_restart(&mut self) {
         self.kill();
         self.start().await;

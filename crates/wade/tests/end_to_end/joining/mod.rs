@@ -1,5 +1,6 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
+mod crashes;
 mod doors;
 mod edges;
 mod history;

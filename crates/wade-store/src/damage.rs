@@ -1,0 +1,41 @@
+//! A database that has once been found damaged is neither read nor written again.
+
+use tokio::sync::watch;
+
+use crate::{Database, Error, Result, Store, Transaction, Value};
+
+pub(crate) struct Guarded<D> {
+    pub(crate) database: D,
+    pub(crate) damage: watch::Sender<Option<Error>>,
+}
+
+impl<D> Guarded<D> {
+    fn attempt<T>(&self, work: impl FnOnce(&D) -> Result<T>) -> Result<T> {
+        if let Some(damage) = self.damage.borrow().clone() {
+            return Err(damage);
+        }
+        let outcome = work(&self.database);
+        if let Err(damage @ Error::Damaged(_)) = &outcome {
+            self.damage.send_replace(Some(damage.clone()));
+        }
+        outcome
+    }
+}
+
+impl<D: Database> Database for Guarded<D> {
+    fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.attempt(|database| database.query(sql, params))
+    }
+
+    fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        self.attempt(|database| database.transaction(work))
+    }
+}
+
+impl Store {
+    /// Waits until the database is found to be damaged, from when on every call fails.
+    pub async fn damage(&self) -> Error {
+        let found = self.damage.clone().wait_for(Option::is_some).await.map(|found| found.clone());
+        found.ok().flatten().expect("the database lives as long as the store")
+    }
+}

@@ -1,0 +1,48 @@
+//! `wade backup` and `wade restore`. A backup is a folder with the database and the secrets.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use ruma::ServerName;
+use wade_store::{Sqlite, SqliteFile};
+
+use crate::{
+    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE},
+    settings::Settings,
+};
+
+pub(crate) fn backup(settings: &Settings, folder: &Path) -> Result<()> {
+    copy(&settings.data_dir, folder, &settings.server_name)?;
+    println!("Backed up {} to {}", settings.server_name, folder.display());
+    Ok(())
+}
+
+pub(crate) fn restore(settings: &Settings, folder: &Path) -> Result<()> {
+    copy(folder, &settings.data_dir, &settings.server_name)?;
+    println!("Restored {} from {}", settings.server_name, folder.display());
+    Ok(())
+}
+
+/// Overwrites nothing. The database comes last, so a folder that has one is complete.
+fn copy(from: &Path, to: &Path, server_name: &ServerName) -> Result<()> {
+    let path = from.join(Sqlite::FILE);
+    let cannot_use = || format!("cannot use {}", path.display());
+    let database = SqliteFile::open(&path).with_context(cannot_use)?;
+    let owner = database.owner().with_context(cannot_use)?;
+    ensure!(owner == server_name.as_str(), "{} belongs to {owner}", from.display());
+
+    let to = DataDir::open(to)?;
+    // Even a log without its database would be played into the new one.
+    for name in [Sqlite::FILE, &format!("{}-wal", Sqlite::FILE)] {
+        let old = to.path().join(name);
+        ensure!(!old.try_exists()?, "{} exists, and is not overwritten", old.display());
+    }
+    database.check().with_context(cannot_use)?;
+    for name in [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE] {
+        let (secret, kept) = (from.join(name), to.path().join(name));
+        if secret.try_exists()? && !kept.try_exists()? {
+            to.create(name, |draft| Ok(fs::copy(&secret, draft).map(drop)?))?;
+        }
+    }
+    to.create(Sqlite::FILE, |draft| Ok(database.copy_to(draft)?))
+}

@@ -1,0 +1,60 @@
+use std::{fs, path::PathBuf};
+
+use super::complaint;
+use crate::harness::{Server, World};
+
+const PAGE: usize = 4096;
+
+/// Leaves the server stopped, with its whole database in the one file that is returned.
+fn compact(world: &World, server: &mut Server) -> PathBuf {
+    let backup = world.folder("backup");
+    server.kill();
+    assert!(server.command("backup").arg(&backup).output().unwrap().status.success());
+    fs::remove_dir_all(server.data_dir()).unwrap();
+    fs::rename(backup, server.data_dir()).unwrap();
+    server.data_dir().join("wade.sqlite")
+}
+
+#[tokio::test]
+async fn a_server_does_not_start_on_a_database_that_is_cut_short_or_overwritten() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    server.user("ada").await.create_public_room().await;
+    let path = compact(&world, &mut server);
+    let whole = fs::read(&path).unwrap();
+
+    let wiped = [&whole[..PAGE], &vec![0; whole.len() - PAGE]].concat();
+    for damaged in [&whole[..whole.len() / 2], &whole[1..], &wiped] {
+        fs::write(&path, damaged).unwrap();
+        let complaint = complaint(&mut server.command("serve"));
+        assert!(complaint.contains("wade.sqlite: the database is damaged"), "{complaint}");
+    }
+}
+
+#[tokio::test]
+async fn a_bad_page_deep_in_history_is_not_backed_up_and_stops_the_server_that_meets_it() {
+    let world = World::new();
+    let mut server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let mut events = Vec::new();
+    for n in 0..20 {
+        events.push(ada.say(&room, &format!("message {n}: {}", "-".repeat(2000))).await);
+    }
+    let path = compact(&world, &mut server);
+    let mut bytes = fs::read(&path).unwrap();
+    let has_it = |page: &&mut [u8]| page.windows(11).any(|bytes| bytes == b"message 10:");
+    bytes.chunks_mut(PAGE).find(has_it).unwrap().fill(0);
+    fs::write(&path, bytes).unwrap();
+
+    let complaint = complaint(server.command("backup").arg(world.folder("next")));
+    assert!(complaint.contains("wade.sqlite: the database is damaged"), "{complaint}");
+
+    server.start().await;
+    // The server may be gone before it has answered.
+    let path = format!("/rooms/{room}/event/{}", events[10]);
+    let answer = ada.try_request(http::Method::GET, &path, String::new()).await;
+    assert!(!answer.is_ok_and(|answer| answer.status < 500));
+    assert_eq!(server.exit().await.code(), Some(1));
+    assert!(server.log().contains("wade.sqlite: the database is damaged"));
+}

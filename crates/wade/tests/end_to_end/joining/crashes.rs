@@ -1,0 +1,26 @@
+use super::public_room;
+use crate::harness::{World, eventually};
+
+#[tokio::test]
+async fn a_join_that_the_resident_took_is_finished_after_a_crash() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, room) = public_room(&hub).await;
+    let bob = home.user("bob").await;
+
+    // Without the hub's key, the answer to `send_join` cannot be saved.
+    gate.hold("/_matrix/key/");
+    let member = format!("m.room.member/{}", bob.id);
+    let is_in = async || (ada.content(&room, &member).await.status == 200).then_some(());
+    tokio::select! {
+        answer = bob.try_join(&room, hub.name()) => panic!("it was not held up: {answer:?}"),
+        () = eventually("the room counts Bob in", is_in) => home.kill(),
+    }
+    ada.say(&room, "Welcome").await;
+    gate.release();
+    home.start().await;
+
+    bob.sync_until("Bob is in", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    assert_eq!(bob.history(&room).await, ["Welcome"]);
+}
