@@ -234,7 +234,7 @@ fn timeless(mut value: Value) -> Value {
     match &mut value {
         Value::Object(object) => {
             object.retain(|key, _| {
-                !["age", "error", "origin_server_ts", "start"].contains(&key.as_str())
+                !["age", "end", "error", "origin_server_ts", "start"].contains(&key.as_str())
             });
             object.values_mut().for_each(|value| *value = timeless(value.take()));
         }
