@@ -11,8 +11,29 @@ use crate::{
 #[derive(Default)]
 struct Seen {
     events: Vec<(Ix, Time)>,
-    /// The limited syncs: when each came, and the place of the newest event in it.
-    gaps: Vec<(Time, usize)>,
+    /// When each limited sync came.
+    gaps: Vec<Time>,
+    /// If there was one: for each event that was never shown, when a descendant first was.
+    overtaken: HashMap<Ix, Time>,
+}
+
+impl Seen {
+    fn all(&self, event: Ix) -> impl Iterator<Item = Time> {
+        let from = self.events.partition_point(|&(ix, _)| ix < event);
+        self.events[from..].iter().take_while(move |&&(ix, _)| ix == event).map(|&(_, at)| at)
+    }
+
+    fn find_overtaken(&mut self, oracle: &Oracle) {
+        let mut by_descendant: HashMap<Ix, Time> = HashMap::new();
+        for ix in oracle.children_first() {
+            let (shown, overtaken) = (self.all(ix).next(), by_descendant.remove(&ix));
+            self.overtaken.extend(overtaken.filter(|_| shown.is_none()).map(|at| (ix, at)));
+            let Some(at) = shown.into_iter().chain(overtaken).min() else { continue };
+            for &parent in &oracle.graph[ix].parents {
+                by_descendant.entry(parent).and_modify(|it| *it = at.min(*it)).or_insert(at);
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -27,15 +48,18 @@ impl Sightings {
         self.seen(server).events.extend(events.map(|ix| (ix, at)));
     }
 
-    pub(super) fn add_gap(&mut self, server: &str, at: Time, newest: usize) {
-        self.seen(server).gaps.push((at, newest));
+    pub(super) fn add_gap(&mut self, server: &str, at: Time) {
+        self.seen(server).gaps.push(at);
     }
 
     /// Must follow the last addition.
-    pub(super) fn sort(&mut self) {
+    pub(super) fn finish(&mut self, oracle: &Oracle) {
         for seen in self.0.values_mut() {
             seen.events.sort_unstable();
             seen.gaps.sort_unstable();
+            if !seen.gaps.is_empty() {
+                seen.find_overtaken(oracle);
+            }
         }
     }
 
@@ -44,9 +68,7 @@ impl Sightings {
     }
 
     pub(super) fn all(&self, server: &str, event: Ix) -> impl Iterator<Item = Time> {
-        let events = self.0.get(server).map_or(&[][..], |seen| &seen.events);
-        let from = events.partition_point(|&(ix, _)| ix < event);
-        events[from..].iter().take_while(move |&&(ix, _)| ix == event).map(|&(_, at)| at)
+        self.0.get(server).into_iter().flat_map(move |seen| seen.all(event))
     }
 
     /// Whether a server's timelines left out an event after they had shown a false ban of its
@@ -61,17 +83,13 @@ impl Sightings {
     }
 
     /// When a server's clients saw an event or, failing that, a limited sync went past it. A server
-    /// that stalls and then sends a gap must not look as if it never stalled.
-    pub(crate) fn passed(
-        &self,
-        oracle: &Oracle,
-        server: &str,
-        event: Ix,
-        due: Time,
-    ) -> Option<Time> {
+    /// that stalls and then sends a gap must not look as if it never stalled. A gap does not
+    /// say what it holds, so it is taken to be the last one before a descendant was shown.
+    pub(crate) fn passed(&self, server: &str, event: Ix, due: Time) -> Option<Time> {
         self.first(server, event).or_else(|| {
-            let mut gaps = self.0.get(server)?.gaps.iter();
-            gaps.find(|&&(at, newest)| at >= due && newest > oracle.place(event)).map(|gap| gap.0)
+            let Seen { gaps, overtaken, .. } = self.0.get(server)?;
+            let latest = overtaken.get(&event).copied().unwrap_or(Time::NEVER);
+            gaps[..gaps.partition_point(|&at| at <= latest)].last().copied().filter(|&at| at >= due)
         })
     }
 }

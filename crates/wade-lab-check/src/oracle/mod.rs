@@ -167,6 +167,11 @@ impl Oracle {
         self.judged.get(&ix).map_or(0, |judged| judged.place)
     }
 
+    /// The judged events, each before its parents.
+    pub(crate) fn children_first(&self) -> impl Iterator<Item = Ix> {
+        self.order.iter().rev().copied()
+    }
+
     /// The current state of a server that holds these events: the resolution over every accepted
     /// one that has no accepted descendant, hidden or not (ruling 3).
     pub(crate) fn current_state(&self, held: impl IntoIterator<Item = Ix>) -> Result<State, Error> {
@@ -180,7 +185,7 @@ impl Oracle {
         let mut marks = vec![Mark::Unknown; self.graph.len()];
         held.into_iter().for_each(|ix| marks[ix.at()] = Mark::Held);
         let mut heads = Vec::new();
-        for &ix in self.order.iter().rev() {
+        for ix in self.children_first() {
             let mut mark = marks[ix.at()];
             if mark == Mark::Held && self.verdict(ix) == Verdict::Accepted {
                 // Every other generated event lies behind one of the first heads.
