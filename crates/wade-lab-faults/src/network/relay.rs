@@ -252,6 +252,9 @@ impl Relay {
         if let Some(E::MFILE | E::NFILE | E::NOBUFS | E::NOMEM | E::ADDRINUSE | E::ADDRNOTAVAIL) =
             Errno::from_io_error(error)
         {
+            if self.table.get(Global::Failures) == 0 {
+                eprintln!("relay {} broke a connection: {error}", self.number);
+            }
             self.table.count(Global::Failures);
         }
     }
