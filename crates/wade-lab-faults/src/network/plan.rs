@@ -70,6 +70,10 @@ pub struct Plan {
 /// to hold five to each peer, since a server that falls behind opens more.
 const CONNECTIONS_PER_RELAY: usize = 2_000;
 
+/// Everybody who falls behind turns to the same few busy servers, whose callers alone would take
+/// all of one relay's files.
+const RELAYS_PER_HOST: usize = 16;
+
 impl Plan {
     /// How many relay processes each machine needs if every server calls every other.
     pub fn relays(&self) -> usize {
@@ -83,13 +87,11 @@ impl Plan {
         connections.div_ceil(CONNECTIONS_PER_RELAY).max(1)
     }
 
-    /// The hosts whose incoming connections one of `relays` carries. Real servers, which are
-    /// called far more, are dealt out first.
+    /// The hosts that one of `relays` listens for. The kernel spreads a host's callers over its relays.
     pub(super) fn share(&self, relay: usize, relays: usize) -> impl Iterator<Item = HostId> {
-        let mut hosts: Vec<_> = (0..self.hosts.len()).map(HostId).collect();
-        hosts.sort_by_key(|id| {
-            (self.hosts[id.0].kind == HostKind::StandIn, self.hosts[id.0].machine)
-        });
-        hosts.into_iter().skip(relay).step_by(relays)
+        let serves = move |host: &usize| {
+            (0..RELAYS_PER_HOST).any(|nth| (host * RELAYS_PER_HOST + nth) % relays == relay)
+        };
+        (0..self.hosts.len()).filter(serves).map(HostId)
     }
 }
