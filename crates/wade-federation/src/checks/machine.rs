@@ -141,20 +141,14 @@ impl Machine {
 
     /// What to do next. `candidates` are in the order in which they should be asked.
     pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
-        let (mut checked, mut hearing) = (Vec::new(), None);
+        let (mut checked, mut next) = (Vec::new(), None);
         for (&anchor, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
             let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
-            let mut ready = panel.iter().filter(|witness| witness.has_digests || ripe <= now);
-            match (ready.clone().next(), &mut hearing) {
-                (Some(&first), None) => hearing = Some((first, vec![anchor])),
-                (Some(_), Some((witness, anchors))) => {
-                    let can_join =
-                        anchors.len() < View::MAX_CONFLUENT && ready.any(|w| w == witness);
-                    anchors.extend(can_join.then_some(anchor));
-                }
-                (None, _) if !panel.is_empty() => case.due = ripe,
-                (None, _) if case.is_proven(candidates) => checked.push(anchor),
-                (None, _) => {
+            match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
+                Some(&witness) => next = next.or(Some((anchor, witness))),
+                None if !panel.is_empty() => case.due = ripe,
+                None if case.is_proven(candidates) => checked.push(anchor),
+                None => {
                     case.failed.clear();
                     case.pause = longer(case.pause);
                     case.due = now + case.pause;
@@ -168,8 +162,16 @@ impl Machine {
         if let Some(peer) = rested.filter_map(|disputes| disputes.waiting.pop_front()).next() {
             return Effect::Settle(peer);
         }
-        if let Some((witness, anchors)) = hearing {
-            return Effect::Hear(witness.clone(), anchors);
+        if let Some((first, witness)) = next {
+            // Those that are not yet due come along, since one question is likely to cover all.
+            let others = self.cases.iter_mut().filter(|(anchor, case)| {
+                **anchor != first && case.still_to_hear(candidates).contains(&witness)
+            });
+            let others = others.take(View::MAX_CONFLUENT - 1).map(|(&anchor, case)| {
+                case.due = case.due.min(now);
+                anchor
+            });
+            return Effect::Hear(witness.clone(), [first].into_iter().chain(others).collect());
         }
         let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
         let times = resting.filter_map(|disputes| disputes.rests_until);

@@ -94,6 +94,15 @@ fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_anchors(
 }
 
 #[test]
+fn an_edge_that_comes_a_little_later_is_covered_by_the_same_question() {
+    let mut room = Room::new(&["hub"], vec![plain("via", Vouched)]);
+    room.run(PLAIN_PEERS_WAIT / 2, |_| true);
+    room.unchecked.insert(EventIndex(1), "hub".try_into().unwrap());
+    assert_eq!(room.run(DAY, |_| true), [("via".to_owned(), 2, PLAIN_PEERS_WAIT)]);
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
 fn no_server_is_a_witness_to_what_it_told_us_itself() {
     let mut room = Room::new(&["hub", "far"], vec![wade("hub", Vouched), wade("far", Sender)]);
     let asked = room.run(DAY, |server| server == "hub");

@@ -116,6 +116,7 @@ impl Engine {
         self.progress.horizon = Horizon::default();
         self.progress.horizon.reach(first);
         self.progress.floor = self.progress.log_end;
+        self.progress.outbox_floor = self.progress.outbox_end;
         (self.progress.review_start, self.review) = (None, None);
         (self.rewind, self.reviewed_until) = (None, None);
         self.set_current(state);

@@ -111,6 +111,10 @@ struct Progress {
     floor: LogIndex,
     /// Where the review that is under way began.
     review_start: Option<LogIndex>,
+    /// Whether a witness has corrected an anchor since the last review ended.
+    is_retold: bool,
+    /// Where the outbox ended when this stay began.
+    outbox_floor: OutboxIndex,
 }
 
 impl Engine {

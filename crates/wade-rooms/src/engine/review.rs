@@ -190,6 +190,7 @@ impl Engine {
         let current = self.resolve_now(&self.heads.merge())?;
         self.set_current(current);
         self.turn_full(&review.unsettled)?;
+        self.make_amends()?;
         self.pending.look_at_all();
         self.announce()
     }

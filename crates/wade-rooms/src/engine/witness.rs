@@ -55,11 +55,23 @@ impl Engine {
         self.check_create(new)?;
         self.ledger.amend(anchor, |standing| standing.told = Some(new))?;
         if standing.settled.is_some() {
+            self.progress.is_retold = true;
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_edge(&self.ledger.event(anchor)?.pdu);
             self.review_from(standing.place.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
         }
         Ok(true)
+    }
+
+    /// At the end of a review: the servers that a lie hid are owed what our users sent meanwhile.
+    pub(super) fn make_amends(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.progress.is_retold) {
+            return Ok(());
+        }
+        let join = self.ledger.log_row(LogIndex::start_of(self.progress.log_end.stay()))?;
+        let join = join.map(|row| self.ledger.standing(row.event)).transpose()?;
+        let at_join = join.and_then(|standing| standing.settled).map_or(State::EMPTY, |j| j.after);
+        self.complete_audience(at_join, self.progress.outbox_floor)
     }
 
     /// Drops a peer's word where the event's parents have turned up after all.

@@ -1,6 +1,9 @@
 //! A resident that lies about the state is found out by another server (ruling 9).
 
-use std::sync::{Arc, Mutex};
+use std::sync::{
+    Arc, Mutex,
+    atomic::{AtomicUsize, Ordering::SeqCst},
+};
 
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
@@ -41,9 +44,14 @@ impl Scene {
         Self { world, hub, liar, honest, witness, newcomer, room, ada, bob, cleo }
     }
 
-    /// From now on the hub leaves `hidden` out of every state, and lists `instead`.
+    /// Gives the join a parent that both servers know, and then begins to [`Self::falsify`].
     async fn lie(&self, hidden: Vec<String>, instead: Vec<String>) {
         self.cleo.sees(&self.room, &self.ada.say(&self.room, "Nothing to see").await).await;
+        self.falsify(hidden, instead);
+    }
+
+    /// From now on the hub leaves `hidden` out of every state, and lists `instead`.
+    fn falsify(&self, hidden: Vec<String>, instead: Vec<String>) {
         let also_hidden = hidden.clone();
         self.liar.falsify("/state_ids/", move |answer| {
             let ids = answer["pdu_ids"].as_array_mut().unwrap();
@@ -125,11 +133,11 @@ async fn a_list_cut_short_is_completed_by_a_plain_server_that_only_the_user_name
     let via = format!("{}&via={}", scene.hub.name(), scene.honest.name());
     scene.bob.join(&scene.room, &via).await;
     scene.newcomer.logs("the room has full state").await;
+    let hello = scene.bob.say(&scene.room, "Is this everyone?").await;
     scene.newcomer.crash_and_restart().await;
 
     scene.ends_right().await;
-    let Scene { room, bob, cleo, .. } = &scene;
-    cleo.sees(room, &bob.say(room, "There you are").await).await;
+    scene.cleo.sees(&scene.room, &hello).await;
     let requests = [scene.witness.requests(), scene.liar.requests()].concat();
     assert!(requests.iter().all(|request| !request.contains("riverbend")), "{requests:?}");
 }
@@ -142,6 +150,58 @@ async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_sam
 
     scene.bob.join(&scene.room, scene.hub.name()).await;
     converge_speaking(&scene.cleo, &scene).await;
+}
+
+/// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second anchor.
+/// Returns how often her plain server was asked for a state in checking them.
+async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
+    let scene = Scene::new(Speaks::PlainMatrix).await;
+    let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    converge(cleo, ada, room).await;
+    let fay = format!("@fay:{}", hub.name());
+    let fays_join = scene.member_event(&fay).await;
+    liar.hold("/send/");
+    witness.hold("/send/");
+    cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": fay })).await.ok();
+    let ban = state_ids(cleo, room, &[("m.room.member", &fay)]).await;
+    let remark = cleo.say(room, "Good riddance").await;
+    if hub_hides == Hides::TheBan {
+        scene.falsify(ban, fays_join);
+    }
+    for _ in 0..12 {
+        ada.say(room, "Meanwhile").await;
+    }
+    // Her server is asked about the fork first, and garbles that answer, so the hub tells both.
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    witness.falsify("/state_ids/", move |answer| {
+        if count.fetch_add(1, SeqCst) == 0 {
+            *answer = json!({});
+        }
+    });
+    bob.join(room, hub.name()).await;
+    liar.release();
+    witness.release();
+    ada.sees(room, &remark).await;
+    bob.sees(room, &ada.say(room, "All together now").await).await;
+
+    newcomer.logs(CHECKED).await;
+    converge(bob, ada, room).await;
+    asked.load(SeqCst) - 1
+}
+
+#[derive(PartialEq, Eq)]
+enum Hides {
+    Nothing,
+    TheBan,
+}
+
+#[tokio::test]
+async fn one_question_covers_every_anchor_unless_the_resident_lied_about_one() {
+    let [honest, lying] = [Hides::Nothing, Hides::TheBan].map(questions_about_a_ragged_join);
+    // The fork is the older anchor, and once it is corrected there is no need to ask about the other.
+    assert_eq!(tokio::join!(honest, lying), (1, 2));
 }
 
 /// Keeps `speaker` talking until Bob's server has been corrected.
