@@ -19,6 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
+use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
@@ -62,18 +63,19 @@ struct Scene {
     alias: String,
     bob: User,
     /// A member whom the resident omitted.
-    omitted: String,
+    omitted: User,
     message: String,
     peer: Puppet,
     /// A server that is not in the room, and the hub's template for its join.
     stranger: Puppet,
     template: Value,
-    news: Value,
+    news: Verified,
 }
 
 /// What Bob gets from a client route, and what that ought to be.
 async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     let Scene { room, alias, bob, omitted, message, newcomer, .. } = scene;
+    let omitted = &omitted.id;
     let (target, nothing) = (json!({ "user_id": omitted }), json!({}));
     let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
     let visitor = async || newcomer.user(&format!("v{}", rand::random::<u32>())).await;
@@ -190,7 +192,7 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Same, peer.ask(us, request).await)
         }
 
-        "PUT /send" => (Acts, push(peer, newcomer, std::slice::from_ref(&scene.news)).await),
+        "PUT /send" => (Acts, push(peer, newcomer, &[pdu(&scene.news)]).await),
         _ => return None,
     })
 }
@@ -253,15 +255,17 @@ async fn scene(world: &World, hub: &Server, ada: &User, room: &str) -> Scene {
     let bob = newcomer.user("bob").await;
     promote(ada, room, &bob.id).await;
     let pen = Pen::of(&peer, hub, ada, room).await;
+    let omitted = hub.user("gus").await;
+    omitted.join(room, hub.name()).await;
     ada.say(room, "Welcome").await;
     bob.join(room, hub.name()).await;
 
     let alias = format!("#workshop:{}", newcomer.name());
     bob.put(&format!("/directory/room/{}", escape(&alias)), json!({ "room_id": room })).await.ok();
     let message = bob.say(room, "Hello").await;
-    let news = pdu(&pen.message("News", &message));
+    let news = pen.message("News", &message);
     let template = stranger.make_join(room, hub.name()).await.ok();
-    let (room, omitted) = (room.to_owned(), format!("@dora:{}", hub.name()));
+    let room = room.to_owned();
     Scene { newcomer, room, alias, bob, omitted, message, peer, stranger, template, news }
 }
 
@@ -296,8 +300,9 @@ async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_wou
     }
 
     // These are asked again now that nothing else changes, and once more under full state.
+    scene.bob.sees(&room, scene.news.id().as_str()).await;
     ada.sees(&room, &scene.bob.say(&room, "Done").await).await;
-    scene.bob.sees(&room, &ada.say(&room, "Good").await).await;
+    scene.bob.sees(&room, &scene.omitted.say(&room, "Good").await).await;
     let mut partial = Vec::new();
     for route in &to_compare {
         partial.push(ask(&scene, route).await.1);
