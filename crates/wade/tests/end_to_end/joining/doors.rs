@@ -2,19 +2,13 @@
 
 use serde_json::{Value, json};
 
-use super::public_room;
+use super::{has_membership, public_room};
 use crate::harness::{Port, User, World, escape, eventually};
 
 /// Waits until a sync lists the room under `section`, and returns its entry.
 async fn is_listed(user: &User, section: &str, room: &str) -> Value {
     let entry = |sync: &Value| sync["rooms"][section].get(room).cloned();
     user.sync_until(&format!("the room is under {section}"), entry).await
-}
-
-async fn has_membership(witness: &User, room: &str, user: &User, membership: &str) {
-    let path = format!("/rooms/{room}/state/m.room.member/{}", escape(&user.id));
-    let check = async || (witness.get(&path).await.body["membership"] == membership).then_some(());
-    eventually(&format!("{} is {membership}", user.id), check).await;
 }
 
 async fn is_invited(user: &User, room: &str) -> bool {

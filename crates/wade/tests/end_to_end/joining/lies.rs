@@ -8,7 +8,7 @@ use std::sync::{
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
-use super::{Pen, converge, pdu, promote, public_room, push, state_ids};
+use super::{Pen, converge, has_membership, pdu, promote, public_room, push, state_ids};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
 
 const CORRECTED: &str = "a witness has corrected the state";
@@ -149,6 +149,8 @@ async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_sam
     scene.liar.falsify("/send_join/", |answer| answer["members_omitted"] = false.into());
 
     scene.bob.join(&scene.room, scene.hub.name()).await;
+    // Were she to speak beside the join, the state at its parent would be asked for, and be true.
+    has_membership(&scene.cleo, &scene.room, &scene.bob, "join").await;
     converge_speaking(&scene.cleo, &scene).await;
 }
 

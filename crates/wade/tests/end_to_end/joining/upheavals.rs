@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use super::{converge, is_partial, public_room};
-use crate::harness::{Gate, Server, User, World, eventually};
+use super::{converge, has_membership, is_partial, public_room};
+use crate::harness::{Gate, Server, User, World};
 
 /// Ada's room on a gated hub, and Bob on another server.
 async fn scene() -> (Server, Gate, Server, User, User, String) {
@@ -12,14 +12,6 @@ async fn scene() -> (Server, Gate, Server, User, User, String) {
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
     ada.say(&room, "Welcome").await;
     (hub, gate, newcomer, ada, bob, room)
-}
-
-async fn until_membership(observer: &User, room: &str, user: &User, membership: &str) {
-    let key = format!("m.room.member/{}", user.id);
-    let is_so = async || {
-        (observer.content(room, &key).await.body["membership"] == membership).then_some(())
-    };
-    eventually(&format!("{} knows that {} is at {membership}", observer.id, user.id), is_so).await;
 }
 
 async fn talk_and_agree(ada: &User, bob: &User, room: &str) {
@@ -38,7 +30,7 @@ async fn the_only_user_leaves_and_returns_with_a_crash_after_each_step() {
     newcomer.crash_and_restart().await;
     bob.leave(&room).await;
     newcomer.crash_and_restart().await;
-    until_membership(&ada, &room, &bob, "leave").await;
+    has_membership(&ada, &room, &bob, "leave").await;
     ada.set_topic(&room, "While Bob was out").await;
     bob.join(&room, hub.name()).await;
     newcomer.crash_and_restart().await;
@@ -82,7 +74,7 @@ async fn a_second_user_carries_on_when_the_first_is_banned() {
     cleo.join(&room, hub.name()).await;
     newcomer.crash_and_restart().await;
     ada.act(&room, "ban", &bob).await.ok();
-    until_membership(&cleo, &room, &bob, "ban").await;
+    has_membership(&cleo, &room, &bob, "ban").await;
     newcomer.crash_and_restart().await;
     assert!(is_partial(&cleo, &room).await);
 
