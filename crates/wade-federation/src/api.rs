@@ -15,8 +15,9 @@ use crate::{
     digests::{self, Digests},
     inbox::Inbox,
     keys,
+    repair::Repair,
     serve::{
-        Streams, events, invite,
+        Streams, events, heads, invite,
         membership::{self, Resident},
         query, state,
     },
@@ -52,6 +53,7 @@ parts! {
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
+    repair: Repair,
     rooms: Rooms,
     store: Store,
     streams: Streams,
@@ -79,7 +81,8 @@ impl FromRef<Api> for Resident {
 
 impl Api {
     pub(crate) fn routes(self) -> Routes<Self> {
-        Routes::new(self, MAX_BODY_BYTES)
+        let dialect = self.dialect;
+        let routes = Routes::new(self, MAX_BODY_BYTES)
             .serve(about::version)
             .serve(about::well_known)
             .serve(keys::own_keys)
@@ -102,6 +105,10 @@ impl Api {
             .serve(query::profile)
             .serve(state::state)
             .serve(state::state_ids)
-            .serve(state::event_auth)
+            .serve(state::event_auth);
+        match dialect {
+            Dialect::Extended => routes.serve(heads::heads).serve(heads::missed),
+            Dialect::Plain => routes,
+        }
     }
 }

@@ -31,6 +31,10 @@ use self::{
     courier::Courier,
     machine::{Effect, Input, Intervals, Machine},
 };
+pub(crate) use self::{
+    courier::{LIMITS, transaction},
+    link::MAX_PDUS,
+};
 use crate::digests::Digests;
 
 const MAX_INPUTS: usize = 1024;

@@ -3,6 +3,9 @@
 //! A server lists its extensions in its key document, which everyone who hears from it has
 //! fetched anyway. So nobody is probed, and a plain peer is sent nothing but plain requests.
 
+pub mod heads;
+pub mod missed;
+
 use std::collections::BTreeSet;
 
 use http::Uri;
@@ -14,6 +17,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Extension {
     /// See [`crate::digests`].
     StateDigests,
+    /// The endpoints [`heads`] and [`missed`]. See [`crate::repair`].
+    Heads,
 }
 
 pub(crate) type Extensions = BTreeSet<Extension>;
@@ -30,7 +35,7 @@ pub enum Dialect {
 impl Dialect {
     pub(crate) fn extensions(self) -> Extensions {
         match self {
-            Self::Extended => [Extension::StateDigests].into(),
+            Self::Extended => [Extension::StateDigests, Extension::Heads].into(),
             Self::Plain => [].into(),
         }
     }

@@ -97,7 +97,8 @@ impl Inbox {
         Ok(Self { store, rooms, examiner, joins, parking })
     }
 
-    async fn take(
+    /// Takes events of one room that `origin` has pushed, or given as if it had.
+    pub(crate) async fn take(
         &self,
         id: OwnedRoomId,
         pdus: Vec<Box<RawValue>>,

@@ -19,6 +19,7 @@ mod keys;
 mod outside;
 mod peer;
 mod remote;
+mod repair;
 mod serve;
 mod source;
 mod turns;
@@ -35,10 +36,11 @@ use wade_store::Store;
 
 use self::{
     about::Delegation, api::Api, checks::Checks, delivery::Delivery, digests::Digests,
-    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, serve::Streams, source::Retrieval,
+    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, repair::Repair, serve::Streams,
+    source::Retrieval,
 };
 pub use self::{
-    extension::Dialect,
+    extension::{Dialect, heads, missed},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -85,6 +87,11 @@ impl Federation {
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
+        let (repair, repairing) =
+            Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone());
+        if dialect == Dialect::Extended {
+            tokio::spawn(repairing);
+        }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         remote.resume_joins().await?;
         let delivery =
@@ -99,6 +106,7 @@ impl Federation {
                 identity,
                 inbox,
                 keys,
+                repair,
                 rooms,
                 store,
                 streams,

@@ -7,6 +7,7 @@
 mod bulk;
 pub(crate) mod events;
 mod gate;
+pub(crate) mod heads;
 pub(crate) mod invite;
 pub(crate) mod membership;
 mod offer;

@@ -1,5 +1,6 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
+mod heads;
 mod ids;
 mod outliers;
 mod question;
@@ -11,7 +12,10 @@ use ruma::OwnedServerName;
 use wade_net::Transport;
 use wade_rooms::Room;
 
-pub(crate) use self::question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
+pub(crate) use self::{
+    heads::MAX_HEADS,
+    question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
+};
 use crate::{KeyRing, bulk::Bulk, examine::Examiner, turns::Turns};
 
 /// The means of getting events from other servers. Cheap to clone.

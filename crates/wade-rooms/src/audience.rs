@@ -22,6 +22,11 @@ impl Audience {
         self.0.iter().filter(|(_, spans)| is_open(spans)).map(|(server, _)| server)
     }
 
+    /// Whether any other server has ever been entitled to anything.
+    pub(crate) fn has_any(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// The servers whose entitlement is not what it was in `earlier`, in time proportional to them.
     pub fn changed_since<'a>(
         &'a self,

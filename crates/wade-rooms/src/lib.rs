@@ -41,11 +41,11 @@ pub use wade_store::rooms::{
 
 pub use self::{
     audience::Audience,
-    engine::{Arrival, Backfilled, Gap, Members},
+    engine::{Arrival, Backfilled, Gap, Horizon, Members},
     error::{Error, Result},
     import::{Import, Imported},
     room::{Comparison, JoinAnswer, Room},
     rooms::Rooms,
     status::{Need, Resync, Status, Unchecked, Want},
-    view::{Confluence, Lacking, LogEntry, Shown, StateIds, View},
+    view::{Acquaintance, Confluence, Lacking, LogEntry, Missed, Pupil, Shown, StateIds, View},
 };

@@ -18,6 +18,7 @@ pub(crate) struct News {
     users: Mutex<HashMap<OwnedUserId, watch::Sender<StreamPosition>>>,
     pub(crate) deliveries: Attention,
     pub(crate) fetches: Attention,
+    pub(crate) repairs: Attention,
     pub(crate) checks: Attention,
 }
 
@@ -34,6 +35,9 @@ impl News {
         // A change of state may have changed the audience or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
             self.deliveries.draw(room);
+        }
+        if now.audience.has_any() && before.is_none_or(|before| !before.audience.has_any()) {
+            self.repairs.draw(room);
         }
         if !now.wants.is_empty() || !now.edges.is_empty() || now.resync.is_some() {
             self.fetches.draw(room);

@@ -232,6 +232,11 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&edge)).await
     }
 
+    /// Takes peers' word that an event which was presumed past has no descendants.
+    pub async fn affirm_head(&self, event: EventIndex) -> Result<()> {
+        self.writer.call(move |engine| engine.affirm_head(event)).await
+    }
+
     /// Extends a stay's history with those of the held `events` that continue it.
     pub async fn backfill(&self, stay: u32, events: Vec<OwnedEventId>) -> Result<Backfilled> {
         self.writer.call(move |engine| engine.backfill(stay, &events)).await

@@ -179,6 +179,12 @@ impl Rooms {
         self.attend(&self.0.news.checks).await
     }
 
+    /// Waits for rooms that are shared with other servers. For one caller only. Each is reported
+    /// once, at the start or when it is first shared.
+    pub async fn awaiting_repair(&self) -> Vec<Room> {
+        self.attend(&self.0.news.repairs).await
+    }
+
     async fn attend(&self, attention: &Attention) -> Vec<Room> {
         attention.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

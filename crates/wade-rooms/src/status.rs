@@ -9,7 +9,7 @@ use wade_store::{
     rooms::{LogIndex, OutboxIndex},
 };
 
-use crate::Audience;
+use crate::{Audience, Horizon};
 
 /// Anchors, each with the server that told us its state.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
@@ -25,8 +25,8 @@ pub struct Status {
     pub local_members: u32,
     /// Accepted events with no accepted descendant, oldest first.
     pub heads: Vec<EventIndex>,
-    /// The `depth` at which this stay began. Little below it is ever wanted.
-    pub horizon: u64,
+    /// Where this stay began. Little from before it is ever wanted.
+    pub horizon: Horizon,
     /// The resident of this stay, and then the other servers that its first user named.
     pub via: Arc<[OwnedServerName]>,
 

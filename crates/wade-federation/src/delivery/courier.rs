@@ -1,6 +1,6 @@
 //! Turning a parcel into a transaction, and the peer's answer into an outcome.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use http::StatusCode;
 use ruma::{
@@ -10,9 +10,9 @@ use ruma::{
 };
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
-use wade_graph::Event;
+use wade_graph::{Event, ServerAcl};
 use wade_net::{Limits, Refusal, Transport};
-use wade_rooms::{Rooms, View};
+use wade_rooms::{OutboxIndex, Rooms, View};
 
 use super::link::{Outcome, Parcel};
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Generous, because a busy peer that is given up on does the same work again.
-const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
+pub(crate) const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
 
@@ -50,7 +50,7 @@ impl Courier {
 
     pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
         let reader = self.readers.acquire().await;
-        let mut events = match self.load(parcel).await {
+        let mut events = match self.load(peer, parcel).await {
             Ok(events) => events,
             Err(error) => {
                 tracing::error!(%error, "cannot read an outbox");
@@ -67,9 +67,8 @@ impl Courier {
         let _memory = self.bytes.acquire_many(size as u32).await;
         drop(reader);
 
-        let now = MilliSecondsSinceUnixEpoch::now();
-        let mut request = Request::new(transaction_id(&events), self.origin.clone(), now);
-        request.pdus = events.into_iter().map(|event| event.json().to_owned()).collect();
+        let request = transaction(&self.origin, &events);
+        drop(events);
         // What the peer says of single events is not read: sending them again would not change it.
         let request = Extended { request, parameter: landmark.as_ref().map(Landmark::parameter) };
         let error = match self.transport.send_raw(peer, request, LIMITS).await {
@@ -89,17 +88,38 @@ impl Courier {
         Outcome::Failed { retry_after: error.refusal().and_then(|refusal| refusal.retry_after) }
     }
 
-    async fn load(&self, parcel: Parcel) -> wade_rooms::Result<Vec<Arc<Event>>> {
+    async fn load(&self, peer: &ServerName, parcel: Parcel) -> wade_rooms::Result<Vec<Arc<Event>>> {
         let mut events = Vec::new();
         for (room, range) in parcel {
             let Some(room) = self.rooms.get(&room) else { continue };
-            let read = move |view: &View| -> wade_rooms::Result<Vec<_>> {
-                view.outbox(range)?.into_iter().map(|event| Ok(view.shown(event)?.event)).collect()
-            };
-            events.extend(room.read(read).await?);
+            let peer = peer.to_owned();
+            events.extend(room.read(move |view| allowed(view, &peer, range)).await?);
         }
         Ok(events)
     }
+}
+
+/// A server that the ACL shuts out hears of that, as of a kick, and the rest is passed over.
+fn allowed(
+    view: &View,
+    peer: &ServerName,
+    range: Range<OutboxIndex>,
+) -> wade_rooms::Result<Vec<Arc<Event>>> {
+    let allows = |state| ServerAcl::in_state(view, state).map(|acl| acl.allows(peer));
+    let (is_allowed_now, mut events) = (allows(view.status().state)?, Vec::new());
+    for event in view.outbox(range)? {
+        if is_allowed_now || view.standing(event.index)?.state_before().map_or(Ok(false), allows)? {
+            events.push(view.shown(event)?.event);
+        }
+    }
+    Ok(events)
+}
+
+pub(crate) fn transaction(origin: &ServerName, events: &[Arc<Event>]) -> Request {
+    let now = MilliSecondsSinceUnixEpoch::now();
+    let mut request = Request::new(transaction_id(events), origin.to_owned(), now);
+    request.pdus = events.iter().map(|event| event.json().to_owned()).collect();
+    request
 }
 
 /// The same events get the same ID and other events never do, even across restarts.

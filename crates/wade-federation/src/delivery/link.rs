@@ -10,7 +10,7 @@ use ruma::OwnedRoomId;
 use wade_rooms::OutboxIndex;
 
 /// The specification's limit for a transaction.
-const MAX_PDUS: u32 = 50;
+pub(crate) const MAX_PDUS: u32 = 50;
 
 /// Until a peer has answered, so that the many that never will hold little of our memory.
 const FIRST_PDUS: u32 = 8;

@@ -85,12 +85,23 @@ impl Source {
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
         request.limit = UInt::new_saturating(limit as u64);
         request.min_depth =
-            UInt::new_saturating(self.room.status().horizon.saturating_sub(BELOW_HORIZON));
+            UInt::new_saturating(self.room.status().horizon.depth.saturating_sub(BELOW_HORIZON));
         Ok(self.send(request).await?.events)
     }
 
-    async fn send<R: FederationRequest>(&self, request: R) -> Result<R::IncomingResponse> {
-        let answer = self.means.transport.send_within(&self.server, request, LIMITS).await;
+    pub(super) async fn send<R: FederationRequest>(
+        &self,
+        request: R,
+    ) -> Result<R::IncomingResponse> {
+        self.send_within(request, LIMITS).await
+    }
+
+    pub(super) async fn send_within<R: FederationRequest>(
+        &self,
+        request: R,
+        limits: Limits,
+    ) -> Result<R::IncomingResponse> {
+        let answer = self.means.transport.send_within(&self.server, request, limits).await;
         answer.map_err(Failure::at(&self.server))
     }
 }

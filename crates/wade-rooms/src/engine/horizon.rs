@@ -4,10 +4,10 @@ use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 use wade_graph::Pdu;
 
-/// Where our stay began. Both halves are senders' claims, so a lie costs time and never a verdict.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Horizon {
-    pub(super) depth: u64,
+/// Where our stay began; by default, before everything. Both halves are senders' claims, so a lie costs time and never a verdict.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Horizon {
+    pub depth: u64,
     time: Option<MilliSecondsSinceUnixEpoch>,
 }
 
@@ -20,7 +20,7 @@ impl Horizon {
 
     /// Whether the event is from before the stay. Depth alone does not say: a server that lags
     /// behind goes on making shallow events long after our join, and we are owed those.
-    pub(super) fn is_after(&self, event: &Pdu) -> bool {
+    pub fn is_after(&self, event: &Pdu) -> bool {
         event.depth() < self.depth && Some(event.origin_server_ts()) < self.time
     }
 }

@@ -1,6 +1,6 @@
 //! Taking events from peers, and moving each on as soon as what it waits for is there.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
 use ruma::{EventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
@@ -28,11 +28,36 @@ impl Engine {
     ) -> Result<()> {
         events.retain(|event| event.room_id() == self.archive().id);
         match arrival {
-            Arrival::Pushed if !self.pending.has_room_for(origin) => Err(Error::Busy),
+            Arrival::Pushed
+                if !self.pending.has_room_for(origin) && !self.follow_on(&events)? =>
+            {
+                Err(Error::Busy)
+            }
             Arrival::Pushed => events.into_iter().try_for_each(|e| self.take_pushed(e, origin)),
             Arrival::Fetched if self.pending.is_full() => Err(Error::Busy),
             Arrival::Fetched => self.take_fetched(events, origin),
         }
+    }
+
+    /// Whether none of `events` will have to wait. Those are welcome however many others do wait,
+    /// since they may be what the others wait for.
+    fn follow_on(&mut self, events: &[Verified]) -> Result<bool> {
+        let mut earlier = HashSet::new();
+        for event in events {
+            for parent in event.prev_events().iter().filter(|&id| !earlier.contains(&**id)) {
+                let found = self.ledger.find_standing(parent)?;
+                if found.is_none_or(|(_, standing)| self.world().judgement(&standing).is_none()) {
+                    return Ok(false);
+                }
+            }
+            for cited in event.auth_events().iter().filter(|&id| !earlier.contains(&**id)) {
+                if self.ledger.find(cited)?.is_none() {
+                    return Ok(false);
+                }
+            }
+            earlier.insert(event.id());
+        }
+        Ok(true)
     }
 
     fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {

@@ -37,7 +37,6 @@ use wade_store::{
 use self::{
     current::Chase,
     heads::{Behind, Heads},
-    horizon::Horizon,
     join::PartialJoin,
     judge::World,
     ledger::Ledger,
@@ -56,6 +55,7 @@ pub(crate) use self::{
 };
 pub use self::{
     history::{Backfilled, Gap},
+    horizon::Horizon,
     intake::Arrival,
     join::Members,
 };
@@ -214,7 +214,7 @@ impl Engine {
             log_end: self.progress.log_end,
             local_members: self.local_members,
             heads: self.heads.indexes().collect(),
-            horizon: self.progress.horizon.depth,
+            horizon: self.progress.horizon,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
             audience: self.audience.clone(),

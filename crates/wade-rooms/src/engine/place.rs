@@ -41,12 +41,38 @@ impl Engine {
         Ok(judgement)
     }
 
+    /// The heads at every later row may change with it, so those are reviewed.
+    pub(crate) fn affirm_head(&mut self, event: EventIndex) -> Result<()> {
+        let standing = self.ledger.standing(event)?;
+        if let Some(place) = standing.place.filter(|_| standing.presumed_past) {
+            self.ledger.amend(event, |standing| standing.presumed_past = false)?;
+            self.review_from(place);
+        }
+        Ok(())
+    }
+
     /// Check 6. Under partial state it is skipped, since a false ban would hide events for good.
     fn soft_fails(&mut self, event: &Event, judgement: Judgement) -> Result<bool> {
-        let current = self.progress.state;
-        Ok(self.world() == World::Settled
-            && current != judgement.before
-            && self.check_at(World::Settled, event, &event.auth, current)?.is_err())
+        let mut current = self.progress.state;
+        if self.world() != World::Settled || current == judgement.before {
+            return Ok(false);
+        }
+        // Its sender may have joined on a branch that our heads say nothing of. Synapse likewise
+        // merges in the state that it was told across a gap.
+        if self.comes_over_an_edge(event)? {
+            let merge = [current, judgement.before].into_iter().collect();
+            current = self.resolve_if_cheap(&merge)?.unwrap_or(current);
+        }
+        Ok(self.check_at(World::Settled, event, &event.auth, current)?.is_err())
+    }
+
+    fn comes_over_an_edge(&mut self, event: &Event) -> Result<bool> {
+        for parent in event.prev_events() {
+            if self.ledger.find_standing(parent)?.is_some_and(|(_, parent)| parent.presumed_past) {
+                return Ok(true);
+            }
+        }
+        Ok(self.ledger.standing(event.index)?.told.is_some())
     }
 
     /// An event that follows its parents is in order. The rest is about those that may not.

@@ -47,7 +47,7 @@ impl View {
             behind.insert(anchor.id().to_owned(), 1_u64 << bit);
             // A parent of the join has its row after the join's.
             let place = self.standing(anchor.index)?.place;
-            let place = place.filter(|_| anchor.depth() >= self.status.horizon);
+            let place = place.filter(|_| anchor.depth() >= self.status.horizon.depth);
             start = start.min(place.unwrap_or(LogIndex::start_of(self.status.log_end.stay())));
         }
 

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod chains;
+mod heads;
 mod moderators;
 mod redaction;
 mod told;
@@ -18,6 +19,7 @@ use wade_store::{
     rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
 };
 
+pub use self::heads::{Acquaintance, Missed, Pupil};
 pub(crate) use self::told::Reconciled;
 pub use self::{
     anchors::Confluence,

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use ruma::{
-    ServerName, UserId,
+    OwnedUserId, ServerName, UserId,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{Event, HistoryVisibility, Membership, RoomState};
+use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, ServerAcl};
 use wade_store::rooms::{LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View};
@@ -70,6 +70,23 @@ impl View {
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
         Ok(visibility.shows_to(before)
             || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
+    }
+
+    /// Whether `server` is in the room and allowed by its ACL.
+    pub fn is_open_to(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.audience.contains(server)
+            && ServerAcl::in_state(self, self.status.state)?.allows(server))
+    }
+
+    /// One of the users of `server` who are known to be joined.
+    pub fn a_member_on(&self, server: &ServerName) -> Result<Option<OwnedUserId>> {
+        for entry in self.status.state.known().entries(self, Prefix::server(server)) {
+            let entry = entry?;
+            if entry.membership == Some(Membership::Join) {
+                return Ok(self.event(entry.event)?.target().map(ToOwned::to_owned));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether a server in the room may have the event's content, or only its redacted form.

@@ -1,6 +1,6 @@
 use std::{net::SocketAddr, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use http::{Request, Response, header};
 use http_body_util::{BodyExt, Either, Full};
@@ -34,6 +34,7 @@ struct Proxy {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
     held: watch::Sender<Vec<String>>,
+    shut_out: watch::Sender<Vec<String>>,
     seen: watch::Sender<Vec<String>>,
     lies: watch::Sender<Vec<(String, Lie)>>,
 }
@@ -62,8 +63,14 @@ impl Gate {
         self.proxy.held.send_modify(|held| held.push(pattern.to_owned()));
     }
 
+    /// From now on, whatever `server` signs is dropped unseen, as on a broken link.
+    pub(crate) fn shut_out(&self, server: &str) {
+        self.proxy.shut_out.send_modify(|servers| servers.push(format!("origin=\"{server}\"")));
+    }
+
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
+        self.proxy.shut_out.send_modify(Vec::clear);
         self.proxy.held.send_modify(Vec::clear);
     }
 
@@ -107,6 +114,7 @@ impl Proxy {
             acceptor: Arc::new(front.with_single_cert(vec![certificate], key).unwrap()).into(),
             connector: Arc::new(back).into(),
             held: watch::Sender::default(),
+            shut_out: watch::Sender::default(),
             seen: watch::Sender::default(),
             lies: watch::Sender::default(),
         }
@@ -131,6 +139,9 @@ impl Proxy {
         &self,
         mut request: Request<Incoming>,
     ) -> Result<Response<Either<Incoming, Full<Bytes>>>> {
+        let signature = request.headers().get(header::AUTHORIZATION);
+        let signature = signature.map_or(Ok(""), |header| header.to_str())?;
+        ensure!(!self.shut_out.borrow().iter().any(|origin| signature.contains(origin)));
         let line = format!("{} {}", request.method(), request.uri());
         self.seen.send_modify(|seen| seen.push(line.clone()));
         let mut held = self.held.subscribe();

@@ -108,6 +108,11 @@ impl Server {
         self
     }
 
+    /// The most memory that it has had resident since it started.
+    pub(crate) fn peak_memory_mib(&self) -> u64 {
+        self.process.as_ref().expect("the server is running").peak_memory_mib()
+    }
+
     /// SIGKILL, as in a crash.
     pub(crate) fn kill(&mut self) {
         self.process = None;

@@ -34,7 +34,7 @@ async fn public_room(hub: &Server) -> (User, String) {
 
 /// Signs events as one user, citing the state as it was when the pen was made.
 #[derive(Clone)]
-struct Pen<'a> {
+pub(crate) struct Pen<'a> {
     identity: &'a Identity,
     sender: String,
     room: String,
@@ -43,7 +43,7 @@ struct Pen<'a> {
 
 impl<'a> Pen<'a> {
     /// Joins the puppet's user to the room.
-    async fn of(puppet: &'a Puppet, hub: &Server, member: &User, room: &str) -> Self {
+    pub(crate) async fn of(puppet: &'a Puppet, hub: &Server, member: &User, room: &str) -> Self {
         puppet.join(room, hub.name()).await;
         let sender = puppet.user().to_string();
         let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
@@ -51,11 +51,23 @@ impl<'a> Pen<'a> {
         Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events }
     }
 
+    /// As a member event must.
+    pub(crate) async fn citing_join_rules(mut self, member: &User) -> Self {
+        self.auth_events.extend(state_ids(member, &self.room, &[("m.room.join_rules", "")]).await);
+        self
+    }
+
     fn message(&self, text: &str, parent: &str) -> Verified {
         self.event("m.room.message", None, json!({ "msgtype": "m.text", "body": text }), parent)
     }
 
-    fn event(&self, kind: &str, state_key: Option<&str>, content: Value, parent: &str) -> Verified {
+    pub(crate) fn event(
+        &self,
+        kind: &str,
+        state_key: Option<&str>,
+        content: Value,
+        parent: &str,
+    ) -> Verified {
         let draft = Draft {
             sender: self.sender.parse().unwrap(),
             kind: kind.into(),
@@ -78,14 +90,14 @@ async fn state_ids(member: &User, room: &str, slots: &[(&str, &str)]) -> Vec<Str
     slots.iter().map(|&(kind, key)| state[&(kind.to_owned(), key.to_owned())].clone()).collect()
 }
 
-async fn push(from: &Puppet, to: &Server, pdus: &[Value]) -> Answer {
+pub(crate) async fn push(from: &Puppet, to: &Server, pdus: &[Value]) -> Answer {
     let (origin, now) = (from.identity.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
     let mut request = send::Request::new(TransactionId::new(), origin, now);
     request.pdus = pdus.iter().map(|pdu| to_raw_value(pdu).unwrap()).collect();
     from.ask(to.name(), request).await
 }
 
-fn pdu(event: &Verified) -> Value {
+pub(crate) fn pdu(event: &Verified) -> Value {
     json!(event.json())
 }
 
@@ -104,7 +116,7 @@ async fn scroll_back(user: &User, room: &str) -> Vec<String> {
 }
 
 /// Waits until two members' servers have full state, and the same.
-async fn converge(one: &User, other: &User, room: &str) {
+pub(crate) async fn converge(one: &User, other: &User, room: &str) {
     let path = format!("/rooms/{room}/state");
     let same = async || {
         let is_full = one.get(&path).await.status == 200 && other.get(&path).await.status == 200;
@@ -120,7 +132,7 @@ async fn promote(admin: &User, room: &str, user: &str) -> String {
     admin.set_state(room, "m.room.power_levels", levels).await
 }
 
-async fn is_partial(user: &User, room: &str) -> bool {
+pub(crate) async fn is_partial(user: &User, room: &str) -> bool {
     user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.partial_state"] == true
 }
 

@@ -19,6 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
+use wade_federation::{heads, missed};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -186,6 +187,12 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             let mut request = get_missing_events::v1::Request::new(room, vec![], vec![id]);
             request.limit = uint!(1);
             (Same, peer.ask(us, request).await)
+        }
+        "POST /org.riverbendcommons.heads" => {
+            (Same, peer.ask(us, heads::Request::new(room, vec![])).await)
+        }
+        "POST /org.riverbendcommons.missed" => {
+            (Acts, peer.ask(us, missed::Request::new(room, vec![id], Default::default())).await)
         }
         "GET /query/directory" => {
             let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());

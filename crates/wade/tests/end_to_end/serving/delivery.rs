@@ -55,3 +55,19 @@ async fn a_kicked_server_hears_of_the_kick_and_of_nothing_until_it_is_back() {
     assert_eq!(strings_at(&pushed, "/content/membership"), ["leave"]);
     assert_eq!(strings_at(&pushed, "/content/body"), ["since"]);
 }
+
+#[tokio::test]
+async fn a_server_that_the_acl_shuts_out_hears_of_that_and_of_nothing_after() {
+    let Scene { hub, ada, room, peer, .. } = &Scene::new().await;
+    peer.join(room, hub.name()).await;
+    peer.go_down();
+    ada.say(room, "before").await;
+    peer.refuses_a_transaction().await;
+    // These two now share a transaction.
+    ada.set_state(room, "m.room.server_acl", json!({ "deny": ["*"] })).await;
+    ada.say(room, "after").await;
+
+    peer.come_back();
+    let pushed = json!(peer.is_pushed(|event| event["type"] == "m.room.server_acl").await);
+    assert_eq!(strings_at(&pushed, "/content/body"), ["before"]);
+}

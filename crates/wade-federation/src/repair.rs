@@ -1,0 +1,79 @@
+//! Comparing heads with peers, and making up the difference.
+//!
+//! Pushing cannot cover a dead origin, a broken link or a server that nobody knew was in the room.
+//! So each room keeps comparing with a few peers: often while it is busy, and ever more rarely once
+//! it is silent. A Wade server pulls what it lacks from another. A plain peer never asks, so it is
+//! pushed what it lacks, by a few of the room's Wade servers.
+//!
+//! The [`machine`] decides whom to visit and when, and a [`driver`] for each room carries out each
+//! [`visit`]. Nothing is saved: a restart counts as news.
+
+mod driver;
+mod machine;
+mod tempo;
+#[cfg(test)]
+mod tests;
+mod visit;
+
+use std::{collections::HashMap, sync::Arc};
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
+use tokio::sync::{Semaphore, mpsc};
+use wade_rooms::{Room, Rooms};
+
+use self::driver::Driver;
+use crate::{inbox::Inbox, source::Retrieval};
+
+const MAX_CLAIMS: usize = 64;
+
+/// A restart makes every room due at once.
+const MAX_ASKING: usize = 64;
+
+/// A peer, and what it says its heads are.
+type Claim = (OwnedServerName, Vec<OwnedEventId>);
+
+/// A handle on the repair that runs in the background.
+#[derive(Clone)]
+pub(crate) struct Repair(mpsc::Sender<(Room, Claim)>);
+
+/// What the visits of all rooms use.
+struct Means {
+    us: OwnedServerName,
+    retrieval: Retrieval,
+    inbox: Inbox,
+    asking: Semaphore,
+}
+
+impl Repair {
+    /// With the work to run in the background, without which the handle does nothing.
+    pub(crate) fn new(
+        us: OwnedServerName,
+        rooms: Rooms,
+        retrieval: Retrieval,
+        inbox: Inbox,
+    ) -> (Self, impl Future<Output = ()>) {
+        let (handle, claims) = mpsc::channel(MAX_CLAIMS);
+        let means = Arc::new(Means { us, retrieval, inbox, asking: Semaphore::new(MAX_ASKING) });
+        (Self(handle), supervise(rooms, means, claims))
+    }
+
+    /// Notes that `peer` has heads which we lack.
+    pub(crate) fn hint(&self, room: Room, peer: OwnedServerName, heads: Vec<OwnedEventId>) {
+        // A difference that is dropped here lasts, and so comes up again.
+        self.0.try_send((room, (peer, heads))).ok();
+    }
+}
+
+async fn supervise(rooms: Rooms, means: Arc<Means>, mut claims: mpsc::Receiver<(Room, Claim)>) {
+    let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<Claim>>::new();
+    let mut driver_of = |room: Room| {
+        let entry = drivers.entry(room.id().to_owned());
+        entry.or_insert_with(|| Driver::spawn(room, means.clone())).clone()
+    };
+    loop {
+        tokio::select! {
+            rooms = rooms.awaiting_repair() => rooms.into_iter().for_each(|r| drop(driver_of(r))),
+            Some((room, claim)) = claims.recv() => drop(driver_of(room).try_send(claim)),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Connects one room's machine to the room, the clock and the network.
+
+use std::{sync::Arc, time::Instant};
+
+use rand::seq::SliceRandom;
+use ruma::OwnedServerName;
+use tokio::{
+    sync::{Mutex, mpsc},
+    task::JoinSet,
+    time,
+};
+use wade_graph::ServerAcl;
+use wade_rooms::{LogIndex, Result, Room, View};
+
+use super::{
+    Claim, Means,
+    machine::{Errand, Input, MAX_FOLLOWING, Machine, Outcome, Peers},
+    visit::Visit,
+};
+use crate::extension::Extension;
+
+pub(super) struct Driver {
+    room: Room,
+    means: Arc<Means>,
+    machine: Machine,
+    visits: JoinSet<(OwnedServerName, Outcome)>,
+    pulling: Arc<Mutex<()>>,
+}
+
+impl Driver {
+    pub(super) fn spawn(room: Room, means: Arc<Means>) -> mpsc::Sender<Claim> {
+        let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
+        let machine = Machine::new(Instant::now(), rand::random());
+        let driver = Self { room, means, machine, visits: JoinSet::new(), pulling: Arc::default() };
+        tokio::spawn(driver.run(claims));
+        handle
+    }
+
+    async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
+        let (mut status, mut end) = (self.room.watch(), LogIndex::MIN);
+        let mut is_partial = false;
+        status.mark_changed();
+        loop {
+            let input = tokio::select! {
+                Ok(()) = status.changed() => {
+                    let (before, was_partial) = (end, is_partial);
+                    let status = status.borrow();
+                    (end, is_partial) = (status.log_end, status.state.is_partial());
+                    if (end, is_partial) == (before, was_partial) {
+                        continue;
+                    }
+                    // A new stay owes plain peers the same patience as the first.
+                    if before.stay() != end.stay() {
+                        self.machine = Machine::new(Instant::now(), rand::random());
+                    }
+                    Input::Grew(end)
+                }
+                Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
+                Some(Ok((peer, outcome))) = self.visits.join_next() => Input::Ended(peer, outcome),
+                () = time::sleep_until(self.machine.next_due().into()) => {
+                    self.make_rounds().await;
+                    continue;
+                }
+            };
+            if let Some((peer, errand)) = self.machine.handle(Instant::now(), input) {
+                self.visit(peer, errand);
+            }
+        }
+    }
+
+    async fn make_rounds(&mut self) {
+        let peers = self.peers().await.unwrap_or_else(|error| {
+            tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
+            Peers::default()
+        });
+        for (peer, errand) in self.machine.rounds(Instant::now(), &peers) {
+            self.visit(peer, errand);
+        }
+    }
+
+    /// A server whose keys we have never needed counts as plain.
+    async fn peers(&self) -> Result<Peers> {
+        let keys = self.means.retrieval.keys.clone();
+        let list = move |view: &View| {
+            let status = view.status();
+            let acl = ServerAcl::in_state(view, status.state)?;
+            let members = status.audience.servers().filter(|_| status.local_members > 0);
+            let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
+            servers.shuffle(&mut rand::rng());
+            let (wade, plain) =
+                servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
+            // Until we know who was in the room when, we cannot tell what may be pushed to whom.
+            Ok(Peers { wade, plain: if status.state.is_partial() { Vec::new() } else { plain } })
+        };
+        self.room.read(list).await
+    }
+
+    fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
+        let (room, means, pulling) = (self.room.clone(), self.means.clone(), self.pulling.clone());
+        self.visits.spawn(async move {
+            let visit = Visit { room, peer, means, pulling };
+            let outcome = visit.make(errand).await.unwrap_or_else(|failure| {
+                tracing::debug!(room = %visit.room.id(), "heads were not compared: {failure}");
+                Outcome::Failed
+            });
+            (visit.peer, outcome)
+        });
+    }
+}

@@ -1,0 +1,53 @@
+//! When the next round is due: soon after news, and ever later while there is none.
+
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+/// The pause is this fraction of the silence so far.
+const SILENCE_DIVISOR: u32 = 2;
+/// While no peer answers it is this fraction of the outage, which is prolonged by no more.
+const OUTAGE_DIVISOR: u32 = 8;
+
+pub(super) struct Tempo {
+    pauses: RangeInclusive<Duration>,
+    stirred: Instant,
+    failing_since: Option<Instant>,
+    due: Instant,
+}
+
+impl Tempo {
+    pub(super) fn new(pauses: RangeInclusive<Duration>, now: Instant) -> Self {
+        Self { due: now + *pauses.start(), pauses, stirred: now, failing_since: None }
+    }
+
+    pub(super) fn due(&self) -> Instant {
+        self.due
+    }
+
+    pub(super) fn stir(&mut self, now: Instant) {
+        self.stirred = now;
+        self.due = self.due.min(self.after(now, Duration::ZERO));
+    }
+
+    pub(super) fn begin_round(&mut self, now: Instant) {
+        let pause = self.after(now, (now - self.stirred) / SILENCE_DIVISOR);
+        // The last news gets its round as early as if it had been the first.
+        let for_news = self.after(self.stirred, Duration::ZERO);
+        self.due = if for_news > now { for_news } else { pause };
+    }
+
+    pub(super) fn answered(&mut self) {
+        self.failing_since = None;
+    }
+
+    pub(super) fn failed(&mut self, now: Instant) {
+        let outage = now - *self.failing_since.get_or_insert(now);
+        self.due = self.due.min(self.after(now, outage / OUTAGE_DIVISOR));
+    }
+
+    fn after(&self, start: Instant, pause: Duration) -> Instant {
+        start + pause.clamp(*self.pauses.start(), *self.pauses.end())
+    }
+}

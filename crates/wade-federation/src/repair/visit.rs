@@ -1,0 +1,198 @@
+//! One comparison with one peer, and the repair that follows from it.
+//!
+//! A peer's heads are only hints. Whatever they lead to goes the way of a transaction from that
+//! peer, so a liar gains nothing that it could not have had by pushing.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::{sync::Mutex, time};
+use wade_graph::Event;
+use wade_rooms::{Acquaintance, Arrival, Horizon, LogIndex, Missed, Pupil, Room, View};
+
+use super::{
+    Means,
+    machine::{Errand, Outcome},
+};
+use crate::{
+    delivery::{self, MAX_PDUS},
+    failure::{Failure, Result},
+    source::{Copies, MAX_HEADS, Question, Source},
+    witnesses::Witnesses,
+};
+
+/// In a busy room a peer always has something that is on its way to us.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
+
+/// What one visit may cost. The next goes on from there.
+const MAX_PAGES: usize = 2000;
+const MAX_FETCHED_HEADS: usize = 8;
+const MAX_VOUCHERS: usize = 3;
+
+/// A plain peer takes one transaction of ours at a time, and delivery may have one under way.
+const PUSH_ATTEMPTS: u32 = 4;
+const PUSH_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) struct Visit {
+    pub(super) room: Room,
+    pub(super) peer: OwnedServerName,
+    pub(super) means: Arc<Means>,
+    /// Held for each page, so that two peers are not asked for the same one.
+    pub(super) pulling: Arc<Mutex<()>>,
+}
+
+/// A peer's heads, sorted by what they are to us.
+struct Difference {
+    lacking: Vec<OwnedEventId>,
+    presumed_past: Vec<Arc<Event>>,
+    /// Whether all of our heads are among them. Only then does one from before our join mean
+    /// anything, since a peer that is merely behind has such heads too.
+    includes_ours: bool,
+}
+
+impl Visit {
+    pub(super) async fn make(&self, errand: Errand) -> Result<Outcome> {
+        let heads = match &errand {
+            Errand::Follow(heads) => heads.clone(),
+            Errand::Compare | Errand::Tutor(_) => {
+                let _turn = self.means.asking.acquire().await;
+                self.source(&self.peer).heads(&self.means.us).await?
+            }
+        };
+        let mut difference = self.difference(&heads).await?;
+        if !difference.lacking.is_empty() {
+            time::sleep(IN_FLIGHT).await;
+            if !matches!(errand, Errand::Tutor(_)) {
+                self.pull(&heads).await?;
+            }
+            self.fetch(self.difference(&heads).await?).await?;
+            difference = self.difference(&heads).await?;
+        }
+        if difference.includes_ours {
+            for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
+                self.verify_head(event).await?;
+            }
+        }
+        Ok(match errand {
+            Errand::Tutor(stretch) => self.push(&heads, stretch).await?,
+            _ if difference.lacking.is_empty() => Outcome::Level,
+            _ => Outcome::Fruitless,
+        })
+    }
+
+    async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
+        let heads = heads.to_vec();
+        let sort = move |view: &View| {
+            let includes_ours = view.head_ids(MAX_HEADS)?.iter().all(|ours| heads.contains(ours));
+            let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
+            for head in heads {
+                match view.acquaintance(&head)? {
+                    Acquaintance::Known => {}
+                    Acquaintance::Lacking => lacking.push(head),
+                    Acquaintance::PresumedPast(event) => presumed_past.push(event),
+                }
+            }
+            Ok(Difference { lacking, presumed_past, includes_ours })
+        };
+        self.room.read(sort).await
+    }
+
+    /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
+    async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
+        for _ in 0..MAX_PAGES {
+            let _turn = self.pulling.lock().await;
+            if self.difference(heads).await?.lacking.is_empty() {
+                break;
+            }
+            let before = self.room.status().log_end;
+            let page = self.source(&self.peer).missed().await?;
+            let (room, count) = (self.room.id(), page.pdus.len());
+            tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
+            self.means.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
+            if !page.has_more || self.room.status().log_end == before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gets the heads themselves. The room then wants their parents like those of any event.
+    async fn fetch(&self, difference: Difference) -> Result<()> {
+        for head in difference.lacking.into_iter().take(MAX_FETCHED_HEADS) {
+            let question = Question::Event(head, Copies::Any);
+            let mut events = match self.source(&self.peer).ask(question).await {
+                Ok(answer) => answer.events,
+                Err(failure) if failure.refusal().is_some() => continue,
+                Err(failure) => return Err(failure),
+            };
+            let horizon = self.room.status().horizon;
+            events.retain(|event| difference.includes_ours || !horizon.is_after(event));
+            if !events.is_empty() {
+                self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// To make a head of an old event changes the state, so it takes the word of that event's own
+    /// server or of a witness (ruling 9).
+    async fn verify_head(&self, event: &Event) -> Result<()> {
+        let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.means.us);
+        let own = event.sender().server_name().to_owned();
+        let vouchers = [&own].into_iter().chain(witnesses.all()).filter(|&server| server != us);
+        for voucher in vouchers.take(MAX_VOUCHERS) {
+            let Ok(heads) = self.source(voucher).heads(us).await else { continue };
+            let Difference { presumed_past, includes_ours, .. } = self.difference(&heads).await?;
+            if includes_ours && presumed_past.iter().any(|head| head.index == event.index) {
+                return Ok(self.room.affirm_head(event.index).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Pushes what the peer lacks of `stretch`, parents first.
+    async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
+        let mut outcome = Outcome::Level;
+        for _ in 0..MAX_PAGES {
+            let (server, known, within) = (self.peer.clone(), heads.to_vec(), stretch.clone());
+            let find = move |view: &View| {
+                if !view.is_open_to(&server)? {
+                    return Ok(Missed::default());
+                }
+                let pupil = Pupil { server: &server, known: &known, horizon: Horizon::default() };
+                view.missed_by(&pupil, within, MAX_PDUS as usize)
+            };
+            let Missed { events, end, has_more } = self.room.read(find).await?;
+            if !events.is_empty() {
+                self.send(&events).await?;
+                outcome = Outcome::Tutored(end);
+            }
+            if !has_more {
+                break;
+            }
+            stretch.start = end;
+        }
+        Ok(outcome)
+    }
+
+    async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
+        let (room, peer, count) = (self.room.id(), &self.peer, events.len());
+        tracing::debug!(%room, %peer, count, "pushing events that a plain peer has missed");
+        let mut attempts = 1..;
+        loop {
+            let request = delivery::transaction(&self.means.us, events);
+            match self.means.retrieval.transport.send_raw(peer, request, delivery::LIMITS).await {
+                Err(error)
+                    if error.refusal().is_some() && attempts.next() < Some(PUSH_ATTEMPTS) =>
+                {
+                    time::sleep(PUSH_PAUSE).await;
+                }
+                outcome => return outcome.map(drop).map_err(Failure::at(peer)),
+            }
+        }
+    }
+
+    fn source(&self, server: &OwnedServerName) -> Source {
+        self.means.retrieval.source(&self.room, server.clone())
+    }
+}

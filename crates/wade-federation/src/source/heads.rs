@@ -1,0 +1,67 @@
+//! Asking a server how far it has come.
+
+use std::time::Duration;
+
+use ruma::{
+    OwnedEventId, ServerName, api::federation::membership::prepare_join_event::v1 as make_join,
+};
+use serde::Deserialize;
+use wade_graph::MAX_PDU_BYTES;
+use wade_net::Limits;
+use wade_rooms::View;
+
+use super::Source;
+use crate::{
+    extension::{Extension, heads, missed},
+    failure::{Failure, Result},
+};
+
+/// The most heads that are named or believed at once.
+pub(crate) const MAX_HEADS: usize = 100;
+
+const LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(10), max_bytes: 2 * MAX_PDU_BYTES as u64 };
+
+impl Source {
+    /// What the server says its heads are. A Wade server hears ours in exchange. A plain one shows
+    /// about ten at most, as the parents that it would give to a join by one of our members.
+    pub(crate) async fn heads(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
+        let mut heads = if self.means.keys.shares(&self.server, Extension::Heads) {
+            let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
+            let request = heads::Request::new(self.room.id().to_owned(), ours);
+            self.send_within(request, LIMITS).await?.heads
+        } else {
+            self.parents_of_a_join(us).await?
+        };
+        heads.truncate(MAX_HEADS);
+        Ok(heads)
+    }
+
+    async fn parents_of_a_join(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
+        #[derive(Deserialize)]
+        struct Template {
+            prev_events: Vec<OwnedEventId>,
+        }
+        let us = us.to_owned();
+        let member = self.room.read(move |view| view.a_member_on(&us)).await?;
+        let member = member.ok_or(Failure::NoServers)?;
+        let mut request = make_join::Request::new(self.room.id().to_owned(), member);
+        request.ver = vec![self.room.version().id()];
+        let template = serde_json::from_str(self.send_within(request, LIMITS).await?.event.get());
+        let Template { prev_events } =
+            template.map_err(|flaw| Failure::bad_answer(&self.server, flaw))?;
+        Ok(prev_events)
+    }
+
+    /// The oldest of the events that a Wade server has and we lack.
+    pub(crate) async fn missed(&self) -> Result<missed::Response> {
+        let list = |view: &View| -> Result<_> {
+            Ok([view.head_ids(MAX_HEADS)?, view.milestones()?].concat())
+        };
+        let (known, horizon) = (self.room.read(list).await?, self.room.status().horizon);
+        let request = missed::Request::new(self.room.id().to_owned(), known, horizon);
+        let mut page = self.send(request).await?;
+        page.pdus.truncate(missed::MAX_EVENTS);
+        Ok(page)
+    }
+}

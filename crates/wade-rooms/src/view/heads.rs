@@ -1,0 +1,143 @@
+//! Comparing what we hold with what a peer holds, given little more than its heads.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
+use wade_graph::{Event, EventIndex, Graph};
+use wade_store::rooms::{Display, LogIndex};
+
+use crate::{Horizon, Result, View};
+
+/// How many of a peer's events are traced back. What it lacks from before them is either a head or
+/// cited by something later, and then it will ask for that itself.
+const TRACED: usize = 512;
+
+/// How far one of a peer's heads has come here.
+#[derive(Clone, Debug)]
+pub enum Acquaintance {
+    /// It is placed, or belongs to the time before our join.
+    Known,
+    Lacking,
+    /// It is older than our join and so is presumed to have descendants, which the peer denies.
+    PresumedPast(Arc<Event>),
+}
+
+/// What a peer has, and which of the rest it can use.
+pub struct Pupil<'a> {
+    pub server: &'a ServerName,
+    /// It has these events and their ancestors.
+    pub known: &'a [OwnedEventId],
+    pub horizon: Horizon,
+}
+
+/// The oldest of the events that a peer lacks, parents first.
+#[derive(Default)]
+pub struct Missed {
+    pub events: Vec<Arc<Event>>,
+    /// Just past the last row that was looked at.
+    pub end: LogIndex,
+    pub has_more: bool,
+}
+
+impl View {
+    /// Up to `limit` heads, oldest first.
+    pub fn head_ids(&self, limit: usize) -> Result<Vec<OwnedEventId>> {
+        let heads = self.hashes(self.status.heads.iter().copied().take(limit))?;
+        Ok(heads.iter().map(|hash| hash.event_id()).collect())
+    }
+
+    /// Events at doubling distances from the end of the log. A peer that has none of our heads
+    /// finds among them about where our histories part.
+    pub fn milestones(&self) -> Result<Vec<OwnedEventId>> {
+        let end = self.status.log_end;
+        let length = end.0.saturating_sub(LogIndex::start_of(end.stay()).0);
+        let distances = (0..u64::BITS).map(|n| 1 << n).take_while(|&distance| distance < length);
+        let mut milestones = Vec::new();
+        for distance in distances.chain([length]) {
+            let row =
+                self.archive.store.log_row(self.archive.number, LogIndex(end.0 - distance))?;
+            let event = row.map(|row| self.event(row.event)).transpose()?;
+            milestones.extend(event.map(|event| event.id().to_owned()));
+        }
+        Ok(milestones)
+    }
+
+    pub fn acquaintance(&self, id: &EventId) -> Result<Acquaintance> {
+        let Some(event) = self.find(id)? else { return Ok(Acquaintance::Lacking) };
+        let standing = self.standing(event.index)?;
+        Ok(if standing.presumed_past {
+            Acquaintance::PresumedPast(event)
+        } else if standing.place.is_some() || self.status.horizon.is_after(&event) {
+            Acquaintance::Known
+        } else {
+            Acquaintance::Lacking
+        })
+    }
+
+    /// Up to `limit` events from `within` the log that `pupil` lacks and may see. It costs the
+    /// same however far behind the pupil is.
+    pub fn missed_by(
+        &self,
+        pupil: &Pupil<'_>,
+        within: Range<LogIndex>,
+        limit: usize,
+    ) -> Result<Missed> {
+        let Some((start, theirs)) = self.trace(pupil.known)? else { return Ok(Missed::default()) };
+        let (range, most) = (start.max(within.start)..within.end, TRACED + 2 * limit);
+        let (room, all) = (self.archive.number, Display::Hidden);
+        let rows = self.archive.store.log(room, range, Direction::Forward, all, most)?;
+
+        // Nothing that we know of cites an older head, so it would come to light in no other way.
+        let mut older = Vec::new();
+        for &head in &self.status.heads {
+            let place = self.standing(head)?.place.filter(|&p| p < start && within.contains(&p));
+            older.extend(place.map(|place| (place, head)));
+        }
+        older.sort_unstable();
+
+        let mut missed = Missed::default();
+        for (place, event) in older.into_iter().chain(rows.iter().map(|r| (r.place, r.event))) {
+            if missed.events.len() == limit {
+                break;
+            }
+            missed.end = place.next();
+            missed.has_more = missed.end < within.end;
+            if !theirs.contains(&event) {
+                missed.events.extend(self.worth_passing_on(event, pupil)?);
+            }
+        }
+        Ok(missed)
+    }
+
+    /// A place in this stay, and all of `known` and their ancestors from that place on.
+    fn trace(&self, known: &[OwnedEventId]) -> Result<Option<(LogIndex, HashSet<EventIndex>)>> {
+        let stay = LogIndex::start_of(self.status.log_end.stay());
+        let (mut frontier, mut seen) = (BTreeMap::new(), HashSet::new());
+        let (mut reached, mut start) = (known.to_vec(), None);
+        for _ in 0..TRACED {
+            for id in reached.drain(..) {
+                if let Some(event) = self.find(&id)?.filter(|event| seen.insert(event.index)) {
+                    let place = self.standing(event.index)?.place.filter(|&place| place >= stay);
+                    frontier.extend(place.map(|place| (place, event)));
+                }
+            }
+            let Some((place, latest)) = frontier.pop_last() else { break };
+            start = Some(start.map_or(place, |start| place.min(start)));
+            reached.extend_from_slice(latest.prev_events());
+        }
+        Ok(start.map(|start| (start, seen)))
+    }
+
+    fn worth_passing_on(&self, index: EventIndex, pupil: &Pupil<'_>) -> Result<Option<Arc<Event>>> {
+        let (event, standing) = (self.event(index)?, self.standing(index)?);
+        let is_worth = !pupil.horizon.is_after(&event)
+            && !standing.presumed_past
+            && !standing.is_rejected()
+            && self.server_may_see(pupil.server, &event)?;
+        is_worth.then(|| Ok(self.shown(event)?.event)).transpose()
+    }
+}

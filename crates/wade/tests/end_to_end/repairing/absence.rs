@@ -1,0 +1,76 @@
+//! A server that was away gets everything, in order, even if the sender is gone by then.
+
+use std::time::Instant;
+
+use futures_util::{StreamExt, stream};
+
+use super::{Member, Scene};
+use crate::harness::{escape, eventually};
+
+/// Returns the texts in the order that the hub shows them.
+async fn talk_while_both_are_away(scene: &mut Scene, count: usize) -> (Member, Vec<String>) {
+    let origin = scene.another().await;
+    let Scene { room, hub, wade, plain, .. } = scene;
+    wade.server.kill();
+    plain.server.kill();
+    let say = |n: usize| {
+        let (origin, room) = (&origin, &room);
+        async move { origin.user.say(room, &n.to_string()).await }
+    };
+    stream::iter(0..count).map(say).buffer_unordered(32).count().await;
+    follows(hub, room, &origin.user.say(room, "That is all").await).await;
+    let texts = hub.user.history(room).await;
+    assert_eq!(texts.len(), count + 1);
+    (origin, texts)
+}
+
+/// Waits for `last` for as long as the member's log keeps growing.
+async fn follows(member: &Member, room: &str, last: &str) {
+    let newest = format!("/rooms/{room}/messages?dir=b&limit=1");
+    let mut seen = None;
+    while member.user.event(room, &escape(last)).await.status != 200 {
+        let progress = async || {
+            let now = Some(member.user.get(&newest).await.ok()["chunk"][0]["event_id"].clone());
+            let is_done = member.user.event(room, &escape(last)).await.status == 200;
+            (is_done || now != seen).then_some(now)
+        };
+        seen = eventually(&format!("{} comes closer to {last}", member.name()), progress).await;
+    }
+}
+
+async fn away_for(count: usize) -> Scene {
+    let mut scene = Scene::new().await;
+    let (mut origin, texts) = talk_while_both_are_away(&mut scene, count).await;
+    origin.server.kill();
+    let Scene { room, hub, wade, plain, .. } = &mut scene;
+    let newest = hub.user.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
+
+    for member in [wade, plain] {
+        member.server.start().await;
+        let began = Instant::now();
+        follows(member, room, newest["chunk"][0]["event_id"].as_str().unwrap()).await;
+        eprintln!(
+            "{count} events in {:?}, {} MiB",
+            began.elapsed(),
+            member.server.peak_memory_mib()
+        );
+        assert!(member.user.history(room).await == texts, "{} shows another order", member.name());
+    }
+    scene
+}
+
+#[tokio::test]
+async fn a_server_that_was_away_for_more_than_a_page_gets_it_all_oldest_first() {
+    let Scene { hub, wade, .. } = &away_for(1200).await;
+    let requests = [hub.gate.requests(), wade.gate.requests()].concat();
+    assert!(requests.iter().all(|request| !request.contains("/get_missing_events/")));
+}
+
+#[tokio::test]
+#[ignore = "takes minutes, and wants a release build"]
+async fn a_server_that_was_away_for_a_hundred_thousand_events_gets_them_in_bounded_memory() {
+    let Scene { wade, plain, .. } = &away_for(100_000).await;
+    for member in [wade, plain] {
+        assert!(member.server.peak_memory_mib() < 512, "a small server has 1 GiB in all");
+    }
+}

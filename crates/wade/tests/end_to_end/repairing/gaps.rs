@@ -1,0 +1,154 @@
+//! Servers that an event's own server does not know of, or cannot reach.
+
+use serde_json::json;
+
+use super::{Member, Scene};
+use crate::{
+    harness::{Puppet, Speaks},
+    joining::{Pen, converge, is_partial, pdu, push},
+};
+
+#[tokio::test]
+async fn a_message_reaches_the_servers_that_the_resident_did_not_list_though_the_resync_hangs() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, wade, plain } = &scene;
+    // It compares heads with nobody, so it learns of no server by itself.
+    let newcomer = Member::new(world, Speaks::PlainMatrix).await;
+    hub.gate.falsify("/send_join/", |answer| answer["servers_in_room"] = json!([]));
+    [hub, wade, plain].iter().for_each(|member| member.gate.hold("/state"));
+
+    newcomer.user.join(room, hub.name()).await;
+    scene.reaches_both(&newcomer.user.say(room, "Hello").await).await;
+    assert!(is_partial(&newcomer.user, room).await);
+}
+
+#[tokio::test]
+async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, wade, plain } = &scene;
+    let newcomer = Member::new(world, Speaks::Wade).await;
+    hub.gate.falsify("/send_join/", |answer| answer["servers_in_room"] = json!(["127.0.0.1:1"]));
+    [hub, wade, plain].iter().for_each(|member| member.gate.hold("/state"));
+    hub.gate.hold("/send/");
+    hub.gate.hold("riverbendcommons.heads/");
+
+    newcomer.user.join(room, hub.name()).await;
+    let hello = newcomer.user.say(room, "Hello").await;
+    [wade, plain].iter().for_each(|member| member.gate.release());
+    scene.reaches_both(&hello).await;
+}
+
+/// Each resident tells only the servers that it knew, so neither joiner is pushed the other's join.
+/// The hub gets `lead` events ahead of the other resident meanwhile.
+async fn two_join_at_once(speaks: Speaks, lead: usize) {
+    let Scene { world, room, hub, wade, plain } = &Scene::new().await;
+    let (first, second) = tokio::join!(Member::new(world, speaks), Member::new(world, speaks));
+    for near in [hub, plain, &first] {
+        [wade, &second].iter().for_each(|far| near.cut_off_from(far));
+    }
+    second.user.join(room, wade.name()).await;
+    let hi = second.user.say(room, "Hi").await;
+    for _ in 0..lead {
+        hub.user.say(room, "Meanwhile").await;
+    }
+    first.user.join(room, hub.name()).await;
+    let said = [hi, first.user.say(room, "Hello").await];
+    converge(&first.user, &hub.user, room).await;
+    converge(&second.user, &wade.user, room).await;
+
+    let all = [hub, wade, plain, &first, &second];
+    all.iter().for_each(|member| member.gate.release());
+    for member in all {
+        for event in &said {
+            member.gets(room, event).await;
+        }
+    }
+    for member in all {
+        converge(&member.user, &hub.user, room).await;
+    }
+}
+
+#[tokio::test]
+async fn two_that_join_at_once_through_different_residents_get_each_others_events() {
+    two_join_at_once(Speaks::Wade, 0).await;
+}
+
+#[tokio::test]
+async fn so_they_do_when_the_events_of_one_look_older_than_the_join_of_the_other() {
+    two_join_at_once(Speaks::Wade, 10).await;
+}
+
+#[tokio::test]
+async fn so_do_two_plain_servers() {
+    two_join_at_once(Speaks::PlainMatrix, 0).await;
+}
+
+#[tokio::test]
+async fn a_message_outlives_a_server_that_reached_one_peer_and_died_for_good() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, wade, plain, .. } = &scene;
+    let mut origin = scene.another().await;
+    [wade, plain].iter().for_each(|member| origin.cut_off_from(member));
+
+    let last_words = origin.user.say(room, "Last words").await;
+    hub.gets(room, &last_words).await;
+    origin.server.kill();
+    scene.reaches_both(&last_words).await;
+}
+
+#[tokio::test]
+async fn it_does_so_even_if_that_peer_is_a_plain_one() {
+    let scene = Scene::new().await;
+    let Scene { room, hub, wade, plain, .. } = &scene;
+    let mut origin = scene.another().await;
+    [hub, wade].iter().for_each(|member| origin.cut_off_from(member));
+
+    let last_words = origin.user.say(room, "Last words").await;
+    plain.gets(room, &last_words).await;
+    origin.server.kill();
+    hub.gets(room, &last_words).await;
+    wade.gets(room, &last_words).await;
+}
+
+#[tokio::test]
+async fn messages_go_round_a_broken_link_in_order_and_in_both_directions() {
+    let scene = Scene::new().await;
+    let Scene { room, wade, plain, .. } = &scene;
+    let origin = scene.another().await;
+    [wade, plain].iter().for_each(|member| origin.cut_off_from(member));
+
+    let (texts, mut last) = (["One", "Two", "Three"], String::new());
+    for text in texts {
+        last = origin.user.say(room, text).await;
+    }
+    let reply = plain.user.say(room, "Over here").await;
+    scene.reaches_both(&last).await;
+    origin.gets(room, &reply).await;
+    for member in [wade, plain] {
+        let history = member.user.history(room).await;
+        assert_eq!(Vec::from_iter(history.iter().filter(|text| *text != "Over here")), texts);
+    }
+}
+
+#[tokio::test]
+async fn a_state_event_that_came_with_a_forged_signature_is_had_from_another_server() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, wade, plain } = &scene;
+    let forger = Puppet::new(world).await;
+    let pen = Pen::of(&forger, &hub.server, &hub.user, room).await;
+    let parent = hub.user.say(room, "Welcome").await;
+    scene.reaches_both(&parent).await;
+
+    let pen = pen.citing_join_rules(&hub.user).await;
+    let content = json!({ "membership": "join", "displayname": "Mallory" });
+    let rename = pen.event("m.room.member", Some(forger.user().as_str()), content, &parent);
+    let mut forged = pdu(&rename);
+    forged["signatures"][forger.name()]["ed25519:1"] = "A".repeat(86).into();
+    for member in [wade, plain] {
+        push(&forger, &member.server, &[forged.clone()]).await.ok();
+    }
+    push(&forger, &hub.server, &[pdu(&rename)]).await.ok();
+
+    scene.reaches_both(rename.id().as_str()).await;
+    scene.settle().await;
+}
