@@ -32,6 +32,9 @@ common. It saves one query for each room, and makes a room's verdicts depend on 
 
 Any other server gains nothing, nor does one that is every witness of another room.
 
+In the full-size room with 720 servers that accept connections and never answer, the resident as the only
+`via` and no notary, all their keys took nine queries: three batches to each of the first three witnesses.
+
 **The price** is time. A lying witness can dispute a true key that only one other knows, and a key
 that no witness has stays unavailable although some member may hold it. Wade as a witness passes on
 only what it had from owners, so a room whose witnesses all arrived after a server died needs a notary.

@@ -27,3 +27,4 @@ digests let any server start a comparison at any time, I found two things that i
 What remains: a stranger can put into our past what it is still allowed to do, such as its own users' joins
 to a public room, which other servers then lack and which may open history to it. And an omitted event that
 would lose today, such as a ban by a moderator who has left, is restored only by `via` or a moderator's server.
+Those two are believed for the whole stay: either can add to an anchor any event that its own auth events allow.

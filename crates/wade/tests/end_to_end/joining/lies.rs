@@ -232,7 +232,11 @@ async fn a_lie_that_passed_its_check() -> (Scene, Server, Gate) {
     });
     echo.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
 
+    // The accomplice must know Bob by the time it is asked, or its seat goes to the honest server.
+    scene.liar.hold("/state");
     scene.bob.join(&scene.room, scene.hub.name()).await;
+    has_membership(&dan, &scene.room, &scene.bob, "join").await;
+    scene.liar.release();
     scene.newcomer.logs(CHECKED).await;
     scene.newcomer.crash_and_restart().await;
     assert_ne!(scene.bob.state(&scene.room).await, scene.ada.state(&scene.room).await);
