@@ -25,7 +25,7 @@ mod source;
 mod turns;
 mod witnesses;
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
 use ruma::OwnedServerName;
@@ -55,6 +55,8 @@ pub struct Settings {
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
     pub dialect: Dialect,
+    /// How long, after a start, the first request for a room waits for peers to name their heads.
+    pub catch_up_wait: Duration,
 }
 
 /// This server's part in the federation.
@@ -75,7 +77,7 @@ impl Federation {
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let Settings { notaries, well_known, dialect } = settings;
+        let Settings { notaries, well_known, dialect, catch_up_wait } = settings;
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
                 .await?;
@@ -88,7 +90,7 @@ impl Federation {
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
         let (repair, repairing) =
-            Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone());
+            Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
         if dialect == Dialect::Extended {
             tokio::spawn(repairing);
         }

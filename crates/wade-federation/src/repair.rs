@@ -6,8 +6,9 @@
 //! pushed what it lacks, by a few of the room's Wade servers.
 //!
 //! The [`machine`] decides whom to visit and when, and a [`driver`] for each room carries out each
-//! [`visit`]. Nothing is saved: a restart counts as news.
+//! [`visit`]. Nothing is saved: a restart counts as news, and each room must then [`catch_up`].
 
+mod catch_up;
 mod driver;
 mod machine;
 mod tempo;
@@ -15,7 +16,7 @@ mod tempo;
 mod tests;
 mod visit;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use tokio::sync::{Semaphore, mpsc};
@@ -51,9 +52,13 @@ impl Repair {
         rooms: Rooms,
         retrieval: Retrieval,
         inbox: Inbox,
+        catch_up_wait: Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
         let means = Arc::new(Means { us, retrieval, inbox, asking: Semaphore::new(MAX_ASKING) });
+        if !catch_up_wait.is_zero() {
+            catch_up::start(rooms.all(), &means, catch_up_wait);
+        }
         (Self(handle), supervise(rooms, means, claims))
     }
 

@@ -22,6 +22,7 @@
 
 mod archive;
 mod audience;
+mod doubt;
 mod engine;
 mod error;
 mod import;
@@ -41,6 +42,7 @@ pub use wade_store::rooms::{
 
 pub use self::{
     audience::Audience,
+    doubt::Doubt,
     engine::{Arrival, Backfilled, Gap, Horizon, Members},
     error::{Error, Result},
     import::{Import, Imported},

@@ -12,6 +12,7 @@ use wade_store::rooms::ClientTransaction;
 use crate::{
     Arrival, Backfilled, Error, Lacking, Members, Result, StateIds, Status, View,
     archive::Archive,
+    doubt::Confidence,
     engine::Engine,
     news::News,
     view::Reconciled,
@@ -27,6 +28,7 @@ pub struct Room {
     archive: Arc<Archive>,
     writer: Queue,
     status: watch::Receiver<Status>,
+    pub(crate) confidence: watch::Sender<Confidence>,
 }
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::hold`].
@@ -53,7 +55,7 @@ impl Room {
     pub(crate) fn start(engine: Engine, news: Arc<News>) -> Self {
         let archive = Arc::new(engine.archive().clone());
         let (writer, status) = Writer::spawn(engine, news);
-        Self { archive, writer, status }
+        Self { archive, writer, status, confidence: watch::Sender::default() }
     }
 
     pub fn id(&self) -> &RoomId {
@@ -118,12 +120,14 @@ impl Room {
         draft: Draft,
         transaction: Option<ClientTransaction>,
     ) -> Result<OwnedEventId> {
+        self.caught_up().await;
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
     }
 
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
     pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
+        self.caught_up().await;
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.replace(old, &draft, now())).await
     }
@@ -131,6 +135,7 @@ impl Room {
     /// Makes an authorized event and does not save it: a template for a peer, or an invite that
     /// the invited server must sign first. It carries our signature, whoever the sender is.
     pub async fn build(&self, draft: Draft) -> Result<Verified> {
+        self.caught_up().await;
         self.writer
             .call(move |engine| engine.build(&draft, MilliSecondsSinceUnixEpoch::now()))
             .await

@@ -65,6 +65,13 @@ impl Rooms {
         self.0.by_id.read().get(id)?.iter().find(|room| is_established(room)).cloned()
     }
 
+    /// [`Self::get`] for whoever answers a user: see [`Room::caught_up`].
+    pub async fn caught_up(&self, id: &RoomId) -> Option<Room> {
+        let room = self.get(id)?;
+        room.caught_up().await;
+        Some(room)
+    }
+
     pub fn all(&self) -> Vec<Room> {
         self.0.by_number.read().values().filter(|room| is_established(room)).cloned().collect()
     }

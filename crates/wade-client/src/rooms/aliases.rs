@@ -149,7 +149,7 @@ impl Directory {
     /// Its creator may remove an alias, and so may whoever may set the room's canonical alias.
     async fn remove(&self, alias: &RoomAliasId, user: &UserId) -> Result<()> {
         let Alias { room_id, creator } = self.own(alias).await?.ok_or_else(no_such_alias)?;
-        let room = find(&self.rooms, &room_id)?;
+        let room = find(&self.rooms, &room_id).await?;
         let before = canonical(&room).await?;
         let draft = Draft {
             sender: user.to_owned(),
@@ -230,7 +230,7 @@ async fn list(
     session: Session,
     request: list::Request,
 ) -> Result<list::Response> {
-    let room = find(&rooms, &request.room_id)?;
+    let room = find(&rooms, &request.room_id).await?;
     room.read(move |view| {
         let visibility = HistoryVisibility::in_state(view, view.status().state)?;
         if visibility != HistoryVisibility::WorldReadable && !view.is_joined(&session.user_id)? {

@@ -34,7 +34,7 @@ async fn event(
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
     let hidden = || MatrixError::not_found("No such event, or you may not see it");
-    let room = rooms.get(&request.room_id).ok_or_else(hidden)?;
+    let room = rooms.caught_up(&request.room_id).await.ok_or_else(hidden)?;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let event = view.find(&request.event_id)?.ok_or_else(hidden)?;

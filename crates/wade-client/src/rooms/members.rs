@@ -91,7 +91,7 @@ async fn invite(
     };
     let content = memberships.introduction(&invitee.user_id, invitee.reason).await?;
     let draft = Draft::membership(&session.user_id, &invitee.user_id, Membership::Invite, content);
-    memberships.set(&find(&rooms, &request.room_id)?, draft).await?;
+    memberships.set(&find(&rooms, &request.room_id).await?, draft).await?;
     Ok(invite::Response::new())
 }
 
@@ -112,7 +112,7 @@ async fn ban(
 ) -> Result<ban::Response> {
     let content = texts([("reason", reason)]);
     let draft = Draft::membership(&session.user_id, &user_id, Membership::Ban, content);
-    memberships.set(&find(&rooms, &room_id)?, draft).await?;
+    memberships.set(&find(&rooms, &room_id).await?, draft).await?;
     Ok(ban::Response::new())
 }
 

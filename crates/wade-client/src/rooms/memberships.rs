@@ -34,7 +34,7 @@ impl Memberships {
         reason: Option<String>,
     ) -> Result<()> {
         let mut content = self.introduction(user, reason).await?;
-        let room = self.rooms.get(id).filter(|room| room.status().is_live());
+        let room = self.rooms.caught_up(id).await.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
         match record.as_ref().map(|record| record.membership) {
             Some(Membership::Join) => return Ok(()),
@@ -84,7 +84,7 @@ impl Memberships {
         user: &UserId,
         reason: Option<String>,
     ) -> Result<()> {
-        if let Some(room) = self.rooms.get(id) {
+        if let Some(room) = self.rooms.caught_up(id).await {
             self.patience.recognize(&room, user).await?;
         }
         let record = self.record(id, user).await?.ok_or_else(not_in_room)?;
@@ -154,7 +154,7 @@ impl Memberships {
     /// Brings the user's member event in each of their rooms up to date with their profile.
     pub(crate) async fn announce_profile(&self, user: &UserId) -> Result<()> {
         for id in self.joined_rooms(user).await? {
-            let Some(room) = self.rooms.get(&id) else { continue };
+            let Some(room) = self.rooms.caught_up(&id).await else { continue };
             // One room's rules must not keep the new name from the others.
             if let Err(error) = self.announce_profile_in(&room, user).await {
                 tracing::warn!(room = %id, %user, "a profile was not announced: {error}");

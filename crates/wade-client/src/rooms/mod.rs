@@ -33,8 +33,8 @@ pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
 }
 
 /// A room that is not here gets the same answer as one that is closed to the user.
-fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
-    rooms.get(id).ok_or_else(not_in_room)
+async fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
+    rooms.caught_up(id).await.ok_or_else(not_in_room)
 }
 
 fn not_in_room() -> MatrixError {

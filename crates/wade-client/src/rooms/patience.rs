@@ -31,7 +31,7 @@ impl Patience {
 
     /// The room, once it can tell whether `user` is in it.
     pub(super) async fn find(self, rooms: &Rooms, id: &RoomId, user: &UserId) -> Result<Room> {
-        let room = find(rooms, id)?;
+        let room = find(rooms, id).await?;
         self.recognize(&room, user).await?;
         Ok(room)
     }
@@ -42,7 +42,7 @@ impl Patience {
         id: &RoomId,
         user: &UserId,
     ) -> Result<Room> {
-        let room = find(rooms, id)?;
+        let room = find(rooms, id).await?;
         self.require_joined(&room, user).await?;
         Ok(room)
     }

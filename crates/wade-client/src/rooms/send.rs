@@ -27,7 +27,7 @@ async fn send_message(
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
     let draft = Draft { sender: session.user_id, kind: kind.into(), state_key: None, content };
-    let room = find(&rooms, &request.room_id)?;
+    let room = find(&rooms, &request.room_id).await?;
     Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
 }
 
@@ -43,7 +43,7 @@ async fn redact(
         state_key: None,
         content: texts([("redacts", Some(request.event_id.into())), ("reason", request.reason)]),
     };
-    let room = find(&rooms, &request.room_id)?;
+    let room = find(&rooms, &request.room_id).await?;
     Ok(redact::Response::new(send(patience, &room, draft, transaction).await?))
 }
 
@@ -58,7 +58,7 @@ async fn send_state(
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
-    let room = find(&rooms, &request.room_id)?;
+    let room = find(&rooms, &request.room_id).await?;
     check_state_kind(&draft.kind)?;
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
         directory.check_canonical(&room, &draft).await?;

@@ -17,6 +17,7 @@ mod timeline;
 use std::{sync::Arc, time::Duration};
 
 use axum::extract::Query;
+use futures_util::future::join_all;
 use ruma::api::{
     Metadata,
     client::{
@@ -122,6 +123,12 @@ async fn sync(
 ) -> Result<JsonStream> {
     let (ask, wait) = Ask::parse(&store, &filters, session, &incoming).await?;
     let (ask, deadline) = (Arc::new(ask), Instant::now() + wait);
+    // A client with a token that we accept has seen nothing that we lack. One without may have.
+    if ask.since.is_none() {
+        let user = ask.session.user_id.clone();
+        let records = store.read(move |store| store.memberships(&user)).await?;
+        join_all(records.iter().map(|record| rooms.caught_up(&record.room_id))).await;
+    }
     let given = members.recall(&ask);
     loop {
         let look = {

@@ -69,30 +69,17 @@ impl Driver {
     }
 
     async fn make_rounds(&mut self) {
-        let peers = self.peers().await.unwrap_or_else(|error| {
+        let mut peers = peers_of(&self.room, &self.means).await.unwrap_or_else(|error| {
             tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
             Peers::default()
         });
+        // Until we know who was in the room when, we cannot tell what may be pushed to whom.
+        if self.room.status().state.is_partial() {
+            peers.plain.clear();
+        }
         for (peer, errand) in self.machine.rounds(Instant::now(), &peers) {
             self.visit(peer, errand);
         }
-    }
-
-    /// A server whose keys we have never needed counts as plain.
-    async fn peers(&self) -> Result<Peers> {
-        let keys = self.means.retrieval.keys.clone();
-        let list = move |view: &View| {
-            let status = view.status();
-            let acl = ServerAcl::in_state(view, status.state)?;
-            let members = status.audience.servers().filter(|_| status.local_members > 0);
-            let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
-            servers.shuffle(&mut rand::rng());
-            let (wade, plain) =
-                servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
-            // Until we know who was in the room when, we cannot tell what may be pushed to whom.
-            Ok(Peers { wade, plain: if status.state.is_partial() { Vec::new() } else { plain } })
-        };
-        self.room.read(list).await
     }
 
     fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
@@ -106,4 +93,20 @@ impl Driver {
             (visit.peer, outcome)
         });
     }
+}
+
+/// A server whose keys we have never needed counts as plain.
+pub(super) async fn peers_of(room: &Room, means: &Means) -> Result<Peers> {
+    let keys = means.retrieval.keys.clone();
+    let list = move |view: &View| {
+        let status = view.status();
+        let acl = ServerAcl::in_state(view, status.state)?;
+        let members = status.audience.servers().filter(|_| status.local_members > 0);
+        let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
+        servers.shuffle(&mut rand::rng());
+        let (wade, plain) =
+            servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
+        Ok(Peers { wade, plain })
+    };
+    room.read(list).await
 }

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     delivery::{self, MAX_PDUS},
+    extension::Extension,
     failure::{Failure, Result},
     source::{Copies, MAX_HEADS, Question, Source},
     witnesses::Witnesses,
@@ -56,7 +57,7 @@ impl Visit {
             Errand::Follow(heads) => heads.clone(),
             Errand::Compare | Errand::Tutor(_) => {
                 let _turn = self.means.asking.acquire().await;
-                self.source(&self.peer).heads(&self.means.us).await?
+                self.heads().await?
             }
         };
         let mut difference = self.difference(&heads).await?;
@@ -78,6 +79,32 @@ impl Visit {
             _ if difference.lacking.is_empty() => Outcome::Level,
             _ => Outcome::Fruitless,
         })
+    }
+
+    pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {
+        self.source(&self.peer).heads(&self.means.us).await
+    }
+
+    /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
+    /// still for `patience`. Says whether we have them all.
+    pub(super) async fn draw_level(
+        &self,
+        heads: &[OwnedEventId],
+        patience: Duration,
+    ) -> Result<bool> {
+        if self.means.retrieval.keys.shares(&self.peer, Extension::Heads) {
+            self.pull(heads).await?;
+        }
+        self.fetch(self.difference(heads).await?).await?;
+        let mut status = self.room.watch();
+        loop {
+            let is_awaiting_any = status.borrow_and_update().pending > 0;
+            if self.difference(heads).await?.lacking.is_empty() {
+                return Ok(true);
+            } else if !is_awaiting_any || time::timeout(patience, status.changed()).await.is_err() {
+                return Ok(false);
+            }
+        }
     }
 
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {

@@ -126,9 +126,11 @@ impl Federation {
             hosts: source.take("federation.hosts")?.unwrap_or_default(),
             name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
         };
+        let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
         let conduct = wade_federation::Settings {
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
             well_known: source.take("federation.well_known")?,
+            catch_up_wait: Duration::from_millis(wait_ms.into()),
             dialect: match source.take("federation.extensions")? {
                 Some(false) => wade_federation::Dialect::Plain,
                 Some(true) | None => wade_federation::Dialect::Extended,

@@ -1,5 +1,5 @@
 use super::{copy_disk, go_back_to};
-use crate::harness::{World, texts};
+use crate::harness::{Server, User, World, texts};
 
 #[tokio::test]
 async fn a_token_from_the_lost_future_is_never_let_into_the_new_stream() {
@@ -31,4 +31,63 @@ async fn a_token_from_the_lost_future_is_never_let_into_the_new_stream() {
 
     let sync = ada.sync(Some(&before_the_copy)).await;
     assert_eq!(texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body"), said);
+}
+
+/// Bob's server loses a message of his own and a change of topic. Nobody speaks afterwards, so
+/// only asking can bring them back.
+async fn lose_the_last_events(world: &World, hub: &Server) -> (Server, User, User, String) {
+    let mut home = world.wade().await;
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    let copy = copy_disk(world, &mut home).await;
+
+    for text in ["One", "Two"] {
+        ada.sees(&room, &bob.say(&room, text).await).await;
+    }
+    bob.sees(&room, &ada.set_topic(&room, "Later").await).await;
+    go_back_to(&copy, home.set("federation.catch_up_wait_ms", 600_000)).await;
+    (home, ada, bob, room)
+}
+
+#[tokio::test]
+async fn the_first_event_after_an_old_disk_follows_the_lost_ones_among_wade_and_plain_peers() {
+    for extensions in [true, false] {
+        let world = World::new();
+        let mut hub = Server::new(&world);
+        hub.set("federation.extensions", extensions).start().await;
+        let (_home, ada, bob, room) = lose_the_last_events(&world, &hub).await;
+
+        ada.sees(&room, &bob.say(&room, "Three").await).await;
+        assert_eq!(bob.history(&room).await, ["One", "Two", "Three"]);
+    }
+}
+
+#[tokio::test]
+async fn the_first_answers_after_an_old_disk_do_not_step_back() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let (_home, _, bob, room) = lose_the_last_events(&world, &hub).await;
+
+    let (sync, topic) = tokio::join!(bob.sync(None), bob.content(&room, "m.room.topic"));
+    let timeline = &sync["rooms"]["join"][&room]["timeline"]["events"];
+    assert_eq!(texts(timeline, "/content/body"), ["One", "Two"]);
+    assert_eq!(topic.ok()["topic"], "Later");
+}
+
+#[tokio::test]
+async fn a_server_that_no_peer_answers_after_a_restart_says_so_and_serves() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+
+    gate.hold("/");
+    home.crash_and_restart().await;
+    let event = bob.say(&room, "Anyone there?").await;
+    assert!(home.log().contains("no peer confirmed our heads"));
+    gate.release();
+    ada.sees(&room, &event).await;
 }

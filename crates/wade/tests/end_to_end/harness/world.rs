@@ -58,6 +58,10 @@ impl World {
         let gate = Gate::open(self, server.federation_address());
         server.set("server_name", gate.address().to_string());
         server.set("federation.extensions", speaks == Speaks::Wade);
+        if speaks == Speaks::PlainMatrix {
+            // Other servers ask nobody for heads when they start.
+            server.set("federation.catch_up_wait_ms", 0);
+        }
         (server.started().await, gate)
     }
 
