@@ -62,6 +62,10 @@ state there, and never fetched the ones before it. The state was right and the m
 Now an event is from before our stay only if it is both shallower and older than the join. A sender
 whose clock is slow *and* who lags can still slip through.
 
+That fix brought the first bug back, for an ancestor of the join whose sender's clock was fast. The 1,500
+usual seeds passed; seeds 4,629 and 29,733 did not. Whether to *follow* an event's parents now depends on
+depth and time, and whether it is *presumed past* on depth alone.
+
 ## What edges cost
 
 We guessed at a dozen or so edges for each join. In the full-size room at its peak there were 81 to

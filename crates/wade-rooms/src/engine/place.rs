@@ -30,7 +30,9 @@ impl Engine {
         if self.append(event.index, display)? == Display::Live {
             self.speakers.shown(event);
         }
-        let presumed_past = arrival == Arrival::Fetched && self.is_edge(event);
+        // By depth alone: a fast clock can date an ancestor of our join after it.
+        let may_be_past = event.depth() < self.progress.horizon.depth || self.is_join_parent(event);
+        let presumed_past = arrival == Arrival::Fetched && may_be_past;
         self.ledger.amend(event.index, |standing| standing.presumed_past = presumed_past)?;
         if judgement.verdict == Verdict::Accepted && !presumed_past {
             self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;

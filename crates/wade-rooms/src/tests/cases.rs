@@ -12,7 +12,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use wade_store::{Sqlite, Store};
 
 /// Seeds that have failed in some test. They run beside the usual ones.
-const ONCE_FAILED: &[u64] = &[];
+const ONCE_FAILED: &[u64] = &[4629, 29_733];
 
 thread_local! {
     pub(super) static LAST_FAILED_GRAPH: RefCell<String> = RefCell::default();
