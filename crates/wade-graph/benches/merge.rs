@@ -119,7 +119,7 @@ impl Room {
         let signed = draft.sign(self.version, self.id.as_deref(), &citations, &self.identity);
         let (pdu, auth) =
             (signed.expect("a small event").into_pdu(), cited.iter().map(|e| e.event));
-        let event = Event { index, pdu, auth: auth.collect() };
+        let event = Event::new(index, pdu, auth.collect());
         self.auth_edges.extend(event.auth.iter().map(|&cited| (cited, index)));
         let entry = event.entry().expect("a state event");
         self.events.push(Arc::new(event));

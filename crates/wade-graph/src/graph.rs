@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Node, Pdu};
+use crate::{Entry, Node, Pdu, resolve::Remembered};
 
 /// An event's number within one room on this server. Never sent to peers.
 ///
@@ -24,9 +24,14 @@ pub struct Event {
     pub pdu: Pdu,
     /// The numbers of [`Pdu::authorizers`].
     pub auth: Vec<EventIndex>,
+    pub(crate) mainline: Remembered,
 }
 
 impl Event {
+    pub fn new(index: EventIndex, pdu: Pdu, auth: Vec<EventIndex>) -> Self {
+        Self { index, pdu, auth, mainline: Remembered::default() }
+    }
+
     /// The event as a part of some state, if it is a state event.
     pub fn entry(&self) -> Option<Entry> {
         let (hash, membership) = (self.hash(), self.membership());

@@ -4,12 +4,14 @@
 
 mod conflict;
 mod difference;
+mod mainline;
 mod order;
 mod replay;
 
 use std::collections::HashSet;
 
 use self::conflict::Conflict;
+pub(crate) use self::mainline::Remembered;
 use crate::{Edits, Graph, GraphMut, RoomVersion, State};
 
 /// A state that has been worked out and not yet written, so that any thread can do the work.
@@ -31,7 +33,8 @@ impl From<State> for Resolution {
     }
 }
 
-/// Resolves `states` into one, which is one of them whenever it has the same entries.
+/// Resolves `states` into one, which is one of them whenever it has the same entries. Every
+/// event in them must be allowed by its own auth events.
 pub fn resolve<G: Graph>(
     graph: &G,
     version: RoomVersion,

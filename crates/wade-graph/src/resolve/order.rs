@@ -1,7 +1,7 @@
 //! The two orders in which conflicted events are replayed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     sync::Arc,
 };
 
@@ -14,6 +14,7 @@ use ruma::{
     },
 };
 
+use super::mainline::{Mainline, cited_power_levels};
 use crate::{AuthEvents, Event, EventIndex, Graph, Membership, RoomVersion};
 
 pub(super) type Events = BTreeMap<EventIndex, Arc<Event>>;
@@ -36,11 +37,18 @@ pub(super) fn take_power_events<G: Graph>(
     }
 
     let mut edges: EventIdMap<&EventId, EventIdSet<&EventId>> = EventIdMap::new();
-    let mut details = HashMap::new();
+    let (mut details, mut powers) = (HashMap::new(), HashMap::new());
     for event in taken.values() {
         let cited = event.auth.iter().filter_map(|index| Some(taken.get(index)?.id()));
         edges.insert(event.id(), cited.collect());
-        let power = AuthEvents::load(graph, &event.auth)?.power_of(version, event.sender());
+        // Reading a level parses them all, and a moderator's bans mostly cite the same ones.
+        let power = match powers.entry((cited_power_levels(graph, event)?, event.sender())) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => {
+                let cited = AuthEvents::load(graph, &event.auth)?;
+                *unknown.insert(cited.power_of(version, event.sender()))
+            }
+        };
         details.insert(event.id(), (event, power));
     }
     let tie_breaker = |id: &EventId| Ok((details[id].1, details[id].0.origin_server_ts()));
@@ -66,43 +74,15 @@ pub(super) fn by_mainline<G: Graph>(
     power_levels: Option<EventIndex>,
     events: Events,
 ) -> Result<Vec<Arc<Event>>, G::Error> {
-    let mut mainline = Mainline { graph, walked: BTreeSet::new(), next: power_levels };
+    let needed = power_levels.filter(|_| events.len() > 1);
+    let mainline = needed.map(|newest| Mainline::of(graph, newest)).transpose()?;
     let mut positioned = Vec::with_capacity(events.len());
     for event in events.into_values() {
-        positioned.push((mainline.position(event.index)?, event));
+        positioned
+            .push((mainline.as_ref().map(|line| line.position(graph, &event)).transpose()?, event));
     }
     positioned.sort_by(|(a_at, a), (b_at, b)| {
         (a_at, a.origin_server_ts(), a.id()).cmp(&(b_at, b.origin_server_ts(), b.id()))
     });
     Ok(positioned.into_iter().map(|(_, event)| event).collect())
-}
-
-/// The chain of power-level events, walked only as far back as the events in question reach.
-struct Mainline<'g, G> {
-    graph: &'g G,
-    walked: BTreeSet<EventIndex>,
-    next: Option<EventIndex>,
-}
-
-impl<G: Graph> Mainline<'_, G> {
-    /// The closest mainline event. Indexes rise along the mainline, so they serve as positions.
-    fn position(&mut self, event: EventIndex) -> Result<Option<EventIndex>, G::Error> {
-        let mut candidate = Some(event);
-        while let Some(index) = candidate {
-            while let Some(next) = self.next.filter(|&next| next >= index) {
-                self.walked.insert(next);
-                self.next = self.cited_power_levels(next)?;
-            }
-            if self.walked.contains(&index) {
-                break;
-            }
-            candidate = self.cited_power_levels(index)?;
-        }
-        Ok(candidate)
-    }
-
-    fn cited_power_levels(&self, event: EventIndex) -> Result<Option<EventIndex>, G::Error> {
-        let cited = AuthEvents::load(self.graph, &self.graph.event(event)?.auth)?;
-        Ok(cited.find(&TimelineEventType::RoomPowerLevels, "").map(|event| event.index))
-    }
 }

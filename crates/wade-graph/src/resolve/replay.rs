@@ -50,21 +50,29 @@ impl<G: Graph> Replay<'_, G> {
 
     fn apply(&mut self, events: Vec<Arc<Event>>) -> Result<(), G::Error> {
         for event in events {
-            let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(self.version)) else {
-                continue;
-            };
-            let cited = AuthEvents::load(self.graph, &event.auth)?;
-            let mut state = Vec::new();
-            for slot in slots {
-                state.extend(match self.get(slot)? {
-                    Some(entry) => Some(self.graph.event(entry.event)?),
-                    None => cited.in_slot(slot).cloned(),
-                });
-            }
-            if AuthEvents::from_iter(state).check(self.version, &event).is_ok() {
+            if let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(self.version))
+                && self.allows(&event, &slots)?
+            {
                 self.passed.insert(entry.slot, entry);
             }
         }
         Ok(())
+    }
+
+    fn allows(&self, event: &Event, slots: &[Slot]) -> Result<bool, G::Error> {
+        let entries = slots.iter().map(|&slot| self.get(slot)).collect::<Result<Vec<_>, _>>()?;
+        // Mostly it meets just what it cites, and it has passed that check before.
+        if entries.iter().flatten().all(|entry| event.auth.contains(&entry.event)) {
+            return Ok(true);
+        }
+        let cited = AuthEvents::load(self.graph, &event.auth)?;
+        let mut state = Vec::new();
+        for (&slot, entry) in slots.iter().zip(entries) {
+            state.extend(match entry {
+                Some(entry) => Some(self.graph.event(entry.event)?),
+                None => cited.in_slot(slot).cloned(),
+            });
+        }
+        Ok(AuthEvents::from_iter(state).check(self.version, event).is_ok())
     }
 }

@@ -37,6 +37,16 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether check 4 could come out otherwise than it did. Running the rules is most of what it
+    /// costs to review a message, and they give the same answer for the same events.
+    pub(super) fn may_be_misassessed(&mut self, event: &Event) -> Result<bool> {
+        let mut doubtful = self.progress.has_restored || self.ledger.standing(event.index)?.unsound;
+        for &cited in &event.auth {
+            doubtful |= self.ledger.standing(cited)?.is_rejected();
+        }
+        Ok(doubtful)
+    }
+
     /// Repeats check 4, and says whether that changed if the event is rejected.
     pub(super) fn reassess(&mut self, event: &Event) -> Result<bool> {
         let unsound = self.check_cited(event, &event.auth)?.is_err();
@@ -56,6 +66,7 @@ impl Engine {
             return Ok(());
         }
         self.merges.forget();
+        self.progress.has_restored = true;
         self.reassess(&event)?;
         let standing = self.ledger.standing(index)?;
         if let Some(place) = standing.place.filter(|_| standing.settled.is_some()) {

@@ -11,18 +11,32 @@ use super::{Engine, merge::Merge};
 use crate::Result;
 
 /// After this many resolutions that the heads outran, our next event merges them whatever it costs.
-const PATIENCE: u32 = 3;
+const PATIENCE: u32 = 100;
+/// Or after this many in a row that they outran by fewer than [`FLOOD`] changes of state. More than
+/// that, and the fork is still arriving: every server would have to repeat a merge with a part of
+/// it, and then another with the rest.
+const PATIENCE_WITH_A_TRICKLE: u32 = 8;
+const FLOOD: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Chase {
     /// The heads that are being resolved, and the interim state when they were the heads.
     running: Option<(Merge, State)>,
     outrun: u32,
+    barely_outrun: u32,
+    /// The state events that have come since the running resolution began.
+    changes: u32,
 }
 
 impl Chase {
     pub(super) fn is_hopeless(&self) -> bool {
-        self.outrun >= PATIENCE
+        self.outrun >= PATIENCE || self.barely_outrun >= PATIENCE_WITH_A_TRICKLE
+    }
+
+    fn note_outrun(&mut self) {
+        let was_flooded = std::mem::take(&mut self.changes) >= FLOOD;
+        self.outrun += 1;
+        self.barely_outrun = if was_flooded { 0 } else { self.barely_outrun + 1 };
     }
 }
 
@@ -42,6 +56,7 @@ impl Engine {
             return Ok(());
         }
         self.progress.is_interim = true;
+        self.chase.changes += u32::from(event.state_key().is_some());
         let current = self.progress.state;
         if let Some(entry) = event.entry().filter(|_| fits)
             && current.get(&self.ledger, entry.slot)?
@@ -58,17 +73,21 @@ impl Engine {
             return Ok(());
         }
         let heads = self.heads.merge();
-        let resolved = match self.chase.running {
-            Some(_) => self.merges.known(&heads),
-            None => self.resolve_if_cheap(&heads)?,
-        };
-        if let Some(state) = resolved {
+        if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
             self.set_current(state);
         } else if self.chase.running.is_none() {
             self.chase.running = Some((heads.clone(), self.progress.state));
             self.merges.request(heads, None);
         }
         self.announce()
+    }
+
+    /// While a resolution of the heads is running, trying another would only use up the allowance.
+    pub(super) fn resolve_heads_if_cheap(&mut self, heads: &Merge) -> Result<Option<State>> {
+        match self.chase.running {
+            Some(_) => Ok(self.merges.known(heads)),
+            None => self.resolve_if_cheap(heads),
+        }
     }
 
     pub(super) fn needs_chase(&self) -> bool {
@@ -79,7 +98,7 @@ impl Engine {
         let Some((_, then)) = self.chase.running.take_if(|(running, _)| running == merge) else {
             return Ok(());
         };
-        self.chase.outrun += 1;
+        self.chase.note_outrun();
         let since = then.diff(&self.ledger, self.progress.state, Prefix::ALL)?;
         let since: Edits = since.into_iter().map(|change| (change.slot, change.new)).collect();
         self.progress.state = resolved.edited(&mut self.ledger, since)?;

@@ -29,6 +29,7 @@ pub(super) struct Ledger {
     counters: Note<Counters>,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, (EventIndex, Body)>,
+    recent_parents: Cache<EventHash, EventIndex>,
     recent_standings: Cache<EventIndex, Standing>,
 }
 
@@ -56,11 +57,15 @@ impl Ledger {
             batch: Batch::default(),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(RECENT),
+            recent_parents: Cache::new(RECENT),
             recent_standings: Cache::new(RECENT),
         })
     }
 
     pub(super) fn find(&mut self, id: &EventId) -> Result<Option<EventIndex>> {
+        if let Some(&index) = EventHash::of(id).and_then(|hash| self.recent_parents.get(&hash)) {
+            return Ok(Some(index));
+        }
         Ok(self.find_copy(id)?.map(|(index, _)| index))
     }
 
@@ -74,6 +79,11 @@ impl Ledger {
         self.recent_ids.insert(hash, known);
         self.recent_standings.insert(found.index, found.standing);
         Ok(Some(known))
+    }
+
+    /// Spares the children of a held event the search for its number.
+    pub(super) fn expect_children(&mut self, event: &Event) {
+        self.recent_parents.insert(event.hash(), event.index);
     }
 
     /// The event's number and standing, if it is held.
@@ -105,7 +115,7 @@ impl Ledger {
     pub(super) fn add_event(&mut self, pdu: Pdu, auth: Vec<EventIndex>, body: Body) -> Arc<Event> {
         let (room, index) = (self.archive.number, EventIndex(self.counters.events));
         self.counters.events += 1;
-        let event = Arc::new(Event { index, pdu, auth });
+        let event = Arc::new(Event::new(index, pdu, auth));
         self.batch.add_event(room, &event, body);
         if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
         {
@@ -123,7 +133,7 @@ impl Ledger {
 
     /// Swaps a stripped copy for the intact `pdu`.
     pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
-        let event = Arc::new(Event { index, pdu, auth: self.event(index)?.auth.clone() });
+        let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
         self.batch.restore_event(self.archive.number, &event);
         if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
         {

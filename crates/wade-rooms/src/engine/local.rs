@@ -99,7 +99,7 @@ impl Engine {
         }
         let all = self.heads.to_cite();
         let merge = self.merge_of(&all)?;
-        if self.resolve_if_cheap(&merge)?.is_none() && !self.chase.is_hopeless() {
+        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.chase.is_hopeless() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
             let own_side = self.build_after(&self.heads.to_follow(), draft, now);
             if !matches!(own_side, Err(Error::Unauthorized(_))) {

@@ -115,6 +115,8 @@ struct Progress {
     is_retold: bool,
     /// Where the outbox ended when this stay began.
     outbox_floor: OutboxIndex,
+    /// Since the last review, an auth event has got back something that the rules read.
+    has_restored: bool,
 }
 
 impl Engine {

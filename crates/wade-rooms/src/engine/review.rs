@@ -104,6 +104,7 @@ impl Engine {
 
     fn review_row(&mut self, review: &mut Review, row: LogRow) -> Result<()> {
         let event = self.ledger.event(row.event)?;
+        self.ledger.expect_children(&event);
         let is_first = row.place == LogIndex::start_of(row.place.stay());
         if is_first {
             // They were fetched after the join, so their rows come after its own.
@@ -153,7 +154,7 @@ impl Engine {
         };
         let standing = self.ledger.standing(event.index)?;
         let earlier = standing.settled.or(standing.provisional.map(|p| p.judgement));
-        if self.reassess(event)? {
+        if self.may_be_misassessed(event)? && self.reassess(event)? {
             self.cascade(event.index)?;
         }
         let judgement = self.judge(World::Settled, event, Basis::firm(before), place)?;
@@ -182,6 +183,7 @@ impl Engine {
 
     fn conclude(&mut self, review: Review) -> Result<()> {
         (self.progress.review_start, self.reviewed_until) = (None, None);
+        self.progress.has_restored = false;
         *self.heads = review.heads;
         *self.behind = review.behind;
         if self.heads.indexes().next().is_none() {

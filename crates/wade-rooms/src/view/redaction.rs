@@ -53,7 +53,7 @@ impl View {
 
     fn stripped(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version());
-        Arc::new(Event { index: event.index, pdu, auth: event.auth.clone() })
+        Arc::new(Event::new(event.index, pdu, event.auth.clone()))
     }
 
     fn redaction_of(&self, target: &Event) -> Result<Option<Arc<Event>>> {

@@ -51,7 +51,7 @@ fn prefix(hash: EventHash) -> i64 {
 
 fn event(key: u64, hash: EventHash, summary: Summary, json: String) -> Result<Event> {
     let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
-    Ok(Event { index: index_of(key), pdu, auth: summary.auth })
+    Ok(Event::new(index_of(key), pdu, summary.auth))
 }
 
 fn summary(event: &Event, body: Body) -> Packed<Summary> {
