@@ -1,6 +1,9 @@
 //! The one task that changes a room: it runs whatever has queued up, commits, and then answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use wade_graph::Identity;
@@ -13,6 +16,9 @@ use crate::{
 };
 
 const QUEUE_LIMIT: usize = 256;
+/// For how long a turn may review, and then move pending events on, before it commits. What an
+/// event costs varies a hundredfold with its merge, so no count of events would do.
+const SLICE: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// A change, and someone who waits to hear that it is on disk.
@@ -43,6 +49,11 @@ impl<F: FnOnce(&mut Engine) -> Result<T> + Send, T: Send> Job for Call<F, T> {
         // A caller that has gone away no longer needs to know.
         let _ = self.reply.send(outcome);
     }
+}
+
+fn slice() -> impl Fn() -> bool {
+    let end = Instant::now() + SLICE;
+    move || Instant::now() < end
 }
 
 fn stopped() -> Error {
@@ -111,9 +122,9 @@ impl Writer {
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Engine> {
         let load = || Engine::load(self.archive.clone(), self.identity.clone());
         let mut engine = engine.map_or_else(load, Ok)?;
-        engine.review_some()?;
+        engine.review_while(slice())?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
-        engine.advance_some()?;
+        engine.advance_while(slice())?;
         let concerned = engine.commit()?;
 
         let before = self.status.send_replace(engine.status());

@@ -8,8 +8,8 @@ use wade_graph::{Body, Event, Graph, Pdu, Verified};
 use super::{Engine, judge::Basis};
 use crate::{Error, Need, Result, Want};
 
-/// How many pending events are looked at between commits, so that a long cascade is no stall.
-const STEPS_PER_TURN: usize = 2000;
+/// After a restart or a resync, every pending event is ready at once.
+const MOST_OWED_STEPS: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
@@ -93,9 +93,13 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn advance_some(&mut self) -> Result<()> {
-        for _ in 0..STEPS_PER_TURN {
-            let Some(id) = self.pending.next_ready() else { break };
+    /// Looks at the events that are ready, and while there is time at those that they set free, so
+    /// that a long cascade is no stall. Putting off the former would only let senders outrun us.
+    pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+        let mut owed = 0..self.pending.ready().min(MOST_OWED_STEPS);
+        while (owed.next().is_some() || has_time())
+            && let Some(id) = self.pending.next_ready()
+        {
             self.advance(&id)?;
         }
         self.refresh_current()

@@ -176,7 +176,7 @@ impl Engine {
 
     /// Whether there is more to do without any new input.
     pub(crate) fn has_work(&self) -> bool {
-        self.pending.has_ready() || self.can_review() || self.needs_chase()
+        self.pending.ready() > 0 || self.can_review() || self.needs_chase()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {

@@ -183,8 +183,8 @@ impl Pending {
         all.iter().for_each(|(_, id)| self.look_again(id));
     }
 
-    pub(super) fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+    pub(super) fn ready(&self) -> usize {
+        self.ready.len()
     }
 
     pub(super) fn next_ready(&mut self) -> Option<OwnedEventId> {

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::Result;
 
-const ROWS_PER_TURN: usize = if cfg!(test) { 7 } else { 500 };
+const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 64 };
 /// A review begins at a checkpoint, since only there do we know what the heads were.
 const CHECKPOINT_EVERY: u64 = if cfg!(test) { 16 } else { 1024 };
 
@@ -57,8 +57,17 @@ impl Engine {
         self.review.iter_mut().for_each(|review| review.is_blocked = false);
     }
 
-    /// Call it first in a turn: it reads the log from disk.
-    pub(crate) fn review_some(&mut self) -> Result<()> {
+    /// Reviews at least a little, and goes on while there is time. Call it first in a turn: it
+    /// reads the log and the checkpoints from disk.
+    pub(crate) fn review_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+        self.review_some()?;
+        while self.rewind.is_none() && self.can_review() && has_time() {
+            self.review_some()?;
+        }
+        Ok(())
+    }
+
+    fn review_some(&mut self) -> Result<()> {
         if let Some(next) = self.rewind.take() {
             let archive = self.archive();
             let saved = archive.store.room_note(archive.number, &checkpoint_note(next))?;
@@ -73,7 +82,7 @@ impl Engine {
         };
         let (archive, rest) = (self.archive(), review.next..self.progress.log_end);
         let (forward, all) = (Direction::Forward, Display::Hidden);
-        for row in archive.store.log(archive.number, rest, forward, all, ROWS_PER_TURN)? {
+        for row in archive.store.log(archive.number, rest, forward, all, ROWS_AT_ONCE)? {
             self.checkpoint_if_due(row.place, Some((&review.heads, &review.behind)));
             self.review_row(&mut review, row)?;
             if review.is_blocked {

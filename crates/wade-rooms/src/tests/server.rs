@@ -87,7 +87,7 @@ impl Server {
     /// Ends a turn as the writer does, and takes more until there is nothing left to do.
     pub(super) fn run(&mut self) {
         loop {
-            self.engine.advance_some().unwrap();
+            self.engine.advance_while(|| true).unwrap();
             self.engine.commit().unwrap();
             self.merging.extend(self.engine.merges_to_start());
             let is_idle = !self.engine.has_work() && self.merging.is_empty();
@@ -105,7 +105,9 @@ impl Server {
 
     /// Begins a turn, in which one merge comes back from the background.
     fn turn(&mut self) {
-        self.engine.review_some().unwrap();
+        // One slice more, so that reviews end both within a turn and between two.
+        let has_time = std::cell::Cell::new(true);
+        self.engine.review_while(|| has_time.take()).unwrap();
         if let Some(merge) = self.merging.pop() {
             let resolution = merge.work_out(self.engine.archive()).unwrap();
             self.engine.merged(&merge, resolution).unwrap();
