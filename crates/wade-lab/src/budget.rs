@@ -14,13 +14,16 @@ const GIB: f64 = (1 << 30) as f64;
 /// The kind of file system whose files take memory.
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
-// Measured costs, rounded up: `docs/lab.md` has the runs.
+// Measured costs, rounded up: the journal has the runs.
 const DISK_PER_SERVER: f64 = 8.0 * MIB;
 const DISK_PER_STORED_EVENT: f64 = 2000.0;
 const BYTES_PER_EXPORTED_EVENT: f64 = 850.0;
 const HISTORY_PER_DELIVERY: f64 = 150.0;
 const MEMORY_PER_SERVER: f64 = 50.0 * MIB;
 const SERVER_MEMORY_PER_STATE_EVENT: f64 = 1100.0;
+/// What a server grows by when it falls behind, up to a point.
+const MEMORY_PER_LIVE_EVENT: f64 = 6000.0;
+const MOST_GROWTH: f64 = 350.0 * MIB;
 const LAB_MEMORY_PER_STATE_EVENT: f64 = 4000.0;
 /// The load lasts until the last resync has ended, which at full size may take ten minutes.
 const RESYNC_S_PER_STATE_EVENT: f64 = 600.0 / 400_000.0;
@@ -93,11 +96,12 @@ impl Needs {
         let history = residents * scenario.room.history_messages.unwrap_or(0) as f64;
         let stored = servers * (state + spec.recent_messages as f64 + live) + history;
         let connections = servers * cast.all().filter(|part| part.role.is_real()).count() as f64;
+        let growth = MOST_GROWTH.min(live * MEMORY_PER_LIVE_EVENT);
         Self {
             disk: servers * (DISK_PER_SERVER + live * HISTORY_PER_DELIVERY)
                 + stored * DISK_PER_STORED_EVENT
                 + (state + history) * BYTES_PER_EXPORTED_EVENT,
-            memory: servers * (MEMORY_PER_SERVER + state * SERVER_MEMORY_PER_STATE_EVENT)
+            memory: servers * (MEMORY_PER_SERVER + state * SERVER_MEMORY_PER_STATE_EVENT + growth)
                 + state * LAB_MEMORY_PER_STATE_EVENT
                 + connections * MEMORY_PER_CONNECTION,
         }
