@@ -12,6 +12,11 @@ The key then went into the one ring that all rooms shared.
    (six at most, saved with the stay), and ten servers with a moderator. Moderators are read from the
    confirmed state, so a forged promotion during partial state appoints nobody.
 
+At the join itself there is no confirmed state, and at first only `via` was asked. In one storm in the
+graveyard no join at all succeeded: the room's state rested on a dead server's event, and neither
+resident had its key first-hand. So the join also asks the servers that the resident's answer shows to
+have sent power events. That gives the resident nothing, since its word alone would have done.
+
 Three witnesses are asked at once, the others if that has not helped within a second. They are asked
 for *all* their keys of the server and not for the ID on the event, because the attack is a new ID,
 about which an honest witness that is asked narrowly says nothing at all. Two witnesses establish a

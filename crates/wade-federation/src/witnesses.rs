@@ -30,6 +30,7 @@ impl Witnesses {
             }
         }
         moderators.retain(|server| !chosen.contains(server));
+        moderators.truncate(MAX_MODERATORS);
         Self { room: room.to_owned(), chosen, moderators }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     fmt,
     hash::{BuildHasher, RandomState},
@@ -23,12 +24,16 @@ const MAX_VALUE_BYTES: u64 = 4 << 20;
 /// Each is asked for its keys, so a list of invented ones must have an end.
 const MAX_KEYS: usize = 50_000;
 
+const POWER_EVENTS: [&str; 3] = ["m.room.create", "m.room.power_levels", "m.room.join_rules"];
+
 #[derive(Default)]
 pub(crate) struct Index {
     /// By depth. An event that is listed twice, byte for byte, is here once.
     pub(super) places: Vec<Place>,
     /// The latest moment for which each key is needed.
     keys: HashMap<(OwnedServerName, String), Timestamp>,
+    /// Each server that has sent one of the [`POWER_EVENTS`], with the depth at which it last did.
+    officers: HashMap<OwnedServerName, u64>,
     fingerprints: RandomState,
 
     /// The servers that the answer lists, and those that have a joined member in its state.
@@ -92,6 +97,13 @@ impl Index {
         self.keys.iter().map(|((server, id), &at)| Need::new(server, [id.as_str()], at)).collect()
     }
 
+    /// The servers that the answer shows to have had power in the room, the most recent first.
+    pub(crate) fn moderators(&self) -> Vec<OwnedServerName> {
+        let mut servers = Vec::from_iter(&self.officers);
+        servers.sort_by_key(|&(server, &depth)| (Reverse(depth), server));
+        servers.into_iter().map(|(server, _)| server.clone()).collect()
+    }
+
     /// Notes an event whose last byte is just before `end`.
     fn add(&mut self, json: &str, end: u64, listing: Listing) {
         if !json.starts_with('{') {
@@ -115,6 +127,10 @@ impl Index {
         let member = (event.kind == "m.room.member")
             .then(|| serde_json::from_str::<MemberContent>(event.content.get()).ok());
         let member = member.flatten().unwrap_or_default();
+        if POWER_EVENTS.contains(&&*event.kind) {
+            let latest = self.officers.entry(event.sender.server_name().to_owned()).or_default();
+            *latest = event.depth.max(*latest);
+        }
         let is_joined = member.membership == "join" && listing == Listing::State;
         if is_joined && !self.servers.contains(event.sender.server_name()) {
             self.servers.insert(event.sender.server_name().to_owned());

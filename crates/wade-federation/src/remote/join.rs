@@ -125,7 +125,12 @@ impl Remote {
         let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
         // A second user's `via` has no say in a room that the first is in.
         let witnesses = match room.status().local_members {
-            0 => Witnesses::new(room.id(), [&resident].into_iter().chain(via).cloned(), Vec::new()),
+            // A resident that came after a server died has no key of it to pass on. It gains
+            // nothing by naming false moderators, since its own word would have done.
+            0 => {
+                let chosen = [&resident].into_iter().chain(via).cloned();
+                Witnesses::new(room.id(), chosen, answer.index.moderators())
+            }
             _ => Witnesses::of(&room).await?,
         };
         let search = |patience| KeySearch::among(witnesses.clone(), patience);

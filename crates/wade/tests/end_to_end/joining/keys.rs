@@ -80,3 +80,28 @@ async fn a_room_stays_partial_until_the_key_of_a_member_turns_up() {
     absent.start().await;
     converge(&bob, &ada, &room).await;
 }
+
+#[tokio::test]
+async fn a_room_is_joined_through_a_resident_that_never_met_its_dead_founder() {
+    let world = World::new();
+    let (mut founder, elder, resident, newcomer) =
+        tokio::join!(world.wade(), world.wade(), world.wade(), world.wade());
+    let ((ada, room), eve, rex, bob) = tokio::join!(
+        public_room(&founder),
+        elder.user("eve"),
+        resident.user("rex"),
+        newcomer.user("bob")
+    );
+    eve.join(&room, founder.name()).await;
+    ada.set_state(&room, "m.room.power_levels", json!({ "users": { &eve.id: 100 } })).await;
+    converge(&eve, &ada, &room).await;
+    eve.set_state(&room, "m.room.power_levels", json!({ "users": { &eve.id: 100 }, "ban": 60 }))
+        .await;
+    founder.kill();
+    rex.join(&room, elder.name()).await;
+    converge(&rex, &eve, &room).await;
+
+    bob.join(&room, resident.name()).await;
+
+    converge(&bob, &eve, &room).await;
+}
