@@ -10,6 +10,7 @@ to look, and are no baseline to compare against.
 | `demo` on 2 cores | 9.6 s | 86 s | the join returned in 0.3 s | not judged |
 | `lone-join` | 48.6 s | 504 s | 836 MiB; the resident sent 2,135 MB | `join` broken |
 | `storm` with a tenth of the room and rate | p99 8.7 s, median 3.3 s | p99 40 s | the busier resident sent 354 MB | `join` broken |
+| `storm` at full size, with 4 joiners and a tenth of the rate | 14.7 s at worst | 111 s | a join took 11.3 s to return | `join` broken |
 | `peak-300` for a minute at 8 messages a second | 2.2 and 2.9 s | 13 and 24 s | 3.6 ms of CPU a delivery | kept |
 | `peak-300` | | | stopped for lack of memory | none |
 
@@ -20,7 +21,7 @@ to look, and are no baseline to compare against.
   server had shown 4,203 of 12,651 events, on about 18 cores in all. The servers had grown to 58 GiB,
   and their data, on a RAM disk, to 44 GiB. At 3.6 ms a delivery the scenario needs 43 cores.
 - **`storm`.** Twenty violations among the fifty joins. The earliest were newcomers who read nothing
-  for 3 to 6 s during their resync. At full size it did not fit this machine's disk.
+  for 3 to 6 s during their resync. The whole scenario did not fit this machine's disk.
 - **A merge costs too much when state is in flight.** Importing the room's last 3,000 events, 510 of
   them state, went at about 140 events a second. The time goes to loading events while resolving,
   with the walk down the power levels' mainline prominent.
