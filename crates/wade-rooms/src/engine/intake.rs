@@ -34,7 +34,7 @@ impl Engine {
                 Err(Error::Busy)
             }
             Arrival::Pushed => events.into_iter().try_for_each(|e| self.take_pushed(e, origin)),
-            Arrival::Fetched if self.pending.is_full() => Err(Error::Busy),
+            Arrival::Fetched if !self.pending.may_fetch_from(origin) => Err(Error::Busy),
             Arrival::Fetched => self.take_fetched(events, origin),
         }
     }

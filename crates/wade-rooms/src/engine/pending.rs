@@ -12,15 +12,16 @@ use wade_store::{
 use super::intake::Arrival;
 use crate::{Need, Want};
 
-/// With this many of its own pending, a server is told to wait.
-const PER_ORIGIN: usize = 20_000;
-/// With this many pending in all, so is every server that has more than a transaction's worth.
-const IN_ALL: usize = 200_000;
+/// With this much [`weight`] of its own pending, a server is told to wait.
+const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
+/// With this much pending in all, so is every server that has more than a transaction's worth.
+const IN_ALL: usize = if cfg!(test) { 1000 } else { 200_000 };
 const TRANSACTION: usize = 50;
 
 #[derive(Default)]
 pub(super) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
+    weight: usize,
     by_origin: HashMap<OwnedServerName, usize>,
     /// Who is to be looked at again when an event is held or placed.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
@@ -49,12 +50,27 @@ impl Pending {
     }
 
     pub(super) fn has_room_for(&self, origin: &ServerName) -> bool {
-        let limit = if self.len() < IN_ALL { PER_ORIGIN } else { TRANSACTION };
-        self.by_origin.get(origin).is_none_or(|&count| count < limit)
+        self.weight_of(origin) < if self.weight < IN_ALL { PER_ORIGIN } else { TRANSACTION }
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.len() >= IN_ALL
+    /// One gap may take far more than a server's share. But it may be endless, so a reserve is
+    /// kept for closing the others.
+    pub(super) fn may_fetch_from(&self, origin: &ServerName) -> bool {
+        let reserve = if self.weight_of(origin) < PER_ORIGIN { PER_ORIGIN } else { 0 };
+        self.weight < IN_ALL + reserve
+    }
+
+    fn weight_of(&self, origin: &ServerName) -> usize {
+        self.by_origin.get(origin).copied().unwrap_or(0)
+    }
+
+    /// Notes that one of `origin`'s events weighed `old`, and now weighs `new`.
+    fn reweigh(&mut self, origin: OwnedServerName, old: usize, new: usize) {
+        self.weight = self.weight + new - old;
+        match self.weight_of(&origin) + new - old {
+            0 => self.by_origin.remove(&origin),
+            weight => self.by_origin.insert(origin, weight),
+        };
     }
 
     pub(super) fn get(&self, id: &EventId) -> Option<&Waiting> {
@@ -76,8 +92,8 @@ impl Pending {
     ) {
         let id = event.id().to_owned();
         let event = std::sync::Arc::new(event);
+        let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
         let waiting = self.events.entry(id.clone()).or_insert_with(|| {
-            *self.by_origin.entry(origin.to_owned()).or_default() += 1;
             let (event, origin) = (event.clone(), origin.to_owned());
             Waiting {
                 event,
@@ -98,16 +114,15 @@ impl Pending {
             waiting.arrival = arrival;
             self.unsaved.push(id.clone());
         }
+        let (origin, new) = (waiting.origin.clone(), weight(&waiting.event));
+        self.reweigh(origin, old, new);
         self.wants.remove(&id);
         self.look_again(&id);
     }
 
     pub(super) fn remove(&mut self, id: &EventId) {
         let Some(waiting) = self.events.remove(id) else { return };
-        match self.by_origin.get_mut(&waiting.origin) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(self.by_origin.remove(&waiting.origin)),
-        }
+        self.reweigh(waiting.origin, weight(&waiting.event), 0);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.edges.remove(id);
         self.stop_waiting(&waiting.event);
@@ -204,6 +219,11 @@ impl Pending {
             }
         }
     }
+}
+
+/// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
+fn weight(event: &Pdu) -> usize {
+    (event.json().get().len() / 1024).max(1)
 }
 
 impl FromIterator<PendingRecord> for Pending {

@@ -2,15 +2,15 @@
 
 use std::collections::HashMap;
 
-use ruma::OwnedUserId;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId};
 use wade_graph::Pdu;
 
 const REMEMBERED: usize = 16_384;
 
-/// The depth of each sender's latest event in the sync timeline. Only a sender who lies about
-/// depths is misjudged by it.
+/// The depth and time of each sender's latest event in the sync timeline. Depth alone would not
+/// do: honest servers count on from their parents' depths, so one liar can pull everyone's down.
 pub(super) struct Speakers {
-    depths: HashMap<OwnedUserId, u64>,
+    latest: HashMap<OwnedUserId, (u64, MilliSecondsSinceUnixEpoch)>,
     /// Whether it goes back to the start of the stay.
     is_complete: bool,
 }
@@ -25,25 +25,27 @@ pub(super) enum Turn {
 
 impl Speakers {
     pub(super) fn none_yet() -> Self {
-        Self { depths: HashMap::new(), is_complete: true }
+        Self { latest: HashMap::new(), is_complete: true }
     }
 
     pub(super) fn forgotten() -> Self {
-        Self { depths: HashMap::new(), is_complete: false }
+        Self { latest: HashMap::new(), is_complete: false }
     }
 
     pub(super) fn turn(&self, pdu: &Pdu) -> Turn {
-        match self.depths.get(pdu.sender()) {
-            Some(&latest) if latest > pdu.depth() => Turn::Overtaken,
+        match self.latest.get(pdu.sender()) {
+            Some(&(depth, time)) if depth > pdu.depth() && time >= pdu.origin_server_ts() => {
+                Turn::Overtaken
+            }
             None if !self.is_complete => Turn::Unknown,
             _ => Turn::InOrder,
         }
     }
 
     pub(super) fn shown(&mut self, pdu: &Pdu) {
-        if self.depths.len() == REMEMBERED {
+        if self.latest.len() == REMEMBERED {
             *self = Self::forgotten();
         }
-        self.depths.insert(pdu.sender().to_owned(), pdu.depth());
+        self.latest.insert(pdu.sender().to_owned(), (pdu.depth(), pdu.origin_server_ts()));
     }
 }

@@ -4,6 +4,7 @@
 mod arrival;
 mod cases;
 mod forks;
+mod hostile;
 mod import;
 mod model;
 mod oracle;

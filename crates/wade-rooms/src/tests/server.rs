@@ -153,9 +153,15 @@ impl Server {
     }
 
     fn receive(&mut self, event: Verified, arrival: Arrival) {
+        self.offer(event, arrival).unwrap();
+    }
+
+    /// Has the event's own server give it to us.
+    pub(super) fn offer(&mut self, event: Verified, arrival: Arrival) -> Result<()> {
         let origin = event.sender().server_name().to_owned();
-        self.engine.receive(vec![event], &origin, arrival).unwrap();
+        let outcome = self.engine.receive(vec![event], &origin, arrival);
         self.run();
+        outcome
     }
 
     /// Sends as a local user, and lets the rest of the federation have the event.

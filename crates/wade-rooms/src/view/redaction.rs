@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use ruma::events::TimelineEventType;
-use wade_graph::{AuthEvents, Event, EventIndex, Graph};
+use ruma::events::{StateEventType, TimelineEventType};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
 
 use crate::{Result, View};
 
@@ -64,12 +64,21 @@ impl View {
         for index in self.archive.store.redactions(self.archive.number, target.hash())? {
             let redaction = self.event(index)?;
             let is_entitled = redaction.sender().server_name() == target.sender().server_name()
-                || AuthEvents::load(self, &redaction.auth)?
-                    .may_redact(self.version(), redaction.sender());
+                || self.has_power_to_redact(&redaction)?;
             if is_entitled && self.log_entry(index)?.is_some() {
                 return Ok(Some(redaction));
             }
         }
         Ok(None)
+    }
+
+    /// No authorization rule asks this, so an accepted redaction may cite levels that are long gone.
+    fn has_power_to_redact(&self, redaction: &Event) -> Result<bool> {
+        let cited = AuthEvents::load(self, &redaction.auth)?;
+        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        let before = self.standing(redaction.index)?.state_before();
+        let actual = before.map(|state| AuthEvents::select(self, state, &slots, &cited));
+        let allows = |levels: &AuthEvents| levels.may_redact(self.version(), redaction.sender());
+        Ok(allows(&cited) && actual.transpose()?.as_ref().is_none_or(allows))
     }
 }

@@ -1,0 +1,103 @@
+//! What one ill-willed server in the room must not be able to do.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::RoomVersion;
+use wade_store::Store;
+
+use super::{
+    model::{FOUNDER, Model, draft, member, message, reissued},
+    server::Server,
+};
+use crate::{Arrival, Display, Error};
+
+const ADA: &str = "@ada:home";
+const MALLORY: &str = "@mallory:rogue";
+const VERSION: RoomVersion = RoomVersion::V12;
+
+/// Our server, in a room with Ada, who is ours, and Mallory, who is a moderator.
+fn room() -> (Server, Model, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(VERSION, 1);
+    model.add(member(ADA, ADA, "join"));
+    model.add(member(MALLORY, MALLORY, "join"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    let mut server = Server::founding(&Store::open_in(folder.path()).unwrap(), "home", &model);
+    model.order.iter().for_each(|id| server.push(&model, id));
+    (server, model, folder)
+}
+
+/// Messages of Mallory's that each follow the one before, the first of them at `start`.
+fn chain(model: &mut Model, start: &OwnedEventId, length: usize, body: &str) -> Vec<OwnedEventId> {
+    let mut chain = vec![start.clone()];
+    for n in 0..length {
+        chain.push(model.add_after(message(MALLORY, body), &chain[n..], &[]));
+    }
+    chain.split_off(1)
+}
+
+#[test]
+fn lying_about_depth_silences_nobody_who_speaks_next() {
+    let (mut server, mut model, _folder) = room();
+    for depth in [1_000_000, 1] {
+        let lie = model.sign_after(message(MALLORY, "psst"), &model.heads(), &[]);
+        let lie = model.adopt(reissued(VERSION, &lie, "depth", json!(depth)));
+        server.push(&model, &lie);
+
+        let ours = server.send(&mut model, message(ADA, "hello")).unwrap();
+        let theirs = model.add(message(FOUNDER, "hello"));
+        server.push(&model, &theirs);
+
+        assert!(server.shown(Display::Live).ends_with(&[ours, theirs]));
+    }
+}
+
+#[test]
+fn a_demoted_moderator_cannot_redact_by_citing_the_old_power_levels() {
+    let (mut server, mut model, _folder) = room();
+    let old_levels = model.heads();
+    let mut is_redacted_by_mallory = |model: &mut Model| {
+        let target = model.add(message(FOUNDER, "keep me"));
+        let redaction = draft(MALLORY, "m.room.redaction", None, json!({"redacts": target}));
+        let redaction = model.add_after(redaction, &model.heads(), &old_levels);
+        server.push(model, &redaction);
+        server.fetch_all(model);
+        let view = server.view();
+        view.shown(view.find(&target).unwrap().unwrap()).unwrap().redacted_because.is_some()
+    };
+    assert!(is_redacted_by_mallory(&mut model));
+
+    model.add(model.levels(FOUNDER, json!({})));
+
+    assert!(!is_redacted_by_mallory(&mut model));
+}
+
+#[test]
+fn large_events_use_up_a_servers_share_of_the_waiting_room_sooner() {
+    let (mut server, mut model, _folder) = room();
+    let start = model.heads().remove(0);
+    let flood = chain(&mut model, &start, 20, &"x".repeat(60_000));
+
+    let mut outcomes =
+        flood[1..].iter().map(|id| server.offer(model[id].event.clone(), Arrival::Pushed));
+
+    assert!(outcomes.any(|outcome| matches!(outcome, Err(Error::Busy))));
+}
+
+#[test]
+fn an_endless_chain_of_parents_does_not_keep_other_gaps_open() {
+    let (mut server, mut model, _folder) = room();
+    let start = model.heads().remove(0);
+    let missed = model.add(message(FOUNDER, "lost on the way"));
+    let next = model.add(message(FOUNDER, "and then"));
+    let mut flood = chain(&mut model, &start, 1100, "and before that");
+    server.push(&model, &flood.pop().unwrap());
+    let mut outcomes =
+        flood.iter().rev().map(|id| server.offer(model[id].event.clone(), Arrival::Fetched));
+    assert!(outcomes.any(|outcome| matches!(outcome, Err(Error::Busy))));
+
+    server.push(&model, &next);
+    server.offer(model[&missed].event.clone(), Arrival::Fetched).unwrap();
+
+    assert!(server.shown(Display::Live).ends_with(&[missed, next]));
+}
