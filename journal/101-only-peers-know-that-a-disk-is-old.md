@@ -28,3 +28,13 @@ Waiting for ever would let a partition, or a room whose other servers are all de
 after every restart. So peers get 1.5 s, and then we go on like any server that is behind, and say so in
 the log. That is a real limit of the promise, and an operator who knows that the disk is old can raise it.
 We ask six and wait for three, since in a graveyard some never answer.
+
+Going on has a visible price, which we saw by switching the wait off: the user's first new message
+was shallower than their lost ones, so the peer kept it out of its sync timeline as overtaken.
+
+## What it costs
+
+In two runs of the lab with 17 small servers, 20 messages a second, and kills, power cuts and old disks
+(a debug build on a busy machine), 53 rooms caught up after a start. The first request waited 0.09 to
+0.79 s, with a median of 0.54 s, and a peer confirmed our heads every time. After a long absence from a
+busy room the wait is as long as the fetching, up to 30 s. The full-size room is not measured yet.
