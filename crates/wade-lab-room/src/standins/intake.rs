@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::BoxFuture};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ruma::{
     CanonicalJsonObject, OwnedServerName,
@@ -17,6 +17,7 @@ use wade_lab_check::history::{Delivery, Recorder};
 
 use super::{
     StandIn, Tasks,
+    arrears::Arrears,
     keyring::Keyring,
     received::Received,
     replica::{Admission, Replica},
@@ -31,6 +32,7 @@ const GRACE: Duration = Duration::from_millis(500);
 const FETCH_ATTEMPTS: u32 = 9;
 
 pub(super) struct Intake {
+    pub(super) arrears: Mutex<Arrears>,
     pub(super) replica: Arc<RwLock<Replica>>,
     pub(super) keyring: Arc<Keyring>,
     pub(super) client: Arc<FederationClient>,
@@ -101,6 +103,7 @@ impl Intake {
 
     pub(super) fn record_delivery(&self, to: &StandIn, events: &[Id]) {
         if !events.is_empty() {
+            self.arrears.lock().give(to.rank, events);
             let (to, events) = (to.caller.name.to_string(), events.iter().copied().map(short));
             self.recorder.record(Delivery {
                 to,

@@ -4,6 +4,7 @@
 //! copy of the room. Shards pass their events to each other as any two servers would.
 
 mod api;
+mod arrears;
 mod audience;
 mod conspiracy;
 mod intake;
@@ -116,6 +117,7 @@ impl StandIns {
         let outbox =
             Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone(), tasks.clone()));
         let intake = Arc::new(Intake {
+            arrears: Default::default(),
             replica: replica.clone(),
             keyring: keyring.clone(),
             client,

@@ -1,6 +1,9 @@
 //! Receiving transactions. EDUs are acknowledged and ignored.
 
+use std::time::Instant;
+
 use http::StatusCode;
+use ruma::state_res::Event as _;
 use serde_json::{Map, json};
 
 use super::{Api, Refusal, Reply, Visit};
@@ -23,6 +26,10 @@ impl Api {
                 Ok(event) => {
                     let id = event.id;
                     delivered.push(id);
+                    let is_real = |server| !self.stand_ins.contains(server);
+                    if is_real(&*visit.parties.from) && is_real(event.sender().server_name()) {
+                        self.intake.arrears.lock().owe_to_all(id, Instant::now());
+                    }
                     match self.intake.admit(event, &visit.parties) {
                         Admission::Held(_) | Admission::Waiting(_) => (Some(id), None),
                         Admission::Rejected(why) => (Some(id), Some(why)),
