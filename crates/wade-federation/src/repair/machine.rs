@@ -18,8 +18,8 @@ const LONGEST_PAUSE: Duration = Duration::from_mins(5);
 pub(super) const RIPENING: Duration = Duration::from_secs(30);
 const LONGEST_PLAIN_PAUSE: Duration = Duration::from_hours(1);
 
-/// How many of the room's Wade servers visit one plain peer in a round, on average. Synapse counts
-/// each visit against the room's limit of one join a second.
+/// How many of the room's Wade servers visit one plain peer in a round, on average. Each costs
+/// it a join's template, and may push it the same events.
 pub(super) const TUTORS: f64 = 3.0;
 pub(super) const MAX_PLAIN_PER_ROUND: usize = 8;
 

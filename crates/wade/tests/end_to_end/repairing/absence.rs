@@ -38,11 +38,22 @@ async fn follows(member: &Member, room: &str, last: &str) {
     }
 }
 
-async fn away_for(count: usize) -> Scene {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Return {
+    ToSilence,
+    /// The first thing that it hears is the newest event, whose parents it then follows back.
+    ToNews,
+}
+
+async fn away_for(count: usize, to: Return) -> Scene {
     let mut scene = Scene::new().await;
-    let (mut origin, texts) = talk_while_both_are_away(&mut scene, count).await;
+    let (mut origin, mut texts) = talk_while_both_are_away(&mut scene, count).await;
     origin.server.kill();
     let Scene { room, hub, wade, plain, .. } = &mut scene;
+    if to == Return::ToNews {
+        texts.push("Welcome back".to_owned());
+        hub.user.say(room, "Welcome back").await;
+    }
     let newest = hub.user.get(&format!("/rooms/{room}/messages?dir=b&limit=1")).await.ok();
 
     for member in [wade, plain] {
@@ -50,7 +61,7 @@ async fn away_for(count: usize) -> Scene {
         let began = Instant::now();
         follows(member, room, newest["chunk"][0]["event_id"].as_str().unwrap()).await;
         eprintln!(
-            "{count} events in {:?}, {} MiB",
+            "{to:?}: {count} events in {:?}, {} MiB",
             began.elapsed(),
             member.server.peak_memory_mib()
         );
@@ -61,16 +72,23 @@ async fn away_for(count: usize) -> Scene {
 
 #[tokio::test]
 async fn a_server_that_was_away_for_more_than_a_page_gets_it_all_oldest_first() {
-    let Scene { hub, wade, .. } = &away_for(1200).await;
+    let Scene { hub, wade, .. } = &away_for(1200, Return::ToSilence).await;
     let requests = [hub.gate.requests(), wade.gate.requests()].concat();
     assert!(requests.iter().all(|request| !request.contains("/get_missing_events/")));
 }
 
 #[tokio::test]
+async fn so_it_does_when_the_newest_event_gets_there_first() {
+    away_for(1200, Return::ToNews).await;
+}
+
+#[tokio::test]
 #[ignore = "takes minutes, and wants a release build"]
 async fn a_server_that_was_away_for_a_hundred_thousand_events_gets_them_in_bounded_memory() {
-    let Scene { wade, plain, .. } = &away_for(100_000).await;
-    for member in [wade, plain] {
-        assert!(member.server.peak_memory_mib() < 512, "a small server has 1 GiB in all");
+    for to in [Return::ToSilence, Return::ToNews] {
+        let Scene { wade, plain, .. } = &away_for(100_000, to).await;
+        for member in [wade, plain] {
+            assert!(member.server.peak_memory_mib() < 512, "a small server has 1 GiB in all");
+        }
     }
 }
