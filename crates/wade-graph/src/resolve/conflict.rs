@@ -2,39 +2,49 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use fixedbitset::FixedBitSet;
+
 use crate::{Edits, Entry, EventIndex, Graph, Prefix, Resolution, Slot, State};
+
+/// Some of the states that are being resolved, by number. A bit each, since one server can make
+/// thousands of heads that each conflict with all the others.
+pub(super) type Inputs = FixedBitSet;
 
 pub(super) struct Conflict<'a> {
     states: &'a [State],
-    /// For each conflicted slot, what each state has there. Absence is a conflict too.
-    slots: BTreeMap<Slot, Vec<Option<Entry>>>,
+    /// For each conflicted slot, which states have what there. Absence is a conflict too.
+    holders: BTreeMap<(Slot, Option<EventIndex>), Inputs>,
 }
 
 impl<'a> Conflict<'a> {
     pub(super) fn between<G: Graph>(graph: &G, states: &'a [State]) -> Result<Self, G::Error> {
-        let mut slots = BTreeMap::new();
+        let mut conflict = Self { states, holders: BTreeMap::new() };
+        let (all, none) = (conflict.all_inputs(), Inputs::with_capacity(states.len()));
         for (input, &state) in states.iter().enumerate().skip(1) {
             states[0].visit_diff(graph, state, Prefix::ALL, &mut |change| {
-                let entries = slots.entry(change.slot);
-                entries.or_insert_with(|| vec![change.old; states.len()])[input] = change.new;
+                let (old, new) =
+                    (holding(change.slot, change.old), holding(change.slot, change.new));
+                conflict.holders.entry(old).or_insert_with(|| all.clone()).remove(input);
+                conflict.holders.entry(new).or_insert_with(|| none.clone()).insert(input);
             })?;
         }
-        Ok(Self { states, slots })
+        Ok(conflict)
     }
 
-    pub(super) fn inputs(&self) -> usize {
-        self.states.len()
+    fn all_inputs(&self) -> Inputs {
+        let mut all = Inputs::with_capacity(self.states.len());
+        all.insert_range(..);
+        all
     }
 
-    /// Each conflicted event, with the number of an input that has it.
-    pub(super) fn holdings(&self) -> impl Iterator<Item = (usize, EventIndex)> {
-        let entries = self.slots.values().flat_map(|entries| entries.iter().enumerate());
-        entries.filter_map(|(input, entry)| Some((input, entry.as_ref()?.event)))
+    /// Each conflicted event, with the inputs that have it.
+    pub(super) fn holdings(&self) -> impl Iterator<Item = (EventIndex, &Inputs)> {
+        self.holders.iter().filter_map(|(&(_, event), inputs)| Some((event?, inputs)))
     }
 
     /// The conflicted state set.
     pub(super) fn events(&self) -> BTreeSet<EventIndex> {
-        self.holdings().map(|(_, event)| event).collect()
+        self.holdings().map(|(event, _)| event).collect()
     }
 
     pub(super) fn unconflicted<G: Graph>(
@@ -42,7 +52,9 @@ impl<'a> Conflict<'a> {
         graph: &G,
         slot: Slot,
     ) -> Result<Option<Entry>, G::Error> {
-        if self.slots.contains_key(&slot) { Ok(None) } else { self.states[0].get(graph, slot) }
+        let next = self.holders.range((slot, None)..).next();
+        let is_conflicted = next.is_some_and(|(&(next, _), _)| next == slot);
+        if is_conflicted { Ok(None) } else { self.states[0].get(graph, slot) }
     }
 
     /// The last step: the replayed state, with the unconflicted state laid on top.
@@ -51,20 +63,24 @@ impl<'a> Conflict<'a> {
         graph: &G,
         replayed: HashMap<Slot, Entry>,
     ) -> Result<Resolution, G::Error> {
-        let mut edits: Edits = self.slots.keys().map(|&slot| (slot, None)).collect();
+        let mut edits: Edits = self.holders.keys().map(|&(slot, _)| (slot, None)).collect();
         for (slot, entry) in replayed {
             if self.unconflicted(graph, slot)?.is_none() {
                 edits.insert(slot, Some(entry));
             }
         }
         // Usually one input simply wins, and reusing its root makes the next merge free.
-        let wins = |&input: &usize| {
-            edits.len() == self.slots.len()
-                && self.slots.iter().all(|(slot, entries)| entries[input] == edits[slot])
-        };
-        Ok(match (0..self.inputs()).find(wins) {
+        let winners = edits.iter().try_fold(self.all_inputs(), |mut winners, (&slot, &entry)| {
+            winners.intersect_with(self.holders.get(&holding(slot, entry))?);
+            Some(winners)
+        });
+        Ok(match winners.and_then(|winners| winners.minimum()) {
             Some(input) => self.states[input].into(),
             None => Resolution { base: self.states[0], edits },
         })
     }
+}
+
+fn holding(slot: Slot, entry: Option<Entry>) -> (Slot, Option<EventIndex>) {
+    (slot, entry.map(|entry| entry.event))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::conflict::Conflict;
+use super::conflict::{Conflict, Inputs};
 use crate::{EventIndex, Graph};
 
 /// The events in some inputs' auth chains but not in all. As in Synapse, a state's chain
@@ -15,18 +15,16 @@ pub(super) fn auth_difference<G: Graph>(
     graph: &G,
     conflict: &Conflict<'_>,
 ) -> Result<Vec<EventIndex>, G::Error> {
-    let mut frontier = Frontier::new(conflict.inputs());
-    for (input, event) in conflict.holdings() {
-        frontier.reach(event, &BTreeSet::from([input]));
-    }
+    let mut frontier = Frontier::default();
+    conflict.holdings().for_each(|(event, inputs)| frontier.reach(event, inputs));
     let conflicted = conflict.events();
     let mut unconflicted = UnconflictedChain { graph, conflict, known: HashMap::new() };
     let mut difference = Vec::new();
     while let Some((event, mut inputs)) = frontier.pop() {
         // A conflicted event is replayed either way, so the search is spared for it.
-        if inputs.len() < conflict.inputs() && !conflicted.contains(&event) {
+        if !inputs.is_full() && !conflicted.contains(&event) {
             if unconflicted.contains(event)? {
-                inputs.extend(0..conflict.inputs());
+                inputs.insert_range(..);
             } else {
                 difference.push(event);
             }
@@ -37,29 +35,25 @@ pub(super) fn auth_difference<G: Graph>(
 }
 
 /// Events still to visit, with the inputs that reach them.
+#[derive(Default)]
 struct Frontier {
-    inputs: usize,
-    reached: BTreeMap<EventIndex, BTreeSet<usize>>,
+    reached: BTreeMap<EventIndex, Inputs>,
     /// How many are not reached by every input.
     open: usize,
 }
 
 impl Frontier {
-    fn new(inputs: usize) -> Self {
-        Self { inputs, reached: BTreeMap::new(), open: 0 }
-    }
-
-    fn reach(&mut self, event: EventIndex, by: &BTreeSet<usize>) {
-        let reached = self.reached.entry(event).or_default();
-        let is_open = |reached: &BTreeSet<usize>| (1..self.inputs).contains(&reached.len());
+    fn reach(&mut self, event: EventIndex, by: &Inputs) {
+        let reached = self.reached.entry(event).or_insert_with(|| Inputs::with_capacity(by.len()));
+        let is_open = |reached: &Inputs| !reached.is_clear() && !reached.is_full();
         self.open -= usize::from(is_open(reached));
-        reached.extend(by);
+        reached.union_with(by);
         self.open += usize::from(is_open(reached));
     }
 
-    fn pop(&mut self) -> Option<(EventIndex, BTreeSet<usize>)> {
+    fn pop(&mut self) -> Option<(EventIndex, Inputs)> {
         let (event, reached) = (self.open > 0).then(|| self.reached.pop_last())??;
-        self.open -= usize::from(reached.len() < self.inputs);
+        self.open -= usize::from(!reached.is_full());
         Some((event, reached))
     }
 }
