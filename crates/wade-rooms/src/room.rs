@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use wade_graph::{
     Draft, Edits, Event, EventHash, EventIndex, FullState, RoomVersion, State, Trust, Verified,
 };
@@ -28,6 +28,8 @@ pub struct Room {
     archive: Arc<Archive>,
     writer: Queue,
     status: watch::Receiver<Status>,
+    /// Held during a costly merge for [`Self::admit`], so that those take one thread between them.
+    admitting: Arc<Mutex<()>>,
     pub(crate) confidence: watch::Sender<Confidence>,
 }
 
@@ -55,7 +57,13 @@ impl Room {
     pub(crate) fn start(engine: Engine, news: Arc<News>) -> Self {
         let archive = Arc::new(engine.archive().clone());
         let (writer, status) = Writer::spawn(engine, news);
-        Self { archive, writer, status, confidence: watch::Sender::default() }
+        Self {
+            archive,
+            writer,
+            status,
+            admitting: Arc::default(),
+            confidence: watch::Sender::default(),
+        }
     }
 
     pub fn id(&self) -> &RoomId {
@@ -144,7 +152,23 @@ impl Room {
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
     /// changes nothing. Admitting it again is harmless.
     pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
-        self.writer.call(move |engine| engine.admit(event)).await
+        let attempt = |event| self.writer.call(move |engine| engine.admit_if_cheap(event));
+        if let Ok(admitted) = attempt(event.clone()).await? {
+            return Ok(admitted);
+        }
+        let _turn = self.admitting.lock().await;
+        // Whoever had the turn before may have needed the same merge.
+        let merge = match attempt(event.clone()).await? {
+            Ok(admitted) => return Ok(admitted),
+            Err(merge) => merge,
+        };
+        let (inputs, archive) = (merge.clone(), self.archive.clone());
+        let resolution = self.archive.store.read(move |_| inputs.work_out(&archive)).await?;
+        let admit = move |engine: &mut Engine| {
+            engine.merged(&merge, resolution)?;
+            engine.admit(event)
+        };
+        self.writer.call(admit).await
     }
 
     /// Takes events from a peer. Those that must wait for others show up in [`Status::wants`].

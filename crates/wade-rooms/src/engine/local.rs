@@ -168,6 +168,16 @@ impl Engine {
         slots.iter().filter_map(event).collect()
     }
 
+    /// Whoever asks may have chosen the parents, so a costly merge of them is handed back.
+    pub(crate) fn admit_if_cheap(&mut self, event: Verified) -> Result<Result<Arc<Event>, Merge>> {
+        match self.parents(self.world(), &event)? {
+            Some(parents) if self.resolve_if_cheap(&parents.states)?.is_none() => {
+                Ok(Err(parents.states))
+            }
+            _ => self.admit(event).map(Ok),
+        }
+    }
+
     /// Accepts an event at once and queues it for delivery, or refuses it and changes nothing.
     pub(crate) fn admit(&mut self, event: Verified) -> Result<Arc<Event>> {
         let world = self.world();

@@ -1,5 +1,7 @@
 //! What one ill-willed server in the room must not be able to do.
 
+use std::sync::Arc;
+
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::RoomVersion;
@@ -9,7 +11,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued},
     server::Server,
 };
-use crate::{Arrival, Display, Error};
+use crate::{Arrival, Display, Error, Room};
 
 const ADA: &str = "@ada:home";
 const MALLORY: &str = "@mallory:rogue";
@@ -53,23 +55,23 @@ fn lying_about_depth_silences_nobody_who_speaks_next() {
 }
 
 #[test]
-fn a_demoted_moderator_cannot_redact_by_citing_the_old_power_levels() {
+fn a_demoted_moderator_cannot_redact_by_harking_back_to_the_old_power_levels() {
     let (mut server, mut model, _folder) = room();
     let old_levels = model.heads();
-    let mut is_redacted_by_mallory = |model: &mut Model| {
+    let mut is_redacted_by_mallory = |model: &mut Model, parents: &[OwnedEventId]| {
         let target = model.add(message(FOUNDER, "keep me"));
         let redaction = draft(MALLORY, "m.room.redaction", None, json!({"redacts": target}));
-        let redaction = model.add_after(redaction, &model.heads(), &old_levels);
-        server.push(model, &redaction);
-        server.fetch_all(model);
+        model.add_after(redaction, parents, &old_levels);
+        model.order.iter().for_each(|id| server.push(model, id));
         let view = server.view();
         view.shown(view.find(&target).unwrap().unwrap()).unwrap().redacted_because.is_some()
     };
-    assert!(is_redacted_by_mallory(&mut model));
+    assert!(is_redacted_by_mallory(&mut model, &old_levels));
 
-    model.add(model.levels(FOUNDER, json!({})));
+    let demotion = model.add(model.levels(FOUNDER, json!({})));
 
-    assert!(!is_redacted_by_mallory(&mut model));
+    assert!(!is_redacted_by_mallory(&mut model, &[demotion]));
+    assert!(!is_redacted_by_mallory(&mut model, &old_levels));
 }
 
 #[test]
@@ -100,4 +102,35 @@ fn an_endless_chain_of_parents_does_not_keep_other_gaps_open() {
     server.offer(model[&missed].event.clone(), Arrival::Fetched).unwrap();
 
     assert!(server.shown(Display::Live).ends_with(&[missed, next]));
+}
+
+#[test]
+fn hundreds_of_heads_that_all_conflict_resolve_as_any_others_do() {
+    let (mut server, mut model, _folder) = room();
+    let fork = model.heads();
+    for user in (0..200).map(|n| format!("@puppet{n}:rogue")) {
+        let join = model.add_after(member(&user, &user, "join"), &fork, &[]);
+        server.push(&model, &join);
+    }
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_join_that_chooses_costly_parents_has_them_merged_away_from_the_writer() {
+    let (mut server, mut model, _folder) = room();
+    let fork = model.heads();
+    for user in (0..100).map(|n| format!("@user{n}:far")) {
+        let join = model.add(member(&user, &user, "join"));
+        server.push(&model, &join);
+    }
+    let parents = [fork, model.heads()].concat();
+    let join = model.sign_after(member("@eve:rogue", "@eve:rogue", "join"), &parents, &[]);
+    assert!(server.engine.admit_if_cheap(join.clone()).unwrap().is_err());
+
+    let (room, admitted) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let room = Room::start(server.engine, Arc::default());
+        (room.clone(), room.admit(join).await.unwrap())
+    });
+
+    assert_eq!(room.status().heads, [admitted.index]);
 }

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use ruma::events::{StateEventType, TimelineEventType};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, Slot};
 
-use crate::{Result, View};
+use crate::{LogEntry, Result, View};
 
 const BULK: usize = 512;
 
@@ -62,23 +62,30 @@ impl View {
             return Ok(None);
         }
         for index in self.archive.store.redactions(self.archive.number, target.hash())? {
-            let redaction = self.event(index)?;
-            let is_entitled = redaction.sender().server_name() == target.sender().server_name()
-                || self.has_power_to_redact(&redaction)?;
-            if is_entitled && self.log_entry(index)?.is_some() {
-                return Ok(Some(redaction));
+            let Some(redaction) = self.log_entry(index)? else { continue };
+            if redaction.event.sender().server_name() == target.sender().server_name()
+                || self.has_power_to_redact(&redaction)?
+            {
+                return Ok(Some(redaction.event));
             }
         }
         Ok(None)
     }
 
-    /// No authorization rule asks this, so an accepted redaction may cite levels that are long gone.
-    fn has_power_to_redact(&self, redaction: &Event) -> Result<bool> {
-        let cited = AuthEvents::load(self, &redaction.auth)?;
+    /// No authorization rule asks this, so an accepted redaction may hark back to levels that are
+    /// long gone. As in Synapse, it is asked of all three states by which an event is checked.
+    fn has_power_to_redact(&self, redaction: &LogEntry) -> Result<bool> {
+        let event = &redaction.event;
+        let allows = |levels: &AuthEvents| levels.may_redact(self.version(), event.sender());
+        let cited = AuthEvents::load(self, &event.auth)?;
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-        let before = self.standing(redaction.index)?.state_before();
-        let actual = before.map(|state| AuthEvents::select(self, state, &slots, &cited));
-        let allows = |levels: &AuthEvents| levels.may_redact(self.version(), redaction.sender());
-        Ok(allows(&cited) && actual.transpose()?.as_ref().is_none_or(allows))
+        // A partial state may have held forged levels, and a row's state is never corrected.
+        let on_arrival = Some(redaction.state).filter(|state| !state.is_partial());
+        for state in self.standing(event.index)?.state_before().into_iter().chain(on_arrival) {
+            if !allows(&AuthEvents::select(self, state, &slots, &cited)?) {
+                return Ok(false);
+            }
+        }
+        Ok(allows(&cited))
     }
 }
