@@ -60,7 +60,9 @@ impl Machine {
         if let Some(mut on_watch) = watchdog.stdout.take() {
             io::Read::read_exact(&mut on_watch, &mut [0])?;
         }
-        Ok(Self(Arc::new(Inner { watchdog, scratch, cores, next_core: AtomicUsize::new(0) })))
+        // Two labs on one machine would otherwise crowd their servers onto the same few cores.
+        let next_core = AtomicUsize::new(2 * std::process::id() as usize);
+        Ok(Self(Arc::new(Inner { watchdog, scratch, cores, next_core })))
     }
 
     /// Starts a process of the lab's own, such as one that holds stand-ins. It is not in the

@@ -58,7 +58,8 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
 
         let issuer = Issuer::new(Self::params(), KeyPair::from_pem(&self.key_pem)?);
-        let key = KeyPair::generate()?;
+        // As on the Internet. The authority's own curve, P-384, costs several times more to check.
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let certificate_pem = params.signed_by(&key, &issuer)?.pem();
         Ok(Identity { certificate_pem, key_pem: key.serialize_pem() })
     }
