@@ -1,5 +1,6 @@
 //! The authorization rules: ruma's, fed from our states and corrected where Synapse differs.
 
+mod excerpt;
 mod levels;
 mod own_rules;
 mod restated;
@@ -16,8 +17,11 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 
-pub(crate) use self::restated::{AUTHORIZER, Restated};
 use self::subject::Subject;
+pub(crate) use self::{
+    excerpt::Levels,
+    restated::{AUTHORIZER, Restated},
+};
 use crate::{Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot};
 
 /// Without join rules ruma lets nobody join, and Synapse lets in the invited (ruling 2).
@@ -92,9 +96,15 @@ impl AuthEvents {
         }
         let (subject, content) = (Subject::new(pdu), self.as_synapse_reads_levels(version, pdu)?);
         let subject = content.as_deref().map_or(subject, |content| subject.with_content(content));
+        let excerpt = self.levels_concerning(subject);
         let state = |kind: &StateEventType, state_key: &str| {
             let kind = kind.clone().into();
             let found = self.iter().map(|e| Subject::new(e)).find(|e| e.is(&kind, state_key));
+            if let Some(excerpt) = excerpt.as_deref()
+                && kind == TimelineEventType::RoomPowerLevels
+            {
+                return found.map(|levels| levels.with_content(excerpt));
+            }
             let is_join_rules = kind == TimelineEventType::RoomJoinRules;
             found.or_else(|| is_join_rules.then(|| subject.with_content(&DEFAULT_JOIN_RULES)))
         };

@@ -10,7 +10,9 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
-    EventHash, Identity, Malformed, Membership, RoomVersion, Slot, auth::Restated, redaction,
+    EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
+    auth::{Levels, Restated},
+    redaction,
 };
 
 /// A well-formed event whose signatures were checked, or that this server signed or vouches for.
@@ -25,6 +27,7 @@ pub struct Pdu {
     json: Box<RawValue>,
     fields: Fields,
     restated: OnceLock<Option<Box<Restated>>>,
+    levels: OnceLock<Option<Box<Levels>>>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -70,6 +73,7 @@ impl Pdu {
             json,
             fields,
             restated: OnceLock::new(),
+            levels: OnceLock::new(),
         })
     }
 
@@ -217,6 +221,12 @@ impl Pdu {
     pub(crate) fn restated(&self) -> Option<&Restated> {
         let restate = || Restated::new(self.type_name(), self.state_key(), self.content());
         self.restated.get_or_init(|| restate().map(Box::new)).as_deref()
+    }
+
+    /// The content of a power-level event, as the rules are to read it.
+    pub(crate) fn levels(&self) -> Option<&Levels> {
+        let content = self.restated().and_then(Restated::content).unwrap_or(self.content());
+        self.levels.get_or_init(|| Levels::parse(content).map(Box::new)).as_deref()
     }
 
     pub(crate) fn owned_id(&self) -> &OwnedEventId {

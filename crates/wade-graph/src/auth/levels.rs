@@ -5,11 +5,18 @@ use std::{cmp::Reverse, collections::HashSet};
 use ruma::{
     Int, OwnedUserId, UserId,
     events::{TimelineEventType, room::power_levels::UserPowerLevel},
-    state_res::events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField as Level},
+    state_res::{
+        Event as _,
+        events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField as Level},
+    },
 };
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::{AuthEvents, Unauthorized, restated::STAND_IN, subject::Subject};
+use super::{
+    AuthEvents, Unauthorized,
+    restated::{AUTHORIZER, STAND_IN},
+    subject::Subject,
+};
 use crate::{Pdu, RoomVersion};
 
 const LEVELS: [Level; 7] = [
@@ -27,7 +34,12 @@ impl AuthEvents {
     pub fn power_of(&self, version: RoomVersion, user: &UserId) -> UserPowerLevel {
         let rules = &version.rules().authorization;
         let is_creator = || self.creators(version).contains(user);
-        match self.power_levels() {
+        let levels = self.find(&TimelineEventType::RoomPowerLevels, "");
+        let excerpt = levels.and_then(|it| it.levels()?.excerpt([user.as_str()].into_iter()));
+        let levels = levels.map(|event| Subject::new(event));
+        let levels =
+            levels.map(|it| excerpt.as_deref().map_or(it, |excerpt| it.with_content(excerpt)));
+        match levels.map(RoomPowerLevelsEvent::new) {
             _ if rules.explicitly_privilege_room_creators && is_creator() => {
                 UserPowerLevel::Infinite
             }
@@ -80,6 +92,18 @@ impl AuthEvents {
     fn power_levels(&self) -> Option<RoomPowerLevelsEvent<Subject<'_>>> {
         let event = self.find(&TimelineEventType::RoomPowerLevels, "")?;
         Some(RoomPowerLevelsEvent::new(Subject::new(event)))
+    }
+
+    /// All that the rules will read of the power levels for `event`, unless that may be all of it.
+    pub(super) fn levels_concerning(&self, event: Subject<'_>) -> Option<Box<RawValue>> {
+        let reads_others = match event.event_type() {
+            TimelineEventType::RoomPowerLevels => true,
+            TimelineEventType::RoomMember => event.content.get().contains(AUTHORIZER),
+            _ => false,
+        };
+        let levels =
+            self.find(&TimelineEventType::RoomPowerLevels, "").filter(|_| !reads_others)?;
+        levels.levels()?.excerpt([event.sender().as_str()].into_iter().chain(event.state_key()))
     }
 
     /// The content, if any, that ruma must be shown in place of a power-level event's own.

@@ -38,6 +38,10 @@ impl Restated {
         let Self { kind, state_key, content } = &restated;
         (kind.is_some() || state_key.is_some() || content.is_some()).then_some(restated)
     }
+
+    pub(crate) fn content(&self) -> Option<&RawValue> {
+        self.content.as_deref()
+    }
 }
 
 pub(super) fn restate_content(type_name: &str, content: &RawValue) -> Option<Box<RawValue>> {

@@ -45,10 +45,7 @@ impl Mainline {
     }
 }
 
-pub(super) fn cited_power_levels<G: Graph>(
-    graph: &G,
-    event: &Event,
-) -> Result<Option<EventIndex>, G::Error> {
+fn cited_power_levels<G: Graph>(graph: &G, event: &Event) -> Result<Option<EventIndex>, G::Error> {
     for &index in &event.auth {
         let cited = graph.event(index)?;
         if *cited.kind() == TimelineEventType::RoomPowerLevels && cited.state_key() == Some("") {

@@ -1,7 +1,7 @@
 //! The two orders in which conflicted events are replayed.
 
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap},
     sync::Arc,
 };
 
@@ -14,7 +14,7 @@ use ruma::{
     },
 };
 
-use super::mainline::{Mainline, cited_power_levels};
+use super::mainline::Mainline;
 use crate::{AuthEvents, Event, EventIndex, Graph, Membership, RoomVersion};
 
 pub(super) type Events = BTreeMap<EventIndex, Arc<Event>>;
@@ -37,18 +37,11 @@ pub(super) fn take_power_events<G: Graph>(
     }
 
     let mut edges: EventIdMap<&EventId, EventIdSet<&EventId>> = EventIdMap::new();
-    let (mut details, mut powers) = (HashMap::new(), HashMap::new());
+    let mut details = HashMap::new();
     for event in taken.values() {
         let cited = event.auth.iter().filter_map(|index| Some(taken.get(index)?.id()));
         edges.insert(event.id(), cited.collect());
-        // Reading a level parses them all, and a moderator's bans mostly cite the same ones.
-        let power = match powers.entry((cited_power_levels(graph, event)?, event.sender())) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(unknown) => {
-                let cited = AuthEvents::load(graph, &event.auth)?;
-                *unknown.insert(cited.power_of(version, event.sender()))
-            }
-        };
+        let power = AuthEvents::load(graph, &event.auth)?.power_of(version, event.sender());
         details.insert(event.id(), (event, power));
     }
     let tie_breaker = |id: &EventId| Ok((details[id].1, details[id].0.origin_server_ts()));
