@@ -63,6 +63,10 @@ impl Gate {
         self.proxy.held.send_modify(|held| held.push(pattern.to_owned()));
     }
 
+    pub(crate) fn stop_holding(&self, pattern: &str) {
+        self.proxy.held.send_modify(|held| held.retain(|other| other != pattern));
+    }
+
     /// From now on, whatever `server` signs is dropped unseen, as on a broken link.
     pub(crate) fn shut_out(&self, server: &str) {
         self.proxy.shut_out.send_modify(|servers| servers.push(format!("origin=\"{server}\"")));

@@ -25,16 +25,17 @@ async fn a_message_reaches_the_servers_that_the_resident_did_not_list_though_the
 #[tokio::test]
 async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out() {
     let scene = Scene::new().await;
-    let Scene { world, room, hub, wade, plain } = &scene;
+    let Scene { world, room, hub, .. } = &scene;
     let newcomer = Member::new(world, Speaks::Wade).await;
     hub.gate.falsify("/send_join/", |answer| answer["servers_in_room"] = json!(["127.0.0.1:1"]));
-    [hub, wade, plain].iter().for_each(|member| member.gate.hold("/state"));
+    hub.gate.hold("/state");
+    // The hub never has the message to pass on.
     hub.gate.hold("/send/");
-    hub.gate.hold("riverbendcommons.heads/");
+    newcomer.gate.shut_out(hub.name());
 
     newcomer.user.join(room, hub.name()).await;
     let hello = newcomer.user.say(room, "Hello").await;
-    [wade, plain].iter().for_each(|member| member.gate.release());
+    hub.gate.stop_holding("/state");
     scene.reaches_both(&hello).await;
 }
 
