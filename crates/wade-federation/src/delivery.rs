@@ -127,10 +127,10 @@ impl Driver {
 
     fn carry_out(&self, effect: Effect) {
         match effect {
-            Effect::Send(peer, parcel) => {
+            Effect::Send(peer, parcel, queue) => {
                 let (courier, inputs) = (self.courier.clone(), self.inputs.clone());
                 tokio::spawn(async move {
-                    let outcome = courier.carry(&peer, parcel).await;
+                    let outcome = courier.carry(&peer, parcel, queue).await;
                     inputs.send(Input::Ended(peer, outcome)).await.ok();
                 });
             }

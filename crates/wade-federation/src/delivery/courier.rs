@@ -14,7 +14,7 @@ use wade_graph::{Event, ServerAcl};
 use wade_net::{Limits, Refusal, Transport};
 use wade_rooms::{OutboxIndex, Rooms, View};
 
-use super::link::{Outcome, Parcel};
+use super::link::{Outcome, Parcel, Queue};
 use crate::{
     digests::{Digests, Landmark},
     extension::Extended,
@@ -34,6 +34,7 @@ pub(super) struct Courier {
     transport: Transport,
     digests: Digests,
     readers: Semaphore,
+    close_readers: Semaphore,
     bytes: Semaphore,
 }
 
@@ -45,11 +46,13 @@ impl Courier {
         digests: Digests,
     ) -> Self {
         let (readers, bytes) = (Semaphore::new(MAX_READERS), Semaphore::new(MAX_BYTES_IN_FLIGHT));
-        Self { origin, rooms, transport, digests, readers, bytes }
+        let close_readers = Semaphore::new(MAX_READERS);
+        Self { origin, rooms, transport, digests, readers, close_readers, bytes }
     }
 
-    pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
-        let reader = self.readers.acquire().await;
+    pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel, queue: Queue) -> Outcome {
+        let readers = if queue == Queue::Close { &self.close_readers } else { &self.readers };
+        let reader = readers.acquire().await;
         let mut events = match self.load(peer, parcel).await {
             Ok(events) => events,
             Err(error) => {

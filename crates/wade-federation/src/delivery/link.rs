@@ -39,8 +39,11 @@ pub(super) enum Outcome {
 }
 
 /// What starting a transaction is likely to cost, and how likely it is to be of use.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Queue {
+    /// Warm, and in a small room with us. That conversation must not wait for the thousands of
+    /// transactions that one message in a huge room sets off.
+    Close,
     Warm,
     Cold,
     Failing,
@@ -55,6 +58,8 @@ pub(super) struct Link {
     capacity: Option<u32>,
     answered: Option<Instant>,
     failing_since: Option<Instant>,
+    /// When it was last owed something in a small room.
+    conversed: Option<Instant>,
     /// Whether the peer has made a request of us since our last attempt began.
     is_alive: bool,
 }
@@ -89,11 +94,17 @@ impl Link {
             _ => return None,
         }
         self.phase = Phase::Queued;
-        Some(match (self.failing_since, self.answered) {
-            (Some(_), _) if !self.is_alive => Queue::Failing,
-            (None, Some(answered)) if now < answered + STAYS_WARM => Queue::Warm,
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + STAYS_WARM);
+        Some(match self.failing_since {
+            Some(_) if !self.is_alive => Queue::Failing,
+            None if is_recent(self.answered) && is_recent(self.conversed) => Queue::Close,
+            None if is_recent(self.answered) => Queue::Warm,
             _ => Queue::Cold,
         })
+    }
+
+    pub(super) fn converse(&mut self, now: Instant) {
+        self.conversed = Some(now);
     }
 
     /// The parcel to send: the one that failed, or what `pack` makes of up to so many PDUs.

@@ -14,6 +14,9 @@ use super::{
     pace::Paced,
 };
 
+/// The most servers that a small room has.
+const SMALL_ROOM: usize = 32;
+
 pub(super) enum Input {
     /// A room's outbox ends at `end`, and `audience` is entitled to it.
     Room { room: OwnedRoomId, end: OutboxIndex, audience: Audience },
@@ -26,7 +29,7 @@ pub(super) enum Input {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
     /// Send one transaction, and report with [`Input::Ended`].
-    Send(OwnedServerName, Parcel),
+    Send(OwnedServerName, Parcel, Queue),
     /// A cursor has moved. Saving it late or not at all costs only a repeat.
     Save(Cursor),
 }
@@ -47,7 +50,7 @@ pub(super) struct Machine {
     outboxes: HashMap<OwnedRoomId, Outbox>,
     peers: HashMap<OwnedServerName, Peer>,
     /// Indexed by [`Queue`].
-    queues: [Paced<OwnedServerName>; 3],
+    queues: [Paced<OwnedServerName>; 4],
     resting: BTreeSet<(Instant, OwnedServerName)>,
     saves: VecDeque<Cursor>,
 }
@@ -79,7 +82,7 @@ impl Machine {
         Self {
             outboxes,
             peers: HashMap::new(),
-            queues: [warm, cold, failing].map(|interval| Paced::new(interval, now)),
+            queues: [warm, warm, cold, failing].map(|interval| Paced::new(interval, now)),
             resting: BTreeSet::new(),
             saves: VecDeque::new(),
         }
@@ -107,9 +110,11 @@ impl Machine {
             let (_, name) = self.resting.pop_first()?;
             self.enqueue(now, name);
         }
-        while let Some(name) = self.queues.iter_mut().find_map(|queue| queue.pop(now)) {
-            if let Some(parcel) = self.start(&name) {
-                return Some(Effect::Send(name, parcel));
+        for queue in [Queue::Close, Queue::Warm, Queue::Cold, Queue::Failing] {
+            while let Some(name) = self.queues[queue as usize].pop(now) {
+                if let Some(parcel) = self.start(&name) {
+                    return Some(Effect::Send(name, parcel, queue));
+                }
             }
         }
         None
@@ -134,7 +139,10 @@ impl Machine {
     fn review(&mut self, now: Instant, room: &OwnedRoomId, name: OwnedServerName) {
         let Some(outbox) = self.outboxes.get_mut(room) else { return };
         if outbox.owed(&name).is_some() {
-            let due = &mut self.peers.entry(name.clone()).or_default().due;
+            let Peer { link, due } = self.peers.entry(name.clone()).or_default();
+            if outbox.audience.servers().nth(SMALL_ROOM).is_none() {
+                link.converse(now);
+            }
             if !due.contains(room) {
                 due.push_back(room.clone());
             }

@@ -72,7 +72,7 @@ impl Story {
         loop {
             match self.machine.poll(self.now) {
                 Some(Effect::Save(cursor)) => self.saved.push(cursor),
-                Some(Effect::Send(peer, parcel)) => {
+                Some(Effect::Send(peer, parcel, _)) => {
                     let stretches =
                         parcel.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
@@ -199,4 +199,22 @@ fn one_indigestible_event_holds_up_no_other() {
         in_flight = story.answer("a", outcome);
     }
     assert_eq!(taken, Vec::from_iter((0..20).filter(|&index| index != 5)));
+}
+
+#[test]
+fn a_conversation_in_a_small_room_does_not_wait_for_a_broadcast_in_a_huge_one() {
+    let mut story = Story::new();
+    let crowd = Vec::from_iter((0..2000).map(|number| format!("peer{number}")));
+    let everyone = Vec::from_iter(crowd.iter().map(String::as_str).chain(["friend"]));
+    story.room("!small", 1, &[("friend", 0, None)]);
+    let mut first = story.outbox(1, &everyone);
+    first.extend(story.wait(10 * SECOND));
+    for (peer, _) in first {
+        story.answer(&peer, Taken);
+    }
+    story.answer("friend", Taken);
+
+    let at_once = story.outbox(2, &everyone);
+    assert!(at_once.len() < crowd.len() / 10);
+    assert_eq!(at_once[0].0, "friend");
 }
