@@ -18,6 +18,8 @@ const RESOLUTIONS_KEPT: usize = 1024;
 /// How many events and nodes a resolution may read on the writer's thread: a millisecond or two.
 /// The tests' rooms are tiny, so there it is set where they take both ways.
 const READS_AT_ONCE: u32 = if cfg!(test) { 150 } else { 3000 };
+/// A review can do nothing else meanwhile, and would lose two turns by asking another thread.
+const READS_IN_A_REVIEW: u32 = if cfg!(test) { 200 } else { 30_000 };
 const RUNNING_AT_ONCE: usize = 2;
 
 /// States to be resolved, sorted and distinct.
@@ -79,11 +81,19 @@ impl Merges {
 impl Engine {
     /// `None` if it would hold up the room.
     pub(super) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
+        self.resolve_within(merge, READS_AT_ONCE)
+    }
+
+    pub(super) fn resolve_for_review(&mut self, merge: &Merge) -> Result<Option<State>> {
+        self.resolve_within(merge, READS_IN_A_REVIEW)
+    }
+
+    fn resolve_within(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
         let known = self.merges.known(merge);
         if known.is_some() || self.merges.awaited.contains_key(merge) {
             return Ok(known);
         }
-        let metered = Metered { ledger: &self.ledger, reads_left: Cell::new(READS_AT_ONCE) };
+        let metered = Metered { ledger: &self.ledger, reads_left: Cell::new(reads) };
         match resolve(&metered, self.version, &merge.0) {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::Result;
 
-const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 64 };
+const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 32 };
 /// A review begins at a checkpoint, since only there do we know what the heads were.
 const CHECKPOINT_EVERY: u64 = if cfg!(test) { 16 } else { 1024 };
 
@@ -183,7 +183,7 @@ impl Engine {
         let Some(parents) = self.parents(World::Settled, event)? else {
             return Ok(standing.settled.map_or(Before::Unknown, |s| Before::Known(s.before)));
         };
-        let resolved = self.resolve_if_cheap(&parents.states)?;
+        let resolved = self.resolve_for_review(&parents.states)?;
         if resolved.is_none() {
             self.merges.request(parents.states, None);
         }
