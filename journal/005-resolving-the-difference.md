@@ -54,7 +54,7 @@ are still ruma's.
 | 12 | 180,000 | 11 µs | 59 µs (87 in the worst run) | 68 ms |
 
 Version 12's conflicted subgraph and the mainline both walk back through the power-level history as
-far as the oldest conflicted event. With thousands of changes that will show; it is not cached yet.
+far as the oldest conflicted event. It did show: see [091](091-what-a-merge-really-cost.md).
 
 ## How we know it is right
 
