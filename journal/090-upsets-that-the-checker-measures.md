@@ -28,7 +28,8 @@ a joiner's profile. Servers now have P-256 keys, under an authority that keeps P
 ## Results
 
 One run each, at full size, with each server on two cores of a 32-core machine at a load of about 30.
-Every promise held in both.
+Every promise held in both. The run of `late-surprise` before this one broke `join` in the side room
+([092](092-carrying-on-through-an-upset.md)).
 
 | | `late-surprise` | `deep-fork` |
 |---|---|---|

@@ -17,8 +17,8 @@ In version 12 the benchmark's small merge went from about 60 to 25 µs, and its 
 40 ms. The auth difference and the conflicted subgraph still walk the power-level history.
 
 The review no longer repeats the rules for an event whose auth events are as they were, and resolves
-merges up to ten times the usual size itself, since handing one over cost it two turns. That last change
-took it from 49 to 24 s for about 100,000 events.
+merges up to ten times the usual size itself, since handing one over cost it two turns. The run before
+that last change took 49 s to review about 100,000 events, and the run after it 24 s, on a quieter machine.
 
 ## Left open: our own events fork from the join
 
