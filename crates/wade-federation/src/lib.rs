@@ -20,6 +20,7 @@ mod outside;
 mod peer;
 mod remote;
 mod repair;
+mod second_opinion;
 mod serve;
 mod source;
 mod turns;

@@ -6,6 +6,8 @@
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use wade_rooms::{Result, Room};
 
+use crate::{KeyRing, extension::Extension};
+
 const MAX_CHOSEN: usize = 6;
 const MAX_MODERATORS: usize = 10;
 
@@ -47,6 +49,16 @@ impl Witnesses {
     /// Each once, the most trusted first.
     pub(crate) fn all(&self) -> impl Iterator<Item = &OwnedServerName> {
         self.chosen.iter().chain(&self.moderators)
+    }
+
+    /// Those that can bear out `teller`'s word on a state at the cost of one short answer.
+    pub(crate) fn with_digests(
+        &self,
+        keys: &KeyRing,
+        teller: &ServerName,
+    ) -> Vec<&OwnedServerName> {
+        let others = self.all().filter(|server| **server != *teller);
+        others.filter(|server| keys.shares(server, Extension::StateDigests)).collect()
     }
 
     pub(crate) fn has_chosen(&self, server: &ServerName) -> bool {

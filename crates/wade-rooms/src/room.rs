@@ -200,23 +200,44 @@ impl Room {
         self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
     }
 
-    /// Takes `teller`'s word for the state before `event`, which must be held: an edge, or an event
-    /// whose parent nobody serves. Events in that state that are rejected are left out.
-    pub async fn tell(
-        &self,
-        event: &EventId,
-        state: Arc<StateIds>,
-        teller: OwnedServerName,
-    ) -> Result<Result<(), Lacking>> {
+    /// The state that a peer has listed, less the events that we reject. Nothing rests on it yet.
+    pub async fn assemble(&self, state: Arc<StateIds>) -> Result<Result<FullState, Lacking>> {
         let reference = match *state {
             StateIds::Whole(_) => self.status.borrow().reference_state,
             StateIds::Relative { base, .. } => base.0,
         };
+        Ok(self.make_state(reference, state).await?.map(FullState))
+    }
+
+    /// An [assembled](Self::assemble) state before `event`, with what a vouched witness's word
+    /// proves it to lack (ruling 9).
+    pub async fn improve(
+        &self,
+        event: &EventId,
+        FullState(ours): FullState,
+        theirs: Arc<StateIds>,
+    ) -> Result<Result<FullState, Lacking>> {
+        let id = event.to_owned();
+        let reconcile = move |view: &View| {
+            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+            view.reconcile(event.index, ours, &theirs, Trust::Vouched)
+        };
+        Ok(match self.read(reconcile).await? {
+            Ok(Reconciled { edits, .. }) => Ok(FullState(self.write_state(ours, edits).await?)),
+            Err(lacking) => Err(lacking),
+        })
+    }
+
+    /// Takes `teller`'s word for the state before `event`, which must be held: an edge, or an event
+    /// whose parent nobody serves.
+    pub async fn tell(
+        &self,
+        event: &EventId,
+        state: FullState,
+        teller: OwnedServerName,
+    ) -> Result<()> {
         let event = event.to_owned();
-        match self.make_state(reference, state).await? {
-            Ok(state) => self.writer.call(move |e| e.tell(&event, state, &teller).map(Ok)).await,
-            Err(lacking) => Ok(Err(lacking)),
-        }
+        self.writer.call(move |engine| engine.tell(&event, state.0, &teller)).await
     }
 
     /// Takes `anchors` off [`Status::unchecked`].
@@ -239,11 +260,15 @@ impl Room {
         loop {
             self.until(|status| status.is_steady).await;
             let events = state.clone();
-            let Reconciled { ours, differing, edits } =
-                match self.read(move |view| view.reconcile(anchor, &events, trust)).await? {
-                    Ok(reconciled) => reconciled,
-                    Err(lacking) => return Ok(Err(lacking)),
-                };
+            let reconcile = move |view: &View| {
+                let told = view.standing(anchor)?.told;
+                let ours = told.ok_or_else(|| Error::invalid("that is no anchor"))?;
+                view.reconcile(anchor, ours, &events, trust)
+            };
+            let Reconciled { ours, differing, edits } = match self.read(reconcile).await? {
+                Ok(reconciled) => reconciled,
+                Err(lacking) => return Ok(Err(lacking)),
+            };
             let corrected = edits.len();
             let new = self.write_state(ours, edits).await?;
             // Another comparison may have corrected it meanwhile.

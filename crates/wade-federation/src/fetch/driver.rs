@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     failure::Failure,
+    second_opinion::SecondOpinions,
     source::{Answer, Retrieval, Source},
 };
 
@@ -41,6 +42,7 @@ pub(super) fn lacks_something(status: &Status) -> bool {
 pub(super) struct Driver {
     room: Room,
     retrieval: Retrieval,
+    opinions: SecondOpinions,
 
     gaps: Gaps,
     edges: Edges,
@@ -68,6 +70,7 @@ impl Driver {
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
+            opinions: SecondOpinions::new(retrieval.clone(), room.clone()),
             room,
             retrieval,
             gaps: Gaps::new(),
@@ -174,7 +177,9 @@ impl Driver {
                 edges::Effect::Ask(request) => {
                     let source = self.retrieval.source(&self.room, request.server.clone());
                     let event = request.event.clone();
-                    self.inquiries.insert(event, self.tasks.spawn(inquire(source, request)));
+                    let inquiry =
+                        inquire(self.room.clone(), source, self.opinions.clone(), request);
+                    self.inquiries.insert(event, self.tasks.spawn(inquiry));
                 }
                 edges::Effect::Cancel(event) => {
                     self.inquiries.remove(&event).iter().for_each(AbortHandle::abort)
@@ -230,13 +235,20 @@ async fn change(call: impl Future<Output = wade_rooms::Result<()>>) -> Done {
     Done::Changed(call.await, began.elapsed())
 }
 
-async fn inquire(source: Source, request: edges::Request) -> Done {
+async fn inquire(
+    room: Room,
+    source: Source,
+    opinions: SecondOpinions,
+    request: edges::Request,
+) -> Done {
     let learn = async {
         if source.offer_parents(&request.event).await? {
             return Ok(edges::Outcome::GaveParents);
         }
-        let told = source.tell_state(&request.event, request.patience).await;
-        told.map(|()| edges::Outcome::Told)
+        let hearsay = source.learn_state(&request.event, request.patience).await?;
+        let state = opinions.improve(&request.event, hearsay, &request.server).await?;
+        room.tell(&request.event, state, request.server.clone()).await?;
+        Ok::<_, Failure>(edges::Outcome::Told)
     };
     let outcome = match learn.await {
         Ok(outcome) => outcome,

@@ -89,7 +89,9 @@ impl Remote {
             added += outcome.added;
             match outcome.needs_state {
                 Some(event) if told.as_ref() != Some(&event) => {
-                    source.tell_state(told.insert(event), STATE_PATIENCE).await?;
+                    let event = told.insert(event);
+                    let state = source.learn_state(event, STATE_PATIENCE).await?;
+                    room.tell(event, state, server.clone()).await?;
                 }
                 _ => return Ok(added),
             }

@@ -137,12 +137,22 @@ impl Remote {
         let join =
             self.authorized(version, join, &answer, &resident, search(LAST_KEY_PATIENCE)).await?;
 
-        let enter = |patience| self.enter(&room, &join, &resident, via, &answer, search(patience));
+        let enter = async |patience| {
+            let (state, members) = self.take_in(&room, &join, &answer, search(patience)).await?;
+            let can_check = !witnesses.with_digests(&self.retrieval.keys, &resident).is_empty();
+            let members = match members {
+                Members::Included if can_check => Members::Doubted,
+                members => members,
+            };
+            let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
+            Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
+        };
         match enter(KEY_PATIENCE + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32).await {
             Err(Failure::Room(Error::Lacks(_))) => enter(LAST_KEY_PATIENCE).await,
             entered => entered,
         }
         .map_err(blame)?;
+        tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
 
         // If another of our users is in the room, the join waits for its parents like any event.
         let shown = time::timeout(WAIT_TO_SHOW, until_joined(&room, join.sender())).await;
@@ -171,24 +181,24 @@ impl Remote {
         verified.map_err(|why| Failure::bad_answer(resident, why))
     }
 
-    /// Begins the stay with as much of the answer as verifies. The resync brings the rest.
-    async fn enter(
+    /// Holds as much of the answer as verifies, and returns that state. The resync brings the rest.
+    async fn take_in(
         &self,
         room: &Room,
         join: &Verified,
-        resident: &ServerName,
-        via: &[OwnedServerName],
         answer: &Spooled,
         search: KeySearch,
-    ) -> Result<()> {
+    ) -> Result<(Vec<EventHash>, Members)> {
         let mut listed = self.retrieval.bulk.load(room, answer, &search).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {
             return Err(Error::Lacks(vital.hash.event_id()).into());
         }
-        let left_out = lacking.len();
-        let members = if answer.index.members_omitted || left_out > 0 {
+        if let left_out @ 1.. = lacking.len() {
+            tracing::info!(room = %room.id(), left_out, "some of the state cannot be verified yet");
+        }
+        let members = if answer.index.members_omitted || !lacking.is_empty() {
             Members::Omitted {
                 servers_in_room: answer.index.servers.iter().cloned().collect(),
                 unverified: lacking.iter().map(|it| it.slot).filter(|it| !it.is_member()).collect(),
@@ -196,16 +206,7 @@ impl Remote {
         } else {
             Members::Included
         };
-        room.join(JoinAnswer {
-            join: join.clone(),
-            resident: resident.to_owned(),
-            via: via.to_vec(),
-            state,
-            members,
-        })
-        .await?;
-        tracing::info!(room = %room.id(), user = %join.sender(), %resident, left_out, "joined");
-        Ok(())
+        Ok((state, members))
     }
 }
 

@@ -21,11 +21,31 @@ impl Source {
         event: &EventId,
         patience: Duration,
     ) -> Result<Arc<StateIds>> {
+        self.state_ids_beside(event, None, patience).await
+    }
+
+    /// The same, where `hearsay` is another server's word on it, which the room has yet to be told.
+    pub(crate) async fn state_ids_beside(
+        &self,
+        event: &EventId,
+        hearsay: Option<FullState>,
+        patience: Duration,
+    ) -> Result<Arc<StateIds>> {
         let (room, source) = (self.room.id(), &self.server);
         let (id, has_digests) = (event.to_owned(), self.has_digests());
         let near = move |view: &View| {
             let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
-            if has_digests { landmark_near(view, event) } else { Ok(None) }
+            if !has_digests {
+                return Ok(None);
+            }
+            // Hearsay comes last, since a lie in it makes the answer a long one.
+            let near =
+                full_state_near(view, event.clone())?.or(hearsay.map(|state| (event, state)));
+            near.map(|(event, state)| -> Result<_, Error> {
+                let (event, digest) = (event.id().to_owned(), Encoded::of(view, state)?);
+                Ok((Landmark { event, digest }, state))
+            })
+            .transpose()
         };
         let (landmark, base) = self.room.read(near).await?.unzip();
 
@@ -41,15 +61,17 @@ impl Source {
 }
 
 /// Of the full states that we have, the one likeliest to be close to that before `event`.
-fn landmark_near(view: &View, event: Arc<Event>) -> Result<Option<(Landmark, FullState)>, Error> {
+fn full_state_near(
+    view: &View,
+    event: Arc<Event>,
+) -> Result<Option<(Arc<Event>, FullState)>, Error> {
     let mut candidates = vec![event.clone()];
     candidates.extend(view.anchors()?);
     candidates.extend(view.status().heads.last().map(|&head| view.event(head)).transpose()?);
     candidates.sort_by_key(|candidate| candidate.depth().abs_diff(event.depth()));
     for candidate in candidates {
         if let Some(state) = view.standing(candidate.index)?.state_before().and_then(|s| s.full()) {
-            let (event, digest) = (candidate.id().to_owned(), Encoded::of(view, state)?);
-            return Ok(Some((Landmark { event, digest }, state)));
+            return Ok(Some((candidate, state)));
         }
     }
     Ok(None)

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ruma::{EventId, api::federation::event::get_room_state};
-use wade_graph::{Event, EventHash, Trust};
+use wade_graph::{Event, EventHash, FullState, Trust};
 use wade_rooms::{Arrival, Comparison, Error, Lacking, StateIds};
 
 use super::Source;
@@ -37,14 +37,33 @@ impl Source {
         Ok(true)
     }
 
-    /// Tells the room the server's word on the state before `event`. It has `patience` to begin
-    /// listing the state, and twice that for the events.
-    pub(crate) async fn tell_state(&self, event: &EventId, patience: Duration) -> Result<()> {
+    /// The server's word on the state before `event`, all of whose events the room then holds. It
+    /// has `patience` to begin listing the state, and twice that for the events.
+    pub(crate) async fn learn_state(
+        &self,
+        event: &EventId,
+        patience: Duration,
+    ) -> Result<FullState> {
         let state = self.state_ids(event, patience).await?;
-        self.supply(event, &state, patience, || {
-            self.room.tell(event, state.clone(), self.server.clone())
-        })
-        .await
+        self.supply(event, &state, patience, || self.room.assemble(state.clone())).await
+    }
+
+    /// `hearsay` on the state before `event`, with what this server's word proves it to lack. The
+    /// server must be a [witness](crate::witnesses).
+    pub(crate) async fn improve_state(
+        &self,
+        event: &EventId,
+        hearsay: FullState,
+        state: Arc<StateIds>,
+        patience: Duration,
+    ) -> Result<FullState> {
+        let improve = || self.room.improve(event, hearsay, state.clone());
+        let improved = self.supply(event, &state, patience, improve).await?;
+        if improved != hearsay {
+            let (room, witness) = (self.room.id(), &self.server);
+            tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
+        }
+        Ok(improved)
     }
 
     /// Has the room compare the server's word on the state before `anchor` with what it was told.

@@ -21,6 +21,8 @@ use crate::{Error, Need, Result, Resync, Unchecked};
 #[derive(Clone, Debug)]
 pub enum Members {
     Included,
+    /// Included, by a word that is to be tested as the members of a partial join are.
+    Doubted,
     Omitted {
         servers_in_room: Vec<OwnedServerName>,
         /// The events that it listed and that could not be verified in time fill these slots.
@@ -79,7 +81,7 @@ impl Engine {
             guessed: BTreeMap::new(),
             last_told: State::EMPTY,
             unverified: match &members {
-                Members::Included => BTreeSet::new(),
+                Members::Included | Members::Doubted => BTreeSet::new(),
                 Members::Omitted { unverified, .. } => unverified.clone(),
             },
         });
@@ -89,6 +91,7 @@ impl Engine {
                 self.tell(join.id(), state, &resident)?;
                 self.servers_in(state)?
             }
+            Members::Doubted => self.servers_in(state)?,
             Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
         self.replace_audience(listed.into_iter().chain([resident]).collect(), |_| outbox_start);

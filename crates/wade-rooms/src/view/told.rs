@@ -6,7 +6,7 @@ use wade_graph::{
     Edits, Entry, EventHash, EventIndex, FullState, Graph, Prefix, State, Trust, reconcile,
 };
 
-use crate::{Error, Result, View, scratch::Scratch};
+use crate::{Result, View, scratch::Scratch};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
@@ -69,11 +69,10 @@ impl View {
     pub(crate) fn reconcile(
         &self,
         anchor: EventIndex,
+        ours: State,
         theirs: &StateIds,
         trust: Trust,
     ) -> Result<Result<Reconciled, Lacking>> {
-        let ours =
-            self.standing(anchor)?.told.ok_or_else(|| Error::invalid("that is no anchor"))?;
         let towards_theirs = match self.edits_towards(ours, theirs)? {
             Ok(edits) => edits,
             Err(lacking) => return Ok(Err(lacking)),

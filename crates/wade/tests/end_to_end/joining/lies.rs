@@ -90,7 +90,8 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
     scene.witness.hold("/state");
 
     bob.join(room, hub.name()).await;
-    scene.witness.is_asked("/state_ids/").await;
+    // The witness is too slow to be waited for, so the lie is believed at first.
+    newcomer.logs("the room has full state").await;
     let spam = mallory.message("Spam", &bob.say(room, "Hello").await);
     push(&rogue, newcomer, &[pdu(&spam)]).await.ok();
     bob.sees(room, spam.id().as_str()).await;
@@ -99,6 +100,45 @@ async fn a_hidden_ban_is_found_by_a_moderators_server_and_the_spam_withdrawn() {
     scene.ends_right().await;
     bob.event(room, &escape(spam.id().as_str())).await.refused(404, "M_NOT_FOUND");
     assert_eq!(bob.history(room).await, ["Nothing to see", "Hello"]);
+}
+
+/// Cleo moderates. The hub hides a member, and may tell a further `lie`.
+async fn the_first_state_shown_is_right(lie: impl FnOnce(&Scene)) {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, liar, witness, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    converge(cleo, ada, room).await;
+    // Her server's key is fetched for this event, and says that it has digests.
+    ada.sees(room, &cleo.set_topic(room, "Lathes").await).await;
+    scene.lie(scene.member_event(&format!("@fay:{}", hub.name())).await, Vec::new()).await;
+    lie(&scene);
+    liar.hold("/state");
+    witness.hold("/state_ids/");
+
+    bob.join(room, hub.name()).await;
+    has_membership(cleo, room, bob, "join").await;
+    liar.release();
+    let slow_witness = async {
+        witness.is_asked("/state_ids/").await;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        witness.release();
+    };
+
+    let (first, ()) = tokio::join!(bob.state(room), slow_witness);
+    assert_eq!(first, ada.state(room).await);
+}
+
+#[tokio::test]
+async fn a_lie_that_a_wade_witness_can_disprove_is_never_shown_as_the_full_state() {
+    the_first_state_shown_is_right(|_| {}).await;
+}
+
+#[tokio::test]
+async fn nor_is_it_if_the_resident_claims_to_have_sent_every_member() {
+    the_first_state_shown_is_right(|scene| {
+        scene.liar.falsify("/send_join/", |answer| answer["members_omitted"] = false.into());
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -259,7 +299,7 @@ async fn a_wrong_server_that_only_speaks_is_repaired_by_the_answers_and_misleads
 }
 
 #[tokio::test]
-async fn checking_an_honest_resident_costs_one_digest_and_is_not_done_twice() {
+async fn checking_an_honest_resident_costs_two_digests_and_is_not_repeated_after_a_crash() {
     let mut scene = Scene::new(Speaks::Wade).await;
     promote(&scene.ada, &scene.room, &scene.cleo.id).await;
     scene.lie(Vec::new(), Vec::new()).await;
@@ -273,5 +313,6 @@ async fn checking_an_honest_resident_costs_one_digest_and_is_not_done_twice() {
     scene.cleo.sees(&scene.room, &scene.bob.say(&scene.room, "Back again").await).await;
 
     let same = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
-    assert_eq!(*answers.lock().unwrap(), [same]);
+    // One before the room turns full, and one after.
+    assert_eq!(*answers.lock().unwrap(), [same.clone(), same]);
 }
