@@ -30,7 +30,9 @@ exactly when a ban is in flight. We use that guess only for the provisional judg
 keep a hostile server from using edges against us:
 
 - Our users' events never cite a head that rests on a guess. If nobody could ever tell us the state
-  there, their message would be stranded with it.
+  there, their message would be stranded with it. I exempted the join's own parents, reasoning that the
+  room cannot turn full without them. It can, when told the state at the join itself, and a review
+  found the story in which that cost a message.
 - Guessing stops once the join itself is settled. Otherwise a stream of invented edges could keep the
   room partial for ever.
 - An edge that nobody vouches for is set aside: it and its descendants are withdrawn and wait, and
@@ -50,7 +52,8 @@ could have done that at will.
 Now an old event that only another event brought up, or that a third server relayed, is *presumed
 past*: it counts through its descendants and is never a head. What remains is an old event that its own
 server pushes to us as if it were news. The standard protocol gives no way to tell that from a slow
-server's honest message; comparing heads with peers will.
+server's honest message; nor does comparing heads, which can only
+raise an event that was presumed past ([106](106-an-old-head.md)).
 
 ## Another: an event is old if it is shallow
 

@@ -3,6 +3,8 @@
 //! It is never up to whoever sent the event in question. A witness is a server that our user named
 //! when joining, or one with a moderator, and what it says holds for that room alone.
 
+use std::collections::HashSet;
+
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use wade_rooms::{Result, Room};
 
@@ -23,16 +25,12 @@ impl Witnesses {
     pub(crate) fn new(
         room: &RoomId,
         via: impl IntoIterator<Item = OwnedServerName>,
-        mut moderators: Vec<OwnedServerName>,
+        moderators: impl IntoIterator<Item = OwnedServerName>,
     ) -> Self {
-        let mut chosen = Vec::new();
-        for server in via {
-            if chosen.len() < MAX_CHOSEN && !chosen.contains(&server) {
-                chosen.push(server);
-            }
-        }
-        moderators.retain(|server| !chosen.contains(server));
-        moderators.truncate(MAX_MODERATORS);
+        let mut seen = HashSet::new();
+        let mut is_new = |server: &OwnedServerName| seen.insert(server.clone());
+        let chosen = via.into_iter().filter(&mut is_new).take(MAX_CHOSEN).collect();
+        let moderators = moderators.into_iter().filter(is_new).take(MAX_MODERATORS).collect();
         Self { room: room.to_owned(), chosen, moderators }
     }
 

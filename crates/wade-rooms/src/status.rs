@@ -48,6 +48,7 @@ pub struct Status {
     /// verdicts, and while a deep fork is being resolved.
     pub is_steady: bool,
 
+    pub(crate) us: OwnedServerName,
     /// A full state that is likely to be close to whatever a peer tells us next.
     pub(crate) reference_state: State,
     /// The current state without anything provisional that a third server could have forged.

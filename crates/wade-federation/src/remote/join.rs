@@ -9,7 +9,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use tokio::time;
-use wade_graph::{EventHash, Membership, RoomVersion, Slot, Verified};
+use wade_graph::{AuthEvents, Membership, RoomVersion, Slot, Verified};
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
 
@@ -138,12 +138,14 @@ impl Remote {
             self.authorized(version, join, &answer, &resident, search(LAST_KEY_PATIENCE)).await?;
 
         let enter = async |patience| {
-            let (state, members) = self.take_in(&room, &join, &answer, search(patience)).await?;
-            let can_check = !witnesses.with_digests(&self.retrieval.keys, &resident).is_empty();
+            let (listed, members) = self.take_in(&room, &join, &answer, search(patience)).await?;
             let members = match members {
-                Members::Included if can_check => Members::Doubted,
+                Members::Included if self.can_test(&room, &listed, &resident, via).await? => {
+                    Members::Doubted
+                }
                 members => members,
             };
+            let state = listed.iter().map(|listed| listed.hash).collect();
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
             Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
         };
@@ -188,7 +190,7 @@ impl Remote {
         join: &Verified,
         answer: &Spooled,
         search: KeySearch,
-    ) -> Result<(Vec<EventHash>, Members)> {
+    ) -> Result<(Vec<Listed>, Members)> {
         let mut listed = self.retrieval.bulk.load(room, answer, &search).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
@@ -208,13 +210,33 @@ impl Remote {
         };
         Ok((state, members))
     }
+
+    /// Whether some witness could give a [second opinion](crate::second_opinion) on `state`.
+    async fn can_test(
+        &self,
+        room: &Room,
+        state: &[Listed],
+        resident: &ServerName,
+        via: &[OwnedServerName],
+    ) -> Result<bool> {
+        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        let levels = state.iter().filter(|listed| slots.contains(&listed.slot));
+        let levels = Vec::from_iter(levels.map(|listed| listed.hash.event_id()));
+        let find = move |view: &View| -> wade_rooms::Result<AuthEvents> {
+            levels.iter().filter_map(|id| view.find(id).transpose()).collect()
+        };
+        let moderators = room.read(find).await?.moderators(room.version());
+        let moderators = moderators.iter().map(|user| user.server_name().to_owned());
+        let witnesses = Witnesses::new(room.id(), via.iter().cloned(), moderators);
+        Ok(!witnesses.with_digests(&self.retrieval.keys, resident).is_empty())
+    }
 }
 
 /// The events that are held, and the rest.
-fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<EventHash>, Vec<Listed>)> {
+fn sort_out(view: &View, events: Vec<Listed>) -> Result<(Vec<Listed>, Vec<Listed>)> {
     let (mut held, mut lacking) = (Vec::new(), Vec::new());
     for event in events {
-        if view.has(event.hash)? { held.push(event.hash) } else { lacking.push(event) }
+        if view.has(event.hash)? { held.push(event) } else { lacking.push(event) }
     }
     Ok((held, lacking))
 }

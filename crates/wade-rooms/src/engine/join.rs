@@ -222,9 +222,9 @@ impl Engine {
         arrival: Arrival,
     ) -> Result<()> {
         let Some(partial) = &*self.partial else { return Ok(()) };
-        // The room cannot turn full without the join's parents, so citing them risks nothing.
-        let footing = if self.is_join_parent(event) { Footing::Join } else { Footing::Guess };
-        self.place(event, Basis { state: partial.guess, footing }, arrival)?;
+        // A parent of the join is no firmer than any other edge: we may be told the state at the
+        // join itself, and then set the parent aside with all else that follows from it.
+        self.place(event, Basis { state: partial.guess, footing: Footing::Guess }, arrival)?;
         let standing = self.ledger.standing(event.index)?;
         if standing.state_before().is_some_and(|state| !state.is_partial())
             || self.parents(World::Settled, event)?.is_some()

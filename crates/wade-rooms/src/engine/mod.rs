@@ -211,6 +211,7 @@ impl Engine {
     pub(crate) fn status(&self) -> Status {
         let reference_state = self.partial.as_ref().map(|partial| partial.last_told);
         Status {
+            us: self.identity.server_name.clone(),
             position: self.marked.0,
             state: self.state(),
             log_end: self.progress.log_end,

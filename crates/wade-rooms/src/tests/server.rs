@@ -126,11 +126,9 @@ impl Server {
             let state = witness(anchor.id());
             self.hold(model, state.values().cloned());
             let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
-            let found = self
-                .view()
-                .reconcile(anchor.index, &StateIds::Whole(hashes), trust)
-                .unwrap()
-                .unwrap();
+            let (view, theirs) = (self.view(), StateIds::Whole(hashes));
+            let ours = view.standing(anchor.index).unwrap().told.unwrap();
+            let found = view.reconcile(anchor.index, ours, &theirs, trust).unwrap().unwrap();
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
             assert!(self.engine.retell(anchor.index, found.ours, new).unwrap());
             self.run();

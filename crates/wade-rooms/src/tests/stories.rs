@@ -365,3 +365,18 @@ fn what_a_lagging_server_says_after_our_join_is_shown_however_shallow_it_is() {
     assert_eq!(server.shown(Display::Live)[1..4], lagging[1..]);
     server.assert_agrees(&story.model);
 }
+
+#[test]
+fn our_users_message_survives_a_parent_of_the_join_that_nobody_vouches_for() {
+    let mut story = story();
+    let mut server = story.ada_joins();
+    let crate::Resync { join, join_parents, .. } = server.engine.status().resync.unwrap();
+    story.forge(&mut server, &join_parents[0], message(MALLORY, "beside the join"));
+    let hello = server.send(&mut story.model, message(ADA, "hello")).unwrap();
+
+    server.tell(&story.model, &join);
+    server.engine.set_aside(&join_parents[0]).unwrap();
+    server.run();
+
+    assert!(server.shown(Display::Live).contains(&hello));
+}

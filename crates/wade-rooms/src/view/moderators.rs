@@ -6,7 +6,8 @@ use wade_graph::{AuthEvents, Membership, Slot};
 use crate::{Result, View};
 
 impl View {
-    /// Up to `limit` other servers with a member who may ban, the most powerful first.
+    /// Up to `limit` other servers with a member who may ban, the most powerful first, and those
+    /// that are known to be in the room before any other.
     ///
     /// Provisional events have no say in this, or a forged promotion would make its forger a
     /// witness. Partial state cannot tell who has left, so then the power levels decide alone.
@@ -15,13 +16,18 @@ impl View {
         let state = status.confirmed_state;
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
         let levels = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
+        let mut moderators =
+            Vec::from_iter(levels.collect::<Result<AuthEvents>>()?.moderators(self.version()));
+        moderators.sort_by_key(|user| !status.audience.contains(user.server_name()));
         let mut servers = Vec::<OwnedServerName>::new();
-        for user in levels.collect::<Result<AuthEvents>>()?.moderators(self.version()) {
+        for user in moderators {
             let server = user.server_name();
             if servers.len() == limit {
                 break;
             }
-            if !status.audience.contains(server) || servers.iter().any(|other| other == server) {
+            // The resident's list of servers would be the first thing for it to lie about.
+            let may_be_in = status.audience.contains(server) || status.state.is_partial();
+            if !may_be_in || *server == status.us || servers.iter().any(|other| other == server) {
                 continue;
             }
             let is_in = match state.get(self, Slot::member(&user))? {
