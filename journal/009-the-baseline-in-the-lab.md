@@ -3,7 +3,8 @@
 The figures of [008](008-the-baseline.md) are for a narrow graph on loopback. The lab adds what the job
 really has: a small server behind 80 ms and 100 Mbit/s, residents that are Wade too, and a graph as wide as
 300 messages a second from 2,400 servers make it. Everything here is the commit tagged `baseline`
-(`1c9a27b`), on machines of 8 cores that the lab kept about 80% busy, so times are upper bounds.
+(`1c9a27b`), on machines of 8 cores that the lab kept about 80% busy, so times are upper bounds. The lab
+then issued P-384 certificates, which are costly ([090](090-upsets-that-the-checker-measures.md)), so time the baseline again before comparing.
 
 ## `lone-join`
 
@@ -26,7 +27,7 @@ Fifty newcomers, on 14 machines, seed 301. All fifty joins returned: the median 
 32.7 s, and 30 of them in more than 3 s. **None had full state after ten minutes.** Both residents and ten
 of the newcomers were killed for outgrowing their 1 GiB, the residents after sending 5.8 and 3.6 GB.
 
-@@STORM@@
+These figures are read straight from the run's history, which is 4 GB, and not from a report.
 
 Two other runs gave no figures. In the first the lab's own relays ran out of files
 ([057](057-relays-under-a-backlog.md)). In the second, on seed 302, **no join succeeded** in 150 s, and we
@@ -46,7 +47,7 @@ machines. We had 16, and it refused to start.
 1. **The ragged edge.** We expected a dozen edges for a join and found a hundred, each answered with 19 MB
    that fills the link which the live events need. Wade peers have since learned to answer with a difference
    ([083](083-digests-are-announced-with-the-keys.md)), but the room's other servers are plain.
-2. **The review races the room.** It judged about 470 events a second while 300 more arrived, so a resync
-   that starts late hardly ends. Nearly all of that is merges.
+2. **The review races the room.** On a later build it judged about 470 events a second while 300 more
+   arrived, so a resync that starts late hardly ends. [091](091-what-a-merge-really-cost.md) has since taken that to about 4,000.
 3. **The resident's memory**, which grows with the joiners that it serves at once.
 4. **CPU for each delivery**, which is 75 times the cost of the signature check.

@@ -1,0 +1,91 @@
+# Journal
+
+One entry for each decision: the problem, the options with their figures, and the wrong guesses.
+For where Wade stands against its promises, read [008](008-the-baseline.md) and
+[009](009-the-baseline-in-the-lab.md).
+
+## The job, the engine and the baseline
+
+- 001 [The job and its target](001-the-job.md)
+- 002 [Speak standard Matrix first](002-the-protocol.md)
+- 003 [Rust, on ruma](003-the-language.md)
+- 004 [SQLite, behind portable SQL](004-the-store.md)
+- 005 [State is a Merkle trie on disk, and a merge costs what differs](005-resolving-the-difference.md)
+- 006 [Two judgements for each event, and a state told at each edge](006-edges.md)
+- 007 [One writer for each room; a sync is the difference of two marks](007-one-writer-and-marks.md)
+- 008 [The baseline](008-the-baseline.md)
+- 009 [The baseline in the lab: the promise of three seconds is broken](009-the-baseline-in-the-lab.md)
+- 010 [One review for every late surprise](010-one-review-for-every-surprise.md)
+- 011 [A deep fork is resolved in the background](011-deep-forks.md)
+
+## Federation
+
+- 020 [An owner gets 300 ms, and then others are asked](020-keys-of-dead-servers.md)
+- 021 [Delivery is paced, not pooled](021-delivery-is-paced.md)
+- 022 [Requests are signed without ruma](022-signing-requests-ourselves.md)
+- 023 [Long answers are streamed, compressed and taken in turns](023-long-answers.md)
+
+## The server around them
+
+- 030 [A handler names its caller, and the compiler checks it](030-handlers-name-their-caller.md)
+- 031 [mimalloc, without huge pages and without a purge delay](031-the-allocator.md)
+- 032 [Settings are taken one by one](032-settings-are-taken-not-deserialized.md)
+- 033 [Testing against Synapse: hold a request, and rehearse without Wade](033-testing-against-synapse.md)
+- 034 [A busy server must not grow threads](034-a-busy-server-must-not-grow-threads.md)
+
+## Sync
+
+- 040 [A sync is the difference between two marks](040-a-sync-is-the-difference-between-two-marks.md)
+- 041 [For a client without `state_after`, a losing state event cuts the timeline](041-cutting-the-timeline-for-older-clients.md)
+- 042 [Turning full must not cost a lazy client the member list](042-turning-full-for-a-lazy-client.md)
+
+## Large answers and gaps
+
+- 045 [A large answer is read twice, from a file](045-a-large-answer-in-two-passes.md)
+- 046 [A server that is slow must not ask for more](046-asking-less-when-we-are-slow.md)
+- 047 [Silence is not denial](047-silence-is-not-denial.md)
+
+## The lab
+
+- 050 [A wide room without resolving state](050-a-wide-room-without-resolving-state.md)
+- 051 [One history in two forms](051-one-history-in-two-forms.md)
+- 052 [Stand-ins share a room, and their connections](052-stand-ins-share-a-room-and-their-connections.md)
+- 055 [Every machine of a run works out the plan for itself](055-every-machine-plans-for-itself.md)
+- 056 [The lab knows when to audit by counting, not by waiting for quiet](056-settling-by-ledger.md)
+- 057 [The link model has to survive servers that fall behind](057-relays-under-a-backlog.md)
+- 058 [What the first runs showed](058-the-first-runs.md)
+- 065 [Links are a few shared relay processes](065-links-are-shared-relays.md)
+- 066 [Power loss is an undo log, kept by a preload library](066-power-loss-by-undo-log.md)
+- 067 [A watchdog, not a death signal, ends the servers](067-a-watchdog-ends-the-servers.md)
+- 070 [A history names events by a prefix, and keeps large answers as differences](070-a-history-without-tables.md)
+- 071 [The oracle resolves differences, and confirms on whole states](071-the-oracle-confirms-on-whole-states.md)
+- 072 [A quiet checker must mean a good server](072-a-quiet-checker-must-mean-a-good-server.md)
+
+## Trusting no peer alone
+
+- 080 [The sender of an event is not a witness to its key](080-whose-word-for-a-key.md)
+- 081 [Check a join at one event that descends from all of it](081-one-question-for-all-anchors.md)
+- 082 [No signed event proves that another is absent](082-a-witness-can-add-but-not-remove.md)
+- 083 [Digests are announced in the key document](083-digests-are-announced-with-the-keys.md)
+- 084 [Ask a second server before the room turns full, not only after](084-a-second-opinion-before-the-first-use.md)
+
+## Other judges
+
+- 085 [Synapse as a second oracle, and restating events for ruma](085-synapse-as-a-second-oracle.md)
+- 086 [What Complement found, and where we let it fail](086-what-complement-found.md)
+
+## Upsets and opponents
+
+- 090 [An upset counts only if the history shows it](090-upsets-that-the-checker-measures.md)
+- 091 [What a merge really cost](091-what-a-merge-really-cost.md)
+- 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
+- 095 [What one hostile member could do](095-what-one-hostile-member-could-do.md)
+
+## Nothing lost
+
+- 100 [A token from a lost future is refused for ever](100-tokens-from-a-lost-future.md)
+- 101 [Only peers know that a disk is old](101-only-peers-know-that-a-disk-is-old.md)
+- 102 [A damaged database stops the server](102-a-damaged-database-stops-the-server.md)
+- 104 [Repair hands over the oldest events first](104-the-oldest-first.md)
+- 105 [Each plain peer has about three tutors](105-plain-peers-have-three-tutors.md)
+- 106 [When an event from before our join is a head after all](106-an-old-head.md)
