@@ -12,9 +12,9 @@ state as complete.
 | Show each state to Wade witnesses before the room is told it | for Wade servers in `via` or with a moderator | a round trip for each witness and edge |
 
 I built only the third. It needs nothing of the engine: a state is assembled in the store, improved by
-the witnesses' proofs, and only then told, so there is nothing to review. Two witnesses are heard. One that
+the witnesses' proofs, and only then told, so there is nothing to review. The servers in `via` are heard, and two of the moderators'. One that
 is silent for 3 s, or sends a whole list that proves nothing, is passed over for the rest of the resync, and
-none gets more than a minute in all. The later checks still happen, so an honest resident now costs each of
+so is one that has had a minute in all. The later checks still happen, so an honest resident now costs each of
 those witnesses two digests and not one.
 
 Before, `every-fault` broke `partial` in each run that we made. After, it kept all five promises on seeds 1
@@ -28,4 +28,5 @@ The story of it found two ways round, both open to the liar:
   list, which is the very thing that ruling 9 says proves nothing. They are now merely asked last.
 
 What remains: a lie is still shown as complete, until the checks correct it, if the only honest witnesses are
-plain servers, mere senders, slow, or servers whose keys we have not yet had reason to fetch.
+plain servers, mere senders, slow, more than half a second behind, or servers whose keys we have not yet had
+reason to fetch; or if two of the moderators' servers are the liar's accomplices.

@@ -17,8 +17,10 @@ deliveries, so the full-size state is put on four servers instead.
 
 **A mistake in the checker.** It took an event for passed by a limited sync if that sync showed
 something later in the oracle's order. Across a fork that order means nothing: the first run reported
-a stall of 209 s and 57 events as late, and the same history now gives 14.7 s and none. An event is
-put in the last gap before one of its descendants was shown.
+a stall of 209 s and 57 events as late, and the same history gave 14.7 s and none once an event was
+put in the last gap before one of its descendants was shown. A review found that too kind, since any
+unrelated gap then ended a stall. Now the event counts as passed only when the descendant is shown. The
+figures below were judged by the kinder rule.
 
 **Two mistakes in the lab.** Every lab pinned its first server to cores 0 and 1, so several on one
 machine starved each other while half of it was idle; my first three rounds of figures were worthless.

@@ -10,18 +10,22 @@ use std::{
     time::Duration,
 };
 
+use http::StatusCode;
 use ruma::{EventId, OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::FullState;
 use wade_rooms::{Room, StateIds};
 
 use crate::{
-    failure::Result,
+    failure::{Failure, Result},
     source::{Retrieval, Source},
     witnesses::Witnesses,
 };
 
-const OPINIONS: usize = 2;
+/// Beside every server that our user named, on which the resident has no influence.
+const MODERATORS_HEARD: usize = 2;
+/// The newest events may still be on their way to a witness.
+const CATCHING_UP: Duration = Duration::from_millis(500);
 const FIRST_BYTE: Duration = Duration::from_secs(3);
 /// How long one witness may keep a room waiting, over all of its edges.
 const ALLOWANCE: Duration = Duration::from_secs(60);
@@ -50,7 +54,8 @@ impl SecondOpinions {
         let (witnesses, mut heard) = (Witnesses::of(&self.room).await?, 0);
         for witness in witnesses.with_digests(&self.retrieval.keys, teller) {
             let left = ALLOWANCE.saturating_sub(self.charge(witness, Duration::ZERO));
-            if heard == OPINIONS || left.is_zero() {
+            let is_chosen = witnesses.has_chosen(witness);
+            if !is_chosen && heard == MODERATORS_HEARD || left.is_zero() {
                 continue;
             }
             let (source, began) =
@@ -58,10 +63,11 @@ impl SecondOpinions {
             let opinion = time::timeout(left, opinion(&source, event, state)).await;
             let cost = match opinion {
                 Ok(Ok(Opinion::Given(improved))) => {
-                    (state, heard) = (improved, heard + 1);
+                    (state, heard) = (improved, heard + usize::from(!is_chosen));
                     began.elapsed()
                 }
                 Ok(Ok(Opinion::DoesNotKnow)) => began.elapsed(),
+                Ok(Err(ours @ Failure::Room(_))) => return Err(ours),
                 Ok(Ok(Opinion::Fruitless) | Err(_)) | Err(_) => {
                     let room = self.room.id();
                     tracing::info!(%room, %witness, "the resync goes on without this witness");
@@ -90,12 +96,16 @@ enum Opinion {
 }
 
 async fn opinion(witness: &Source, event: &EventId, ours: FullState) -> Result<Opinion> {
-    let theirs = match witness.state_ids_beside(event, Some(ours), FIRST_BYTE).await {
-        Err(failure) if failure.status() == Some(http::StatusCode::NOT_FOUND) => {
-            return Ok(Opinion::DoesNotKnow);
-        }
-        answer => answer?,
+    let ask = async || match witness.state_ids_beside(event, Some(ours), FIRST_BYTE).await {
+        Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+        answer => answer.map(Some),
     };
+    let mut theirs = ask().await?;
+    if theirs.is_none() {
+        time::sleep(CATCHING_UP).await;
+        theirs = ask().await?;
+    }
+    let Some(theirs) = theirs else { return Ok(Opinion::DoesNotKnow) };
     let is_long = matches!(*theirs, StateIds::Whole(_));
     let improved = witness.improve_state(event, ours, theirs, FIRST_BYTE).await?;
     Ok(if is_long && improved == ours { Opinion::Fruitless } else { Opinion::Given(improved) })

@@ -119,6 +119,7 @@ impl Driver {
             self.resync.clone_from(&status.resync);
             if let Some(resync) = &status.resync {
                 self.sources = Sources::new(&status);
+                self.opinions = SecondOpinions::new(self.retrieval.clone(), self.room.clone());
                 self.step_gaps(gaps::Input::Joined(resync.join.clone()));
             }
             self.step_edges(edges::Input::Resyncing(status.resync.clone()));

@@ -56,7 +56,7 @@ fn echoes<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Wait<'h>> {
     let sends = sends.collect::<HashMap<_, _>>().into_values();
     let waits = sends.map(|send| {
         let event = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
-        let shown = event.and_then(|ix| sightings.passed(&send.server, ix, send.due));
+        let shown = event.and_then(|ix| sightings.passed(case.oracle, &send.server, ix, send.due));
         (send.server.as_str(), send.due, shown)
     });
     waits.collect()

@@ -11,8 +11,8 @@ use crate::{
 #[derive(Default)]
 struct Seen {
     events: Vec<(Ix, Time)>,
-    /// When each limited sync came.
-    gaps: Vec<Time>,
+    /// The limited syncs: when each came, and the place of the newest event in it.
+    gaps: Vec<(Time, usize)>,
     /// If there was one: for each event that was never shown, when a descendant first was.
     overtaken: HashMap<Ix, Time>,
 }
@@ -48,8 +48,8 @@ impl Sightings {
         self.seen(server).events.extend(events.map(|ix| (ix, at)));
     }
 
-    pub(super) fn add_gap(&mut self, server: &str, at: Time) {
-        self.seen(server).gaps.push(at);
+    pub(super) fn add_gap(&mut self, server: &str, at: Time, newest: usize) {
+        self.seen(server).gaps.push((at, newest));
     }
 
     /// Must follow the last addition.
@@ -83,13 +83,24 @@ impl Sightings {
     }
 
     /// When a server's clients saw an event or, failing that, a limited sync went past it. A server
-    /// that stalls and then sends a gap must not look as if it never stalled. A gap does not
-    /// say what it holds, so it is taken to be the last one before a descendant was shown.
-    pub(crate) fn passed(&self, server: &str, event: Ix, due: Time) -> Option<Time> {
+    /// that stalls and then sends a gap must not look as if it never stalled.
+    ///
+    /// A gap does not say what it holds, so it takes evidence: the sync shows something later or,
+    /// since the branches of a fork have no one order, a descendant has been shown by now.
+    pub(crate) fn passed(
+        &self,
+        oracle: &Oracle,
+        server: &str,
+        event: Ix,
+        due: Time,
+    ) -> Option<Time> {
         self.first(server, event).or_else(|| {
             let Seen { gaps, overtaken, .. } = self.0.get(server)?;
-            let latest = overtaken.get(&event).copied().unwrap_or(Time::NEVER);
-            gaps[..gaps.partition_point(|&at| at <= latest)].last().copied().filter(|&at| at >= due)
+            let gaps = &gaps[gaps.partition_point(|&(at, _)| at < due)..];
+            let by_place = gaps.iter().find(|&&(_, newest)| newest > oracle.place(event));
+            let &(first_gap, _) = gaps.first()?;
+            let by_descendant = overtaken.get(&event).copied().filter(|&at| first_gap <= at);
+            by_place.map(|&(at, _)| at).into_iter().chain(by_descendant).min()
         })
     }
 }

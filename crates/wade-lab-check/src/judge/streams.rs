@@ -95,10 +95,11 @@ pub(super) fn follow<'h>(
                     stream.ok_or_else(|| Error::Malformed(format!("no {:?}", sync.client)))?;
                 stream.take(case, &senders, &sync, findings)?;
                 let Some(update) = &sync.room else { continue };
-                let shown = update.timeline.iter().filter_map(|&id| graph.find(id));
-                sightings.add(&stream.client.server, sync.at, shown);
+                let shown = || update.timeline.iter().filter_map(|&id| graph.find(id));
+                sightings.add(&stream.client.server, sync.at, shown());
                 if update.limited {
-                    sightings.add_gap(&stream.client.server, sync.at);
+                    let newest = shown().map(|ix| case.oracle.place(ix)).max().unwrap_or(0);
+                    sightings.add_gap(&stream.client.server, sync.at, newest);
                 }
             }
             _ => {}

@@ -33,7 +33,7 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
             return None;
         }
         let hidden = || case.holdings.get(server).is_none_or(|it| it.hides(ix));
-        let shown = sightings.passed(server, ix, made.due);
+        let shown = sightings.passed(case.oracle, server, ix, made.due);
         let shown =
             shown.or_else(|| (!hidden() && case.last_stay(server).is_some()).then_some(case.end));
         shown.filter(|&at| at < stay.until).map(|at| (server, at))
@@ -68,7 +68,7 @@ pub(super) fn spoke(case: &Case, sightings: &Sightings, arrival: &Arrival) -> Op
     let Some(returned) = arrival.returned else { return Some(case.end) };
     let (send, witness) = (arrival.first_send?, witness.as_ref()?);
     let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
-    let heard = own.and_then(|ix| sightings.passed(witness, ix, send.due));
+    let heard = own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due));
     let from_afar = |made: &Made| made.origin != server && !via.iter().any(|it| it == made.origin);
     let read = (case.messages())
         .filter(|(_, made)| made.due >= *due && from_afar(made))

@@ -46,6 +46,15 @@ fn a_stall_that_ends_in_a_gap_still_counts() {
 }
 
 #[test]
+fn a_gap_that_shows_nothing_later_does_not_end_a_stall() {
+    let mut story = Story::honest();
+    let (_, update) = story.sync(HUB, "first");
+    (update.timeline, update.limited) = (Vec::new(), true);
+    story.sync(HUB, "second").0 = ms(8510);
+    assert_eq!(story.judge().stall_ms, Some(6000.0));
+}
+
+#[test]
 fn an_outage_is_taken_out_of_a_wait_but_does_not_hide_it() {
     let mut story = Story::honest();
     story.sync(HUB, "second").0 = ms(8500);

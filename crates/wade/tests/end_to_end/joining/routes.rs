@@ -243,8 +243,12 @@ fn timeless(mut value: Value) -> Value {
     match &mut value {
         Value::Object(object) => {
             object.retain(|key, _| {
-                !["age", "end", "error", "origin_server_ts", "start"].contains(&key.as_str())
+                !["age", "error", "origin_server_ts", "start"].contains(&key.as_str())
             });
+            // A token's place counts. The rest of it names the run and the commit that gave it.
+            if let Some(Value::String(token)) = object.get_mut("end") {
+                token.truncate(token.find('_').unwrap_or(token.len()));
+            }
             object.values_mut().for_each(|value| *value = timeless(value.take()));
         }
         Value::Array(array) => array.iter_mut().for_each(|value| *value = timeless(value.take())),

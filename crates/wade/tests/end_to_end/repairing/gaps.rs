@@ -35,6 +35,7 @@ async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out
 
     newcomer.user.join(room, hub.name()).await;
     let hello = newcomer.user.say(room, "Hello").await;
+    assert!(crate::joining::is_partial(&newcomer.user, room).await);
     hub.gate.stop_holding("/state");
     scene.reaches_both(&hello).await;
 }
