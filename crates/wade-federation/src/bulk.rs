@@ -19,7 +19,7 @@ use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
 use wade_graph::{EventHash, Slot, Unverified, Verified};
-use wade_net::{FederationRequest, SpoolLimits, Transport};
+use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 
 pub(crate) use self::index::Index;
@@ -82,11 +82,29 @@ impl Bulk {
         first_byte: Duration,
         read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.finish(server, self.begin(server, request, first_byte).await?, read).await
+    }
+
+    /// The first half of [`Self::spool`], for a caller that may prefer another server's answer.
+    pub(crate) async fn begin(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        first_byte: Duration,
+    ) -> Result<Begun> {
+        let limits = SpoolLimits { first_byte, stall: STALL, max_bytes: MAX_BYTES };
+        self.transport.begin(server, request, limits).await.map_err(Failure::at(server))
+    }
+
+    pub(crate) async fn finish<T: Send + 'static>(
+        &self,
+        server: &ServerName,
+        answer: Begun,
+        read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
+    ) -> Result<T> {
         let folder = self.folder.clone();
         let file = joined(task::spawn_blocking(|| tempfile::tempfile_in(folder))).await?;
-        let limits = SpoolLimits { first_byte, stall: STALL, max_bytes: MAX_BYTES };
-        let file = self.transport.spool(server, request, file, limits).await;
-        let file = file.map_err(Failure::at(server))?;
+        let file = answer.spool(file).await.map_err(Failure::at(server))?;
         let outcome = joined(task::spawn_blocking(|| read(file))).await;
         outcome.map_err(|error| Failure::bad_answer(server, error))
     }

@@ -30,7 +30,7 @@ use ruma::OwnedServerName;
 
 pub use self::{
     error::{Error, Refusal, SetupError},
-    transport::{FederationRequest, Limits, SpoolLimits, Transport},
+    transport::{Begun, FederationRequest, Limits, SpoolLimits, Transport},
     x_matrix::XMatrix,
 };
 

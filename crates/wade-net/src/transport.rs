@@ -101,6 +101,23 @@ struct Exchange {
     turn: Turn,
 }
 
+/// A long answer whose headers have come. Dropping it hangs up.
+pub struct Begun {
+    transport: Transport,
+    exchange: Exchange,
+    limits: SpoolLimits,
+}
+
+impl Begun {
+    /// Writes the body into the empty `file`, and returns that rewound.
+    pub async fn spool(self, file: File) -> Result<File, Error> {
+        let Self { transport, exchange: Exchange { response, connection, turn }, limits } = self;
+        let file = body::spool(response, file, limits.max_bytes, limits.stall).await?;
+        transport.0.pool.keep(turn, connection);
+        Ok(file)
+    }
+}
+
 impl Transport {
     pub fn new(identity: Arc<Identity>, settings: Settings) -> Result<Self, SetupError> {
         Self::with_ports(identity, settings, DefaultPorts::STANDARD)
@@ -157,21 +174,17 @@ impl Transport {
         time::timeout(limits.timeout, answer).await.unwrap_or(Err(Error::TimedOut))
     }
 
-    /// Sends `request`, writes a successful answer's body into the empty `file`, and returns that
-    /// rewound.
-    pub async fn spool(
+    /// Sends `request`, and waits for a successful answer to begin.
+    pub async fn begin(
         &self,
         server: &ServerName,
         request: impl FederationRequest,
-        file: File,
         limits: SpoolLimits,
-    ) -> Result<File, Error> {
+    ) -> Result<Begun, Error> {
         let exchange = self.exchange(server, self.encode(server, request)?);
-        let Exchange { response, connection, turn } =
+        let exchange =
             time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
-        let file = body::spool(response, file, limits.max_bytes, limits.stall).await?;
-        self.0.pool.keep(turn, connection);
-        Ok(file)
+        Ok(Begun { transport: self.clone(), exchange, limits })
     }
 
     fn encode<R: FederationRequest>(

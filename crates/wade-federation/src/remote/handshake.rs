@@ -22,6 +22,11 @@ use crate::{
 /// A cold request and the resident's fetch of our key, at 80 ms a round trip. A server that has
 /// not answered by then keeps its chance, but the next one is asked too.
 const HEAD_START: Duration = Duration::from_millis(700);
+/// Likewise for the first byte of the answer to our event. The next server is then sent an event of
+/// its own, since it may lack the first one's parents.
+const SECOND_HEAD_START: Duration = Duration::from_secs(1);
+/// Each may end up in the room's history, and costs a resident a whole answer.
+const MAX_SENT_AT_ONCE: usize = 2;
 const MAX_SERVERS: usize = 20;
 
 const AUTHORIZER: &str = "join_authorised_via_users_server";
@@ -129,34 +134,55 @@ impl Remote {
         Ok(servers)
     }
 
-    /// Asks `servers` in turn to `make` an offer, and has `send` conclude each until one succeeds.
-    pub(super) async fn handshake<Make, Send>(
+    /// Asks `servers` in turn to `make` an offer and has `send` return it signed, until one's answer
+    /// has been brought to `conclude`. Two sends may be under way at once, but only one conclusion.
+    pub(super) async fn handshake<Make, Send, Answer, Conclude>(
         &self,
         wish: &Wish,
         servers: &[OwnedServerName],
         make: impl Fn(OwnedServerName) -> Make,
         send: impl Fn(Signed) -> Send,
+        conclude: impl Fn(Answer) -> Conclude,
     ) -> Result<()>
     where
         Make: Future<Output = Result<Offer, wade_net::Error>>,
-        Send: Future<Output = Result<()>>,
+        Send: Future<Output = Result<Answer>>,
+        Conclude: Future<Output = Result<()>>,
     {
         let ask = |server: OwnedServerName| {
             let offer = make(server.clone());
             async move { (server, offer.await) }
         };
-        let (mut unasked, mut offers) = (servers.iter().cloned(), FuturesUnordered::new());
+        let mut unasked = servers.iter().cloned();
+        let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut most_telling = Failure::NoServers;
         loop {
-            offers.extend(unasked.next().map(ask));
-            let (server, offer) = match time::timeout(HEAD_START, offers.next()).await {
-                Ok(Some(answer)) => answer,
-                Ok(None) => return Err(most_telling),
-                Err(_) => continue,
+            let may_send = sent.len() < MAX_SENT_AT_ONCE;
+            if may_send {
+                offers.extend(unasked.next().map(ask));
+            }
+            if offers.is_empty() && sent.is_empty() {
+                return Err(most_telling);
+            }
+            let answer = tokio::select! {
+                biased;
+                Some(answer) = sent.next() => answer,
+                Some((server, offer)) = offers.next(), if may_send => {
+                    let offer = offer.map_err(Failure::at(&server));
+                    match offer.and_then(|offer| self.sign(wish, server, offer)) {
+                        Ok(signed) => {
+                            sent.push(send(signed));
+                            let answer = time::timeout(SECOND_HEAD_START, sent.next()).await;
+                            let Ok(Some(answer)) = answer else { continue };
+                            answer
+                        }
+                        Err(failure) => Err(failure),
+                    }
+                }
+                () = time::sleep(HEAD_START) => continue,
             };
-            let offer = offer.map_err(Failure::at(&server));
-            let outcome = match offer.and_then(|offer| self.sign(wish, server, offer)) {
-                Ok(signed) => send(signed).await,
+            let outcome = match answer {
+                Ok(answer) => conclude(answer).await,
                 Err(failure) => Err(failure),
             };
             match outcome {
@@ -179,6 +205,11 @@ impl Remote {
         let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
         Ok(Signed { server, version, event })
     }
+}
+
+/// Leaves the sending to the conclusion, for an event that nobody is in a hurry over.
+pub(super) async fn sent_singly(signed: Signed) -> Result<Signed> {
+    Ok(signed)
 }
 
 /// A server that knows the room and says no tells the user more than one that is not in it.

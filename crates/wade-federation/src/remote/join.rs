@@ -10,6 +10,7 @@ use ruma::{
 use serde::Deserialize;
 use tokio::time;
 use wade_graph::{AuthEvents, Membership, RoomVersion, Slot, Verified};
+use wade_net::Begun;
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
 
@@ -105,22 +106,29 @@ impl Remote {
             let answer = self.retrieval.transport.send(&server, request).await?;
             Ok(Offer { version: answer.room_version, template: answer.event })
         };
-        self.handshake(&wish, &servers, make, |join| self.send_join(join, &via)).await
+        let conclude = |(signed, answer)| self.enter(signed, answer, &via);
+        self.handshake(&wish, &servers, make, |join| self.send_join(join), conclude).await
     }
 
-    async fn send_join(&self, signed: Signed, via: &[OwnedServerName]) -> Result<()> {
+    async fn send_join(&self, signed: Signed) -> Result<(Signed, Begun)> {
+        let join = &signed.event;
+        let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
+        let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
+        request.omit_members = true;
+        let answer = self.retrieval.bulk.begin(&signed.server, request, FIRST_BYTE).await?;
+        Ok((signed, answer))
+    }
+
+    async fn enter(&self, signed: Signed, answer: Begun, via: &[OwnedServerName]) -> Result<()> {
         let Signed { server: resident, version, event: join } = signed;
         let blame = |failure| match failure {
             Failure::Room(Error::Store(_)) => failure,
             Failure::Room(error) => Failure::bad_answer(&resident, error),
             _ => failure,
         };
-        let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
-        let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
-        request.omit_members = true;
         let (room, answer) = tokio::join!(
             self.rooms.prepare(join.room_id(), version),
-            self.retrieval.bulk.spool(&resident, request, FIRST_BYTE, Spooled::read),
+            self.retrieval.bulk.finish(&resident, answer, Spooled::read),
         );
         let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
         // A second user's `via` has no say in a room that the first is in.

@@ -8,7 +8,7 @@ use wade_graph::{Membership, RoomVersion};
 
 use super::{
     Remote,
-    handshake::{Offer, Signed, Wish},
+    handshake::{Offer, Signed, Wish, sent_singly},
 };
 use crate::{
     failure::{Failure, RemoteError},
@@ -39,6 +39,8 @@ impl Remote {
             let shown = stripped_state(answer.knock_room_state);
             Ok(self.rooms.record_outside(&event, shown).await?)
         };
-        Ok(self.handshake(&wish, &self.servers_for(&wish, via).await?, make, send).await?)
+        Ok(self
+            .handshake(&wish, &self.servers_for(&wish, via).await?, make, sent_singly, send)
+            .await?)
     }
 }

@@ -11,7 +11,7 @@ use wade_net::Limits;
 
 use super::{
     Remote,
-    handshake::{Offer, Signed, Wish},
+    handshake::{Offer, Signed, Wish, sent_singly},
 };
 use crate::failure::{Failure, RemoteError, Result};
 
@@ -42,7 +42,10 @@ impl Remote {
             transport.send_within(&server, request, LIMITS).await.map_err(Failure::at(&server))?;
             Ok(self.rooms.record_outside(&event, Vec::new()).await?)
         };
-        match self.handshake(&wish, &self.servers_for(&wish, via).await?, make, send).await {
+        match self
+            .handshake(&wish, &self.servers_for(&wish, via).await?, make, sent_singly, send)
+            .await
+        {
             Err(Failure::Room(error)) => Err(error.into()),
             Err(_) => Ok(self.leave_unheard(&wish).await?),
             Ok(()) => Ok(()),

@@ -128,7 +128,8 @@ async fn a_large_answer_is_spooled_whole() {
     for answer in [any(body.clone()), any(gzipped(body.as_bytes()))] {
         let (transport, name) = peer(answer).await;
         let file = tempfile::tempfile().unwrap();
-        let file = transport.spool(&name, Version::new(), file, PATIENT).await.unwrap();
+        let begun = transport.begin(&name, Version::new(), PATIENT).await.unwrap();
+        let file = begun.spool(file).await.unwrap();
         assert!(io::read_to_string(file).unwrap() == body);
     }
 }
@@ -140,6 +141,7 @@ async fn a_spooled_answer_that_stalls_times_out() {
     };
     let (transport, name) = peer(any(stalling)).await;
     let limits = SpoolLimits { stall: Duration::from_millis(50), ..PATIENT };
-    let answer = transport.spool(&name, Version::new(), tempfile::tempfile().unwrap(), limits);
+    let begun = transport.begin(&name, Version::new(), limits).await.unwrap();
+    let answer = begun.spool(tempfile::tempfile().unwrap());
     assert!(matches!(answer.await, Err(Error::TimedOut)));
 }

@@ -31,6 +31,24 @@ async fn a_join_passes_over_servers_that_are_dead_silent_or_not_in_the_room() {
 }
 
 #[tokio::test]
+async fn a_join_moves_on_from_a_resident_that_falls_silent_after_its_offer() {
+    let world = World::new();
+    let ((hub, gate), other, newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), other.user("cleo"));
+    cleo.join(&room, hub.name()).await;
+    super::converge(&cleo, &ada, &room).await;
+    gate.hold("/send_join/");
+
+    bob.join(&room, &[hub.name(), other.name()].join("&via=")).await;
+
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    gate.release();
+    super::converge(&bob, &ada, &room).await;
+}
+
+#[tokio::test]
 async fn a_refused_join_says_why_and_leaves_no_room_behind() {
     let world = World::new();
     let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
