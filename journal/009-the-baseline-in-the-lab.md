@@ -27,7 +27,18 @@ Fifty newcomers, on 14 machines, seed 301. All fifty joins returned: the median 
 32.7 s, and 30 of them in more than 3 s. **None had full state after ten minutes.** Both residents and ten
 of the newcomers were killed for outgrowing their 1 GiB, the residents after sending 5.8 and 3.6 GB.
 
-These figures are read straight from the run's history, which is 4 GB, and not from a report.
+Time to speak was 16.9 s at the median and 451 s at worst, and a delivery cost 5.8 ms. Only `partial` was kept:
+
+- **`saved`.** The killed residents were not started again, so their last events were nowhere to be found,
+  and ten million deliveries were still outstanding when the lab's patience ran out.
+- **`converge`.** The founders' states were not those of the events that they held. They were minutes behind
+  and still taking events in while they were asked, which may be all there is to it. We have not shown that.
+- **`order`.** 72 times a founder showed an event after its sender's next. That can happen only across a gap
+  that was closed by being told the state, and a room guards against it by remembering each sender's latest
+  event. It remembered 16,384 senders and then forgot them all, which we take to be the cause. It now remembers
+  220,000. No storm has been run since, and a restart still forgets.
+
+Judging the history, of 4 GB, took 326 s and 16 GiB or more.
 
 Two other runs gave no figures. In the first the lab's own relays ran out of files
 ([057](057-relays-under-a-backlog.md)). In the second, on seed 302, **no join succeeded** in 150 s, and we

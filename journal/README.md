@@ -24,6 +24,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 021 [Delivery is paced, not pooled](021-delivery-is-paced.md)
 - 022 [Requests are signed without ruma](022-signing-requests-ourselves.md)
 - 023 [Long answers are streamed, compressed and taken in turns](023-long-answers.md)
+- 024 [A join does not wait for a resident that has fallen silent](024-two-residents-at-once.md)
 
 ## The server around them
 

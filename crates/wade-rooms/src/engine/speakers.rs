@@ -1,16 +1,18 @@
 //! Keeping each sender's events in order when some arrive without their parents.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, hash::BuildHasher};
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId};
+use ruma::MilliSecondsSinceUnixEpoch;
 use wade_graph::Pdu;
 
-const REMEMBERED: usize = 16_384;
+/// More than the largest room has members. It takes about 7 MB.
+const REMEMBERED: usize = 220_000;
 
 /// The depth and time of each sender's latest event in the sync timeline. Depth alone would not
 /// do: honest servers count on from their parents' depths, so one liar can pull everyone's down.
 pub(super) struct Speakers {
-    latest: HashMap<OwnedUserId, (u64, MilliSecondsSinceUnixEpoch)>,
+    /// By a keyed hash of the sender, which is a fraction of the size.
+    latest: HashMap<u64, (u64, MilliSecondsSinceUnixEpoch)>,
     /// Whether it goes back to the start of the stay.
     is_complete: bool,
 }
@@ -33,7 +35,7 @@ impl Speakers {
     }
 
     pub(super) fn turn(&self, pdu: &Pdu) -> Turn {
-        match self.latest.get(pdu.sender()) {
+        match self.latest.get(&self.key(pdu)) {
             Some(&(depth, time)) if depth > pdu.depth() && time >= pdu.origin_server_ts() => {
                 Turn::Overtaken
             }
@@ -46,6 +48,10 @@ impl Speakers {
         if self.latest.len() == REMEMBERED {
             *self = Self::forgotten();
         }
-        self.latest.insert(pdu.sender().to_owned(), (pdu.depth(), pdu.origin_server_ts()));
+        self.latest.insert(self.key(pdu), (pdu.depth(), pdu.origin_server_ts()));
+    }
+
+    fn key(&self, pdu: &Pdu) -> u64 {
+        self.latest.hasher().hash_one(pdu.sender())
     }
 }
