@@ -12,7 +12,12 @@ although the other resident was there all along.
   in the room, where they say the same thing.
 
 I built the third. The second join is begun after 1 s without a first byte, not without a whole answer, or two
-downloads would share the joiner's link in every large room. @@CUT@@
+downloads would share the joiner's link in every large room. The slowest join of that run then took 2.5 s,
+and seeds 1 to 3 kept every promise.
 
 Not measured: what this costs in a storm, where residents are slow to begin and each late answer now brings a
 second request. A resident that falls silent in the middle of its answer still costs 30 s.
+
+`fanout-gaps` on seed 13 found a neighbour of this. A user whose server had lost its disk sent a message while
+the join that was to bring it back was under way, and got a 403, on which a client drops the message. Such a
+message now waits for the join.

@@ -8,6 +8,7 @@ use ruma::{
     },
     events::{StateEventType, TimelineEventType},
 };
+use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, Slot};
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
@@ -20,13 +21,15 @@ pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
 }
 
 async fn send_message(
-    (rooms, patience): (Rooms, Patience),
+    (rooms, patience, remote): (Rooms, Patience, Remote),
     session: Session,
     request: send_message::Request,
 ) -> Result<send_message::Response> {
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
     let draft = Draft { sender: session.user_id, kind: kind.into(), state_key: None, content };
+    // A client with messages queued may not wait for the answer to its join, and would drop them.
+    remote.arrival_in(&request.room_id).await;
     let room = find(&rooms, &request.room_id).await?;
     Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
 }

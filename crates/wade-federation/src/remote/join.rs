@@ -75,6 +75,13 @@ impl Remote {
         Ok(joined(tokio::spawn(self.clone().join_in_turn(join))).await?)
     }
 
+    /// Waits, for a while, if `room` is about to get its first member from this server.
+    pub async fn arrival_in(&self, room: &RoomId) {
+        if self.rooms.get(room).is_none_or(|room| room.status().local_members == 0) {
+            time::timeout(WAIT_TO_SHOW, self.joins.ended(room)).await.ok();
+        }
+    }
+
     async fn join_in_turn(self, join: BegunJoin) -> Result<()> {
         let is_second = self.joins.turns.is_taken(&join.room);
         let _turn = self.joins.turns.take(&join.room).await;

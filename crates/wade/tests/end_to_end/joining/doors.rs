@@ -49,6 +49,26 @@ async fn a_join_moves_on_from_a_resident_that_falls_silent_after_its_offer() {
 }
 
 #[tokio::test]
+async fn a_message_sent_while_the_join_is_under_way_waits_for_it() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    gate.hold("/send_join/");
+
+    let too_soon = async {
+        gate.is_asked("/send_join/").await;
+        let release = async {
+            tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+            gate.release();
+        };
+        tokio::join!(bob.say(&room, "Hello"), release).0
+    };
+    let (_, hello) = tokio::join!(bob.join(&room, hub.name()), too_soon);
+
+    ada.sees(&room, &hello).await;
+}
+
+#[tokio::test]
 async fn a_refused_join_says_why_and_leaves_no_room_behind() {
     let world = World::new();
     let (hub, newcomer) = tokio::join!(world.wade(), world.wade());
