@@ -46,3 +46,9 @@ ours; reaching all 2,400 took about 2 s. The design's time to speak includes all
 measures that: see [009](009-the-baseline-in-the-lab.md).
 
 Of about 80 core-seconds, the signatures of the state are 19 and are the floor. The rest is ours to cut.
+
+## Since then
+
+`de7b18c`, which adds witnesses, digests and repair, passed the first nine of those runs again, six at a time on
+one machine: it spoke after 0.05 to 0.08 s and had full state after 64 to 76 s, with a lag of 0.34 to 0.43 s at
+p99, 307 to 321 MB and 92 to 110 core-seconds. The machines differ, so this is no comparison with the table above.
