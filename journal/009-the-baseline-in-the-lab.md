@@ -50,7 +50,8 @@ joiner now asks the moderators' servers too.
 **Neither has reached a verdict.** `peak-300` needs about 43 cores at 3.6 ms a delivery, and 65 GiB
 ([058](058-the-first-runs.md)). With 150 servers at half the rate on 8 cores, for a minute and on a later build,
 the machine was 95% busy, a delivery cost 2.4 ms, a third of that in the kernel, and the profile was flat.
-It broke `join` only. For `peak-1000` the lab estimates 460 cores, 650 GiB and the disks of 22 such
+It broke `join` only. At `5c9d73b`, with all 32 cores to itself, `peak-300` had taken 70 GiB of memory and 59 GB of
+disk when we stopped it after nine minutes of load, and none of its ten newcomers had full state. For `peak-1000` the lab estimates 460 cores, 650 GiB and the disks of 22 such
 machines. We had 16, and it refused to start.
 
 ## Where the speed work starts
