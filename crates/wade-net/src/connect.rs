@@ -3,17 +3,18 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use http::{HeaderValue, Request, Response, header};
 use http_body_util::Full;
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
+use ruma::ServerName;
 use rustls::pki_types::ServerName as CertificateName;
 use tokio::{net::TcpStream, sync::Semaphore, time};
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    Error, Settings, SetupError,
+    Error, Network, Settings, SetupError, Stream,
     address::AddressPolicy,
     dns::{Dns, ip_literal},
     tls,
@@ -64,13 +65,31 @@ impl Connector {
             None => CertificateName::try_from(route.host).map_err(Error::unreachable)?,
         };
 
-        let socket = self.sockets.clone().acquire_owned().await.map_err(Error::local)?;
         let secured = async {
             let tcp = self.first_to_accept(&route.addresses).await?;
             tcp.set_nodelay(true).map_err(Error::unreachable)?;
             self.tls.connect(name, tcp).await.map_err(Error::unreachable)
         };
-        let stream = time::timeout(CONNECT_TIMEOUT, secured).await.or(Err(Error::TimedOut))??;
+        self.open(secured, authority).await
+    }
+
+    pub(crate) async fn connect_over(
+        &self,
+        network: &dyn Network,
+        server: &ServerName,
+    ) -> Result<Connection, Error> {
+        let authority = HeaderValue::try_from(server.as_str()).map_err(Error::unreachable)?;
+        self.open(network.connect(server).map_err(Error::unreachable), authority).await
+    }
+
+    async fn open(
+        &self,
+        connecting: impl Future<Output = Result<impl Stream, Error>>,
+        authority: HeaderValue,
+    ) -> Result<Connection, Error> {
+        let socket = self.sockets.clone().acquire_owned().await.map_err(Error::local)?;
+        let stream =
+            time::timeout(CONNECT_TIMEOUT, connecting).await.or(Err(Error::TimedOut))??;
 
         let (sender, driver) = http1::Builder::new()
             .max_buf_size(MAX_BUFFER)

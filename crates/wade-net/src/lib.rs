@@ -13,6 +13,7 @@ mod connect;
 mod discovery;
 mod dns;
 mod error;
+mod network;
 mod pool;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
@@ -23,13 +24,14 @@ mod transport;
 mod well_known;
 mod x_matrix;
 
-use std::{collections::HashMap, net::SocketAddr, path::PathBuf};
+use std::{collections::HashMap, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub use ipnet::IpNet;
 use ruma::OwnedServerName;
 
 pub use self::{
     error::{Error, Refusal, SetupError},
+    network::{Network, Stream},
     transport::{Begun, FederationRequest, Limits, SpoolLimits, Transport},
     x_matrix::XMatrix,
 };
@@ -45,4 +47,6 @@ pub struct Settings {
     pub hosts: HashMap<OwnedServerName, SocketAddr>,
     /// DNS servers to ask in place of the system's.
     pub name_servers: Vec<SocketAddr>,
+    /// Takes the place of the internet: of discovery, TCP and TLS, and so of all the above.
+    pub network: Option<Arc<dyn Network>>,
 }

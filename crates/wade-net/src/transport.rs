@@ -16,7 +16,7 @@ use tokio::time;
 use wade_graph::Identity;
 
 use crate::{
-    Error, Refusal, Settings, SetupError, body,
+    Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},
     discovery::{DefaultPorts, Discovery},
     pool::{Pool, Turn},
@@ -91,6 +91,7 @@ struct Shared {
     identity: Arc<Identity>,
     connector: Arc<Connector>,
     discovery: Discovery,
+    network: Option<Arc<dyn Network>>,
     pool: Pool,
 }
 
@@ -130,7 +131,8 @@ impl Transport {
     ) -> Result<Self, SetupError> {
         let connector = Arc::new(Connector::new(&settings)?);
         let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
-        Ok(Self(Arc::new(Shared { identity, connector, discovery, pool: Pool::new() })))
+        let (network, pool) = (settings.network, Pool::new());
+        Ok(Self(Arc::new(Shared { identity, connector, discovery, network, pool })))
     }
 
     /// Sends `request` under the default [`Limits`].
@@ -235,6 +237,10 @@ impl Transport {
     }
 
     async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {
-        self.0.connector.connect(self.0.discovery.route(server).await?).await
+        let Shared { connector, discovery, network, .. } = &*self.0;
+        match network {
+            Some(network) => connector.connect_over(&**network, server).await,
+            None => connector.connect(discovery.route(server).await?).await,
+        }
     }
 }

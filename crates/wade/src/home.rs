@@ -1,6 +1,6 @@
 //! A server's own things, opened from its data folder: who it is, and what it keeps.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -21,6 +21,14 @@ pub(crate) struct Home {
 
 impl Home {
     pub(crate) async fn open(folder: DataDir, server_name: &ServerName) -> Result<Self> {
+        Self::open_with(folder, server_name, Store::open_in).await
+    }
+
+    pub(crate) async fn open_with(
+        folder: DataDir,
+        server_name: &ServerName,
+        open_store: impl FnOnce(&Path) -> wade_store::Result<Store>,
+    ) -> Result<Self> {
         let path = folder.path().display().to_string();
         let key = folder.secret(SIGNING_KEY_FILE, || {
             if folder.path().join(Sqlite::FILE).exists() {
@@ -31,7 +39,7 @@ impl Home {
         let identity = parse_signing_key(server_name, &key).with_context(|| {
             format!("{path}/{SIGNING_KEY_FILE} is not `ed25519 VERSION SEED`, with a base64 seed")
         })?;
-        let store = Store::open_in(folder.path()).with_context(|| folder.cannot_use())?;
+        let store = open_store(folder.path()).with_context(|| folder.cannot_use())?;
 
         // Every user ID and signature in the database carries the name.
         match store.owner().with_context(|| folder.cannot_use())? {

@@ -79,10 +79,10 @@ impl Listener {
     }
 }
 
-struct Connection {
-    remote: SocketAddr,
-    router: Router,
-    stop: CancellationToken,
+pub(crate) struct Connection {
+    pub remote: SocketAddr,
+    pub router: Router,
+    pub stop: CancellationToken,
 }
 
 impl Connection {
@@ -101,7 +101,7 @@ impl Connection {
         }
     }
 
-    async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+    pub(crate) async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)

@@ -1,4 +1,4 @@
-//! What the server asks of the operating system: threads, memory, open files, signals and a log.
+//! What the server asks of the operating system: threads, open files, signals and a log.
 
 use std::{
     io::{self, IsTerminal},
@@ -31,17 +31,6 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .thread_keep_alive(Duration::from_secs(5))
         .enable_all()
         .build()
-}
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Left alone, mimalloc gives freed memory back during some later call, and an idle server makes
-/// none: it would hold its last password hash's 19 MiB until it was next busy.
-#[expect(unsafe_code, reason = "mimalloc has no safe way to ask; see journal/031")]
-pub(crate) fn return_freed_memory_at_once() {
-    // SAFETY: setting an option is unsafe only beside other threads, and none exists yet.
-    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, 0) }
 }
 
 pub(crate) fn start_log(levels: Targets) {

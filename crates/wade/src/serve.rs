@@ -52,7 +52,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
-async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
+pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let Home { identity, store, folder } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let transport = Transport::new(identity.clone(), outgoing)?;

@@ -125,6 +125,7 @@ impl Federation {
             allow_ips: allow_ips.into_iter().map(|range| range.0).collect(),
             hosts: source.take("federation.hosts")?.unwrap_or_default(),
             name_servers: source.take("federation.name_servers")?.unwrap_or_default(),
+            network: None,
         };
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
         let conduct = wade_federation::Settings {

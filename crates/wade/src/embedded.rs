@@ -1,0 +1,47 @@
+//! A whole server inside another program, which supplies its database and its network.
+
+use std::{net::SocketAddr, path::Path, sync::Arc};
+
+use anyhow::Result;
+use axum::Router;
+use tokio_util::sync::CancellationToken;
+use wade_net::{Network, Stream};
+use wade_store::{Database, Store};
+
+use crate::{
+    data_dir::DataDir, home::Home, listener::Connection, serve::assemble, settings::Settings,
+};
+
+/// It runs for as long as the runtime on which it was started.
+pub struct Embedded {
+    client_api: Router,
+    federation_api: Router,
+    _home: Home,
+}
+
+impl Embedded {
+    pub async fn start(
+        settings_file: &Path,
+        database: impl Database,
+        network: Arc<dyn Network>,
+    ) -> Result<Self> {
+        let mut settings = Settings::load(Some(settings_file))?;
+        settings.federation.outgoing.network = Some(network);
+        let folder = DataDir::open(&settings.data_dir)?;
+        let home = Home::open_with(folder, &settings.server_name, |_| Store::new(database)).await?;
+        let (client_api, federation_api) = assemble(settings, &home).await?;
+        Ok(Self { client_api, federation_api, _home: home })
+    }
+
+    pub async fn serve_client(&self, stream: impl Stream, remote: SocketAddr) -> Result<()> {
+        serve(self.client_api.clone(), stream, remote).await
+    }
+
+    pub async fn serve_peer(&self, stream: impl Stream, remote: SocketAddr) -> Result<()> {
+        serve(self.federation_api.clone(), stream, remote).await
+    }
+}
+
+async fn serve(router: Router, stream: impl Stream, remote: SocketAddr) -> Result<()> {
+    Connection { remote, router, stop: CancellationToken::new() }.serve(stream).await
+}
