@@ -12,5 +12,4 @@ The backup is `VACUUM INTO` from a second process: one read transaction, so one 
 call into the running server. SQLite's backup API in small steps begins again whenever another process
 writes, and a busy server always does.
 
-What this cannot see is a changed byte inside a value, since SQLite has no checksums. Checksums on
-pages need a file-system layer of our own, and we left that to file systems that have them.
+This could not see a changed byte inside a value, since SQLite has no checksums. We added them later (125).

@@ -1,12 +1,13 @@
 //! SQLite in WAL mode: one connection that writes, and a few that read beside it.
 
 mod file;
+mod seal;
 
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
 use rusqlite::{
-    Connection, ErrorCode, ToSql, TransactionBehavior, ffi, params_from_iter,
+    Connection, ErrorCode, OpenFlags, ToSql, TransactionBehavior, ffi, params_from_iter,
     types::{Assign, ValueRef},
 };
 
@@ -74,7 +75,7 @@ impl Sqlite {
 }
 
 fn connect(path: &Path, settings: &str) -> Result<Connection> {
-    let connection = Connection::open(path)?;
+    let connection = seal::open(path, OpenFlags::default())?;
     connection.execute_batch(settings)?;
     connection.set_prepared_statement_cache_capacity(128);
     Ok(connection)
@@ -138,6 +139,9 @@ impl From<rusqlite::Error> for Error {
             [ffi::SQLITE_CONSTRAINT_PRIMARYKEY, ffi::SQLITE_CONSTRAINT_UNIQUE];
         match error.sqlite_error().map(|cause| (cause.code, cause.extended_code)) {
             Some((_, code)) if DUPLICATE.contains(&code.get()) => Self::Conflict,
+            Some((_, code)) if code.get() == seal::BROKEN => {
+                Self::damaged("a page does not match its checksum")
+            }
             Some((ErrorCode::DiskFull, _)) => Self::Full,
             Some((ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase, _)) => Self::damaged(error),
             _ => Self::Failed(error.to_string()),

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use rusqlite::{Connection, OpenFlags};
 
+use super::seal;
 use crate::{Error, Result};
 
 /// It is only read, and a server may be running on it meanwhile.
@@ -11,7 +12,7 @@ pub struct SqliteFile(Connection);
 
 impl SqliteFile {
     pub fn open(path: &Path) -> Result<Self> {
-        Ok(Self(Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?))
+        Ok(Self(seal::open(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?))
     }
 
     /// The name of the server whose database it is.

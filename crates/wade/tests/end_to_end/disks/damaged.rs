@@ -1,7 +1,7 @@
 use std::{fs, path::PathBuf};
 
 use super::complaint;
-use crate::harness::{Server, World};
+use crate::harness::{Server, User, World};
 
 const PAGE: usize = 4096;
 
@@ -47,14 +47,41 @@ async fn a_bad_page_deep_in_history_is_not_backed_up_and_stops_the_server_that_m
     bytes.chunks_mut(PAGE).find(has_it).unwrap().fill(0);
     fs::write(&path, bytes).unwrap();
 
+    let event = format!("/rooms/{room}/event/{}", events[10]);
+    assert_is_noticed(&world, &mut server, &ada, &event).await;
+}
+
+/// A backup refuses the damage, and the server stops when a request for `path` meets it.
+async fn assert_is_noticed(world: &World, server: &mut Server, ada: &User, path: &str) {
     let complaint = complaint(server.command("backup").arg(world.folder("next")));
     assert!(complaint.contains("wade.sqlite: the database is damaged"), "{complaint}");
 
     server.start().await;
     // The server may be gone before it has answered.
-    let path = format!("/rooms/{room}/event/{}", events[10]);
-    let answer = ada.try_request(http::Method::GET, &path, String::new()).await;
+    let answer = ada.try_request(http::Method::GET, path, String::new()).await;
     assert!(!answer.is_ok_and(|answer| answer.status < 500));
     assert_eq!(server.exit().await.code(), Some(1));
     assert!(server.log().contains("wade.sqlite: the database is damaged"));
+}
+
+#[tokio::test]
+async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_backed_up() {
+    for padding in [0, 20_000] {
+        let world = World::new();
+        let mut server = world.wade().await;
+        let ada = server.user("ada").await;
+        let room = ada.create_public_room().await;
+        let padding = "-".repeat(padding);
+        let event = ada.say(&room, &format!("{padding}Pay 100{padding}")).await;
+        for _ in 0..20 {
+            ada.say(&room, &"-".repeat(2000)).await;
+        }
+        let path = compact(&world, &mut server);
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
+        bytes[at + 4] ^= b'1' ^ b'9';
+        fs::write(&path, bytes).unwrap();
+
+        assert_is_noticed(&world, &mut server, &ada, &format!("/rooms/{room}/event/{event}")).await;
+    }
 }
