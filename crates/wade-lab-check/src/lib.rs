@@ -18,7 +18,7 @@ use self::{history::History, judge::Case, oracle::Oracle, report::Measurements};
 pub use self::{
     judge::{Findings, Fork, Overturned, Promise, Tally, Violation},
     oracle::Confirmation,
-    report::{Cost, Outcome, Report, Spread},
+    report::{Cost, Hospitality, JoinFigures, Outcome, Report, Role, Spread},
 };
 
 /// Why there is no verdict at all.

@@ -77,12 +77,12 @@ impl Disk {
     }
 
     pub(crate) fn copy_to(&self, copy: &Path) -> io::Result<()> {
-        copy_dir(&self.data_dir, copy)
+        copy_folder(&self.data_dir, copy)
     }
 
     pub(crate) fn restore_from(&self, copy: &Path) -> io::Result<()> {
         self.empty(&[])?;
-        copy_dir(copy, &self.data_dir)
+        copy_folder(copy, &self.data_dir)
     }
 
     pub(crate) fn empty(&self, keep: &[&str]) -> io::Result<()> {
@@ -129,14 +129,23 @@ fn files_under(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn copy_dir(from: &Path, to: &Path) -> io::Result<()> {
+/// The length of all the files in a folder, which may be changing or missing.
+pub fn folder_bytes(folder: &Path) -> u64 {
+    let files = files_under(folder).unwrap_or_default();
+    files.iter().filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum()
+}
+
+/// Syncs the copy, so that no server's next fsync has to pay for it.
+pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
-            copy_dir(&entry.path(), &to.join(entry.file_name()))?;
+            copy_folder(&entry.path(), &to.join(entry.file_name()))?;
         } else {
-            fs::copy(entry.path(), to.join(entry.file_name()))?;
+            let copy = to.join(entry.file_name());
+            fs::copy(entry.path(), &copy)?;
+            File::open(copy)?.sync_all()?;
         }
     }
     Ok(())

@@ -20,7 +20,7 @@ mod shared;
 mod shim;
 
 pub use self::{
-    disk::{DiskCopy, DiskModel, Fsync, Lost, Unsynced},
+    disk::{DiskCopy, DiskModel, Fsync, Lost, Unsynced, copy_folder, folder_bytes},
     machine::Machine,
     network::{Cut, Host, HostId, HostKind, Link, Network, Partition, Plan, Traffic, run_relay},
     process::{Process, Usage},

@@ -27,6 +27,22 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Of the process that asks.
+    pub fn own() -> Self {
+        Self::default().updated(std::process::id())
+    }
+
+    /// Keeps what can no longer be read.
+    fn updated(self, process: u32) -> Self {
+        let read = |file| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
+        let (stat, status) = (read("stat"), read("status"));
+        Self {
+            cpu: cpu_time(&stat).unwrap_or(self.cpu),
+            rss_bytes: memory(&status, "VmRSS:").unwrap_or(0),
+            peak_rss_bytes: memory(&status, "VmHWM:").unwrap_or(0).max(self.peak_rss_bytes),
+        }
+    }
+
     /// What two processes used, one after the other.
     pub(crate) fn followed_by(self, next: Self) -> Self {
         let peak_rss_bytes = self.peak_rss_bytes.max(next.peak_rss_bytes);
@@ -60,16 +76,7 @@ impl Process {
     /// What it has used so far, or in all if it has ended.
     pub fn usage(&mut self) -> Usage {
         if self.exit.is_none() {
-            let read = |file| fs::read_to_string(format!("/proc/{}/{file}", self.child.id()));
-            let (stat, status) =
-                (read("stat").unwrap_or_default(), read("status").unwrap_or_default());
-            self.usage = Usage {
-                cpu: cpu_time(&stat).unwrap_or(self.usage.cpu),
-                rss_bytes: memory(&status, "VmRSS:").unwrap_or(0),
-                peak_rss_bytes: memory(&status, "VmHWM:")
-                    .unwrap_or(0)
-                    .max(self.usage.peak_rss_bytes),
-            };
+            self.usage = self.usage.updated(self.child.id());
         }
         self.usage
     }

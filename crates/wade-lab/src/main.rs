@@ -5,8 +5,10 @@
 //! line and public APIs alone, and it passes no judgement: `wade-lab-check` does, from the history.
 
 mod budget;
+mod cache;
 mod client;
 mod demo;
+mod import;
 mod machines;
 mod node;
 mod plan;
@@ -34,12 +36,16 @@ use wade_lab_check::{Report, history};
 
 use self::{
     budget::Budget,
+    import::Importer,
     machines::{Machines, Roster},
     progress::Progress,
     run::Setup,
     scenario::Scenario,
     site::DataFolder,
 };
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const COULD_NOT_RUN: u8 = 2;
 
@@ -78,7 +84,7 @@ struct RunArgs {
     #[arg(long, value_name = "N", default_value_t = 0)]
     this: usize,
     /// The first of the ports, a few hundred at most, that the machines use between them
-    #[arg(long, default_value_t = 29000)]
+    #[arg(long, default_value_t = 13000)]
     port: u16,
 }
 
@@ -87,6 +93,12 @@ struct LocalArgs {
     /// The server to run [default: the `wade` beside this program]
     #[arg(long, value_name = "BINARY")]
     wade: Option<PathBuf>,
+    /// An earlier build to import the room with, so that the cache outlasts changes to the server
+    #[arg(long, value_name = "BINARY")]
+    import_with: Option<PathBuf>,
+    /// Keeps the founders' imported data for later runs, which may share it
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
     /// Where the servers keep their data meanwhile [default: the output folder]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -150,7 +162,9 @@ fn on_site(
 ) -> Result<u8> {
     let data = DataFolder::create(&out, local.data.as_deref())?;
     let wade = local.wade.unwrap_or(env::current_exe()?.with_file_name("wade"));
-    let setup = Setup { wade, out, data: data.path.clone(), roster, budget: local.budget };
+    let importer = Importer::new(local.import_with.as_ref().unwrap_or(&wade), local.cache)?;
+    let setup =
+        Setup { wade, importer, out, data: data.path.clone(), roster, budget: local.budget };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
         tokio::select! {

@@ -5,11 +5,10 @@ use std::{
     fs::{self, File},
     io::{Read, Seek, SeekFrom},
     path::{Path, PathBuf},
-    process::{Command, Stdio},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::RwLock;
 use ruma::ServerName;
 use tokio::sync::Mutex;
@@ -43,8 +42,8 @@ pub(crate) struct Node {
     pub(crate) part: Part,
     pub(crate) process: Mutex<Server>,
     pub(crate) log: PathBuf,
-    wade: PathBuf,
-    config: PathBuf,
+    pub(crate) config: PathBuf,
+    pub(crate) data_dir: PathBuf,
     room: String,
     http: Http,
     /// The first is the user through whose eyes the lab sees the room.
@@ -76,7 +75,7 @@ impl Node {
             program: template.wade.to_owned(),
             args: vec!["serve".into(), "--config".into(), config.clone().into()],
             env: Vec::new(),
-            data_dir,
+            data_dir: data_dir.clone(),
             log: log.clone(),
             address: Some(part.ip),
             limits: template.limits,
@@ -86,23 +85,13 @@ impl Node {
             part: part.clone(),
             process: Mutex::new(Server::new(machine, spec)?),
             log,
-            wade: template.wade.to_owned(),
             config,
+            data_dir,
             room: template.room.to_owned(),
             http: Http::new(part.client_address().into()),
             localparts,
             users: RwLock::default(),
         })
-    }
-
-    pub(crate) async fn import(&self, machine: &Machine, room: &Path) -> Result<()> {
-        let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut import = Command::new(&self.wade);
-        import.args(["import", "--config"]).args([&self.config, room]);
-        import.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let exit = machine.spawn(&mut import)?.wait().await?;
-        ensure!(exit.success(), "`wade import` ended with {exit}: see {}", self.log.display());
-        Ok(())
     }
 
     /// Starts the process, and waits until it serves clients.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
+use wade_lab_faults::Usage;
 
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -13,10 +14,11 @@ pub(crate) struct Progress {
     warnings: Mutex<Vec<String>>,
 }
 
-/// One step of a run. Dropping it prints how long it took.
+/// One step of a run. Dropping it prints how long it took, and what it cost this process.
 pub(crate) struct Task {
     bar: ProgressBar,
     logged: Mutex<Instant>,
+    cpu_before: Duration,
 }
 
 impl Progress {
@@ -35,7 +37,7 @@ impl Progress {
         bar.set_prefix(name.to_owned());
         bar.enable_steady_tick(Duration::from_millis(100));
         *self.current.lock() = Some(bar.clone());
-        Task { bar, logged: Mutex::new(Instant::now()) }
+        Task { bar, logged: Mutex::new(Instant::now()), cpu_before: Usage::own().cpu }
     }
 
     pub(crate) fn say(&self, line: &str) {
@@ -74,6 +76,12 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
-        eprintln!("{} ({:.1} s)", self.bar.prefix(), self.bar.elapsed().as_secs_f64());
+        let (name, took, used) = (self.bar.prefix(), self.bar.elapsed(), Usage::own());
+        eprintln!(
+            "{name} ({:.1} s; the lab took {:.1} s of CPU, and holds {} MiB)",
+            took.as_secs_f64(),
+            (used.cpu - self.cpu_before).as_secs_f64(),
+            used.rss_bytes >> 20,
+        );
     }
 }

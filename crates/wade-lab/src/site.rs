@@ -12,7 +12,7 @@ use wade_lab_check::history;
 use crate::{machines::Machines, plan::Block};
 
 /// Whoever listens here on `127.N.0.0` has block `N`.
-const CLAIM_PORT: u16 = 28447;
+const CLAIM_PORT: u16 = 12447;
 
 /// The folder for the servers' data. Dropping it removes it.
 pub(crate) struct DataFolder {

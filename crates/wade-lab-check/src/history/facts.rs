@@ -222,6 +222,8 @@ pub struct Usage {
     /// Federation traffic, where the links count it.
     pub sent_bytes: Option<u64>,
     pub received_bytes: Option<u64>,
+    /// The size of its data folder.
+    pub disk_bytes: Option<u64>,
 }
 
 /// What a resident sent to one storm's joiners, from their joins until they had full state.

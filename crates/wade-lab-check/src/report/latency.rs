@@ -6,8 +6,8 @@ use std::{collections::HashMap, time::Duration};
 use rayon::prelude::*;
 
 use crate::{
-    history::{FaultKind, Join, ServerKind, Time},
-    judge::{Arrival, Case, Made, Sightings},
+    history::{FaultKind, Sent, ServerKind, Time},
+    judge::{Case, Made, Sightings},
     oracle::Ix,
 };
 
@@ -51,30 +51,14 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
     Some(Journey { due: made.due, visible, stall })
 }
 
-/// For each scheduled send, how long its event ID took, if it came.
-pub(super) fn sends(case: &Case) -> Vec<Option<Duration>> {
+/// For each scheduled send that is `wanted`, how long its event ID took, if it came.
+pub(super) fn sends(case: &Case, wanted: impl Fn(&Sent) -> bool) -> Vec<Option<Duration>> {
     let mut sends = HashMap::new();
-    for send in case.history.sends.iter().filter(|send| send.due >= case.start) {
+    for send in case.history.sends.iter().filter(|send| send.due >= case.start && wanted(send)) {
         let took: &mut Option<Duration> = sends.entry((&send.user, send.due)).or_default();
         *took = took.or(send.outcome.is_ok().then(|| send.done.since(send.due)));
     }
     sends.into_values().collect()
-}
-
-/// When the last of the four conditions of "time to speak" came true. `None` if the run gave one of
-/// them no chance to.
-pub(super) fn spoke(case: &Case, sightings: &Sightings, arrival: &Arrival) -> Option<Time> {
-    let Join { server, via, witness, due, .. } = arrival.join;
-    let Some(returned) = arrival.returned else { return Some(case.end) };
-    let (send, witness) = (arrival.first_send?, witness.as_ref()?);
-    let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
-    let heard = own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due));
-    let from_afar = |made: &Made| made.origin != server && !via.iter().any(|it| it == made.origin);
-    let read = (case.messages())
-        .filter(|(_, made)| made.due >= *due && from_afar(made))
-        .map(|(ix, _)| sightings.first(server, ix).unwrap_or(case.end))
-        .min()?;
-    Some(returned.max(send.done).max(heard.unwrap_or(case.end)).max(read))
 }
 
 pub(super) fn failovers(case: &Case) -> impl Iterator<Item = Duration> {

@@ -2,9 +2,11 @@
 
 mod chart;
 mod cost;
+mod joins;
 mod latency;
 mod page;
 mod spread;
+mod table;
 mod timeline;
 mod units;
 
@@ -13,8 +15,17 @@ use std::{fmt, time::Duration};
 use serde::Serialize;
 
 pub(crate) use self::page::page;
-pub use self::{cost::Cost, spread::Spread};
-use self::{latency::Journey, spread::Samples};
+pub use self::{
+    cost::{Cost, Role},
+    joins::{Hospitality, JoinFigures},
+    spread::Spread,
+};
+use self::{
+    joins::Speech,
+    latency::Journey,
+    spread::Samples,
+    table::{COSTS, JOINS, Table},
+};
 use crate::{
     history::{ServerKind, Stage, Time},
     judge::{Arrival, Case, Findings, Fork, Judgement, Overturned, Promise, Service},
@@ -80,8 +91,10 @@ pub struct Report {
     pub peak_rss_mib: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
     pub resident_upload_mb: Option<f64>,
+    pub resident_sends: Option<Hospitality>,
     pub failover_s: Option<Spread>,
     pub oracle: Confirmation,
+    pub joins: Vec<JoinFigures>,
     pub servers: Vec<Cost>,
 }
 
@@ -89,6 +102,8 @@ pub struct Report {
 pub(crate) struct Measurements<'h> {
     /// Each with when its user had spoken.
     arrivals: Vec<(Arrival<'h>, Option<Time>)>,
+    joins: Vec<JoinFigures>,
+    hospitality: Option<Hospitality>,
     journeys: Vec<Journey>,
     speak: Samples,
     full_state: Samples,
@@ -104,12 +119,13 @@ pub(crate) struct Measurements<'h> {
 impl<'h> Measurements<'h> {
     pub(crate) fn take(case: &Case, judgement: &Judgement<'h>) -> Self {
         let sightings = &judgement.sightings;
-        let arrivals: Vec<_> = judgement
-            .arrivals
-            .iter()
-            .map(|&it| (it, latency::spoke(case, sightings, &it)))
-            .collect();
-        let (journeys, sends) = (latency::journeys(case, sightings), latency::sends(case));
+        let take_apart = |arrival| {
+            let speech = Speech::of(case, sightings, arrival);
+            ((*arrival, speech.spoke()), JoinFigures::new(case, arrival, speech))
+        };
+        let (arrivals, joins): (Vec<_>, _) = judgement.arrivals.iter().map(take_apart).unzip();
+        let (journeys, sends) =
+            (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
         Self {
             speak: arrivals.iter().filter_map(|(it, at)| Some((*at)?.since(it.join.due))).collect(),
@@ -121,7 +137,9 @@ impl<'h> Measurements<'h> {
             service: judgement.service,
             overturned: judgement.overturned,
             fork: judgement.fork,
+            hospitality: Hospitality::measure(case, &judgement.arrivals),
             arrivals,
+            joins,
             journeys,
         }
     }
@@ -178,8 +196,10 @@ impl Report {
                 .map(|it| it.bytes)
                 .max()
                 .map(|it| it as f64 / 1e6),
+            resident_sends: measured.hospitality,
             failover_s: measured.failover.spread(SECOND),
             oracle,
+            joins: measured.joins.clone(),
             servers,
         }
     }
@@ -207,6 +227,13 @@ impl Report {
         let fork = self.fork.map(|it| {
             ("Fork", count(it.depth), format!("deep, with {} conflicts", count(it.conflicts)))
         });
+        let hospitality =
+            self.resident_sends.map(|Hospitality { calm_ms, storm_ms, p99_ratio }| {
+                let [calm, storm] = [calm_ms, storm_ms]
+                    .map(|it| format!("{} ms of {}", units::number(it.p99), count(it.count)));
+                let note = format!("p99 {storm} during the joins, {calm} before");
+                ("Residents' sends", format!("{} times", units::number(p99_ratio)), note)
+            });
         let headlines = [
             spread("Time to speak", self.speak_ms, MILLISECOND),
             spread("Full state", self.full_state_s, SECOND),
@@ -225,6 +252,7 @@ impl Report {
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),
             figure("Peak uplink", self.peak_uplink_mbit, "Mbit/s", "worst server, over 10 s"),
             figure("Resident upload", self.resident_upload_mb, "MB", "by the busier resident"),
+            hospitality,
         ];
         headlines.into_iter().flatten().collect()
     }
@@ -266,7 +294,14 @@ impl fmt::Display for Report {
         for (name, value, note) in self.headlines() {
             writeln!(f, "{name:<19}{value:>12}  {note}")?;
         }
-        writeln!(f)?;
+        let mut joins = Table::new("Until full", &JOINS);
+        joins.add_group("Join", &JOINS, &Vec::from_iter(&self.joins));
+        let mut costs = Table::new("Whole run", &COSTS);
+        for role in [Role::Resident, Role::Founder, Role::Joiner] {
+            let servers: Vec<_> = self.servers.iter().filter(|cost| cost.role == role).collect();
+            costs.add_group(&format!("{role:?}"), &COSTS, &servers);
+        }
+        write!(f, "\n{joins}{costs}")?;
         for (&promise, tally) in &self.findings.promises {
             let verdict = self.verdict(promise);
             writeln!(f, "{promise:<9}{verdict:<8}{}", units::counts(&tally.judged))?;

@@ -3,8 +3,9 @@
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::{
-    Cost, Measurements, Outcome, Report,
+    Cost, JoinFigures, Measurements, Outcome, Report,
     chart::{histogram, ranking},
+    table::{COSTS, JOINS, Table},
     timeline::timeline,
     units,
 };
@@ -12,16 +13,6 @@ use crate::{
     history::ServerKind,
     judge::{Case, Promise, Tally},
 };
-
-/// A figure kept for each server: its name, its unit, and where to find it.
-type Column = (&'static str, &'static str, fn(&Cost) -> Option<f64>);
-
-const COLUMNS: [Column; 4] = [
-    ("CPU", "s", |cost| Some(cost.cpu_s)),
-    ("Peak memory", "MiB", |cost| Some(cost.peak_rss_mib)),
-    ("Sent", "MB", |cost| cost.sent_mb),
-    ("Received", "MB", |cost| cost.received_mb),
-];
 
 pub(crate) fn page(case: &Case, report: &Report, measured: &Measurements) -> String {
     let run = &case.history.run;
@@ -58,6 +49,7 @@ pub(crate) fn page(case: &Case, report: &Report, measured: &Measurements) -> Str
                 }
                 @if let Some(timeline) = timeline(case, measured) { h2 { "What happened" } (timeline) }
                 (latencies(measured))
+                (joins(&report.joins))
                 (costs(&report.servers))
                 (setting(case, report))
             }
@@ -149,28 +141,37 @@ fn latencies(measured: &Measurements) -> Markup {
     }
 }
 
+fn joins(joins: &[JoinFigures]) -> Markup {
+    let mut table = Table::new("Joiner", &JOINS);
+    joins.iter().for_each(|join| table.add(join.server.clone(), &JOINS, join));
+    html! {
+        @if !joins.is_empty() {
+            details.card open[joins.len() <= 10] {
+                summary { "Each join, from when it was due until it had full state" }
+                (table.markup())
+            }
+        }
+    }
+}
+
 fn costs(costs: &[Cost]) -> Markup {
     let mut busiest: Vec<&Cost> = costs.iter().collect();
     busiest.sort_by(|one, other| other.cpu_s.total_cmp(&one.cpu_s));
+    let mut table = Table::new("Server", &COSTS);
+    for cost in busiest {
+        table.add(format!("{:?} {}", cost.role, cost.server), &COSTS, cost);
+    }
     html! {
         @if !costs.is_empty() {
             h2 { "What it cost each server" }
             section.quarters {
-                @for (title, unit, figure) in COLUMNS {
-                    @if let Some(chart) = ranking(title, unit, costs, figure) { (chart) }
+                @for (title, unit, figure) in &COSTS[..4] {
+                    @if let Some(chart) = ranking(title, unit, costs, *figure) { (chart) }
                 }
             }
             details.card {
                 summary { "All " (units::count(costs.len() as u64)) " servers" }
-                table {
-                    tr { th { "Server" } @for (title, unit, _) in COLUMNS { th { (title) ", " (unit) } } }
-                    @for cost in busiest {
-                        tr {
-                            td { (cost.server) }
-                            @for (_, _, figure) in COLUMNS { td { (figure(cost).map_or("—".into(), units::number)) } }
-                        }
-                    }
-                }
+                (table.markup())
             }
         }
     }

@@ -81,6 +81,7 @@ fn costs_add_up_across_a_restart() {
             peak_rss_bytes: cpu_s << 20,
             sent_bytes: Some(sent_mb * 1_000_000),
             received_bytes: None,
+            disk_bytes: None,
         };
         story.more.push(usage.into());
     }
@@ -91,6 +92,22 @@ fn costs_add_up_across_a_restart() {
         (report.peak_rss_mib, report.peak_uplink_mbit.map(f64::round)),
         (Some(7.0), Some(40.0))
     );
+}
+
+#[test]
+fn each_join_is_taken_apart_and_a_joiner_is_charged_only_until_it_is_full() {
+    let mut story = Story::honest();
+    let server = story.joins[0].server.clone();
+    for s in 0..30 {
+        let (server, at, received_bytes) = (server.clone(), ms(s * 1000), Some(s * 1_000_000));
+        story.more.push(Usage { server, at, received_bytes, ..Usage::default() }.into());
+    }
+    let report = story.judge();
+    let join = &report.joins[0];
+    let parts = [join.returned_ms, join.sent_ms, join.read_ms, join.heard_ms];
+    assert_eq!(parts.into_iter().map(Option::unwrap).reduce(f64::max), Some(550.0));
+    assert_eq!((join.full_s, join.received_mb), (Some(6.0), Some(6.0)));
+    assert_eq!(report.servers[0].role, wade_lab_check::Role::Joiner);
 }
 
 #[test]

@@ -9,10 +9,10 @@ use wade_lab_room::{Fate, Room};
 
 use crate::scenario::Scenario;
 
-/// All three are below the ports that Linux hands out by itself.
-const CLIENT_PORT: u16 = 28008;
-const DIALLED_PORT: u16 = 28448;
-const LISTENING_PORT: u16 = 28449;
+/// All three are below the ports that Linux hands out by itself, even where it has been given more.
+const CLIENT_PORT: u16 = 12008;
+const DIALLED_PORT: u16 = 12448;
+const LISTENING_PORT: u16 = 12449;
 
 const HOSTS_PER_SUBNET: usize = 250;
 

@@ -9,7 +9,7 @@ mod joins;
 mod tests;
 mod traffic;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -26,7 +26,7 @@ use crate::scenario::Scenario;
 pub(crate) struct Plan {
     pub(crate) scenario: Scenario,
     pub(crate) cast: Cast,
-    pub(crate) room: Room,
+    pub(crate) room: Arc<Room>,
     pub(crate) joins: Vec<PlannedJoin>,
     pub(crate) faults: Vec<PlannedFault>,
 }
@@ -42,7 +42,7 @@ enum Dice {
 impl Plan {
     /// Generates the room, which blocks for seconds at full size.
     pub(crate) fn draw(scenario: Scenario, mut cast: Cast) -> Result<Self> {
-        let room = Room::generate(room_spec(&scenario, &cast))?;
+        let room = Arc::new(Room::generate(room_spec(&scenario, &cast))?);
         cast.bury(&room);
         let joins = joins::draw(&scenario, &cast, &mut Dice::Joins.roll(&scenario));
         let faults = faults::draw(&scenario, &cast, &mut Dice::Faults.roll(&scenario))?;

@@ -45,11 +45,7 @@ pub(super) fn record_cast(lab: &Lab, machines: &Machines) {
 }
 
 /// Fails if the lab itself spoiled the run.
-pub(super) async fn record_run(
-    lab: &Lab,
-    machines: &mut Machines,
-    percent_busy: u64,
-) -> Result<()> {
+pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: String) -> Result<()> {
     lab.network.check()?;
     let tally = lab.stand_ins.tally();
     let faulty = tally.invalid + tally.rejected + tally.unauthenticated + tally.bounced;
@@ -60,17 +56,8 @@ pub(super) async fn record_run(
             tally.invalid, tally.rejected, tally.unauthenticated, tally.bounced, tally.dropped,
         ));
     }
-    let links = lab.network.usage();
-    let busy = format!(
-        "Machine {} was {percent_busy}% busy under load. Modelling its links took {:.0?} of CPU \
-         and {} MiB, and {} connections came from no server's address and went unmodelled.",
-        lab.machine,
-        links.cpu,
-        links.peak_rss_bytes >> 20,
-        lab.network.unknown_callers(),
-    );
-    lab.progress.say(&busy);
-    let remarks = machines.exchange([vec![busy], lab.progress.warnings()].concat()).await?;
+    lab.progress.say(&overhead);
+    let remarks = machines.exchange([vec![overhead], lab.progress.warnings()].concat()).await?;
     if !lab.leads() {
         return Ok(());
     }

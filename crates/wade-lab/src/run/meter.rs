@@ -4,11 +4,11 @@ use std::{
     collections::{BTreeMap, HashSet},
     fs,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use wade_lab_check::history::{Upload, Usage};
-use wade_lab_faults::{HostId, Status};
+use wade_lab_faults::{HostId, Status, folder_bytes};
 
 use super::{
     Lab,
@@ -34,6 +34,7 @@ pub(super) async fn sample(lab: Arc<Lab>) {
                 peak_rss_bytes: used.peak_rss_bytes,
                 sent_bytes: Some(traffic.sent_bytes),
                 received_bytes: Some(traffic.received_bytes),
+                disk_bytes: Some(folder_bytes(&node.data_dir)),
             });
             let death = match process.status() {
                 Ok(Status::Crashed(exit)) => format!("crashed with {exit}"),
@@ -81,15 +82,47 @@ fn sent_by_residents(lab: &Lab) -> Vec<(HostId, u64)> {
     residents.map(|part| (part.id, lab.network.traffic(part.id).sent_bytes)).collect()
 }
 
+/// What the lab itself cost a machine, and how busy that was, since this was made.
+pub(super) struct Overhead {
+    began: Instant,
+    ticks: Ticks,
+    own: Duration,
+    links: Duration,
+}
+
+impl Overhead {
+    pub(super) fn begin(lab: &Lab) -> Self {
+        let (own, links) = (wade_lab_faults::Usage::own().cpu, lab.network.usage().cpu);
+        Self { began: Instant::now(), ticks: Ticks::read(), own, links }
+    }
+
+    pub(super) fn end(self, lab: &Lab) -> String {
+        let (own, links) = (wade_lab_faults::Usage::own(), lab.network.usage());
+        let cores = |cpu: Duration| cpu.div_duration_f64(self.began.elapsed());
+        format!(
+            "Machine {} was {}% busy under load. Stand-ins and clients took {:.2} cores and {} MiB, \
+             and the links {:.2} cores and {} MiB. {} connections came from no server's address and \
+             went unmodelled.",
+            lab.machine,
+            Ticks::read().percent_busy_since(self.ticks),
+            cores(own.cpu - self.own),
+            own.peak_rss_bytes >> 20,
+            cores(links.cpu - self.links),
+            links.peak_rss_bytes >> 20,
+            lab.network.unknown_callers(),
+        )
+    }
+}
+
 /// The whole machine's processor time so far, whoever used it.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Ticks {
+struct Ticks {
     idle: u64,
     all: u64,
 }
 
 impl Ticks {
-    pub(super) fn read() -> Self {
+    fn read() -> Self {
         let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
         // The fourth and fifth are idle and waiting for I/O. Those after the eighth repeat others.
         let fields = stat.split_whitespace().skip(1).take(8);
@@ -97,7 +130,7 @@ impl Ticks {
         Self { idle: ticks.iter().skip(3).take(2).sum(), all: ticks.iter().sum() }
     }
 
-    pub(super) fn percent_busy_since(self, earlier: Self) -> u64 {
+    fn percent_busy_since(self, earlier: Self) -> u64 {
         let idle = 100 * self.idle.saturating_sub(earlier.idle);
         100u64.saturating_sub(idle / (self.all - earlier.all).max(1))
     }

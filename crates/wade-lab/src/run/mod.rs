@@ -58,9 +58,9 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     background.spawn(meter::sample(lab.clone()));
 
     let side_room = SideRoom::open(lab, machines).await?.play(lab);
-    let ticks = meter::Ticks::read();
+    let overhead = meter::Overhead::begin(lab);
     let senders = stages::load(lab, machines).await?;
-    let busy = meter::Ticks::read().percent_busy_since(ticks);
+    let overhead = overhead.end(lab);
     let unseen = stages::settle(lab, machines, senders).await?;
 
     drop(side_room);
@@ -70,7 +70,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     audit::audit(lab, machines, &unseen).await?;
     background.shutdown().await;
 
-    facts::record_run(lab, machines, busy).await?;
+    facts::record_run(lab, machines, overhead).await?;
     lab.enter(Stage::End);
     Ok(lab.recorder.finish()?)
 }

@@ -15,10 +15,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::{runtime::Handle, time::timeout};
 use wade_lab_check::history::{self, Recorder};
 use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network, Unsynced};
-use wade_lab_room::{Authority, Form, Layout, StandIns};
+use wade_lab_room::{Authority, Form, Layout, Room, StandIns};
 
 use super::{
     Lab,
@@ -30,6 +30,7 @@ use super::{
 use crate::{
     aside,
     budget::Budget,
+    import::Importer,
     machines::{Machines, Roster},
     node::{Node, Template},
     plan::{Block, Cast, Part, Plan, Role, accounts},
@@ -37,7 +38,7 @@ use crate::{
     scenario::{Kind, Scenario},
 };
 
-/// The room as the founders import it, which the checker reads too.
+/// The room's short form, for the checker.
 pub(super) const ROOM_FILE: &str = "room.jsonl";
 const JOINING_USER: &str = "newcomer";
 /// A process may have 20,000. The rest are for logs, pipes and the like.
@@ -48,6 +49,7 @@ const FILES_PER_NODE: usize = 8;
 /// What a run is given besides its scenario.
 pub(crate) struct Setup {
     pub(crate) wade: PathBuf,
+    pub(crate) importer: Importer,
     /// For the history, the reports and the logs.
     pub(crate) out: PathBuf,
     /// For what is removed afterwards.
@@ -73,19 +75,23 @@ pub(crate) async fn set_up(
     let (_, authority) = offers.swap_remove(0);
 
     let task = progress.task("Generating the room", None);
-    let (short, whole) = (setup.out.join(ROOM_FILE), setup.data.join("history.jsonl"));
-    let files = (short.clone(), whole.clone());
-    let plan = aside(move || generate(scenario, cast, here, &files.0, &files.1)).await??;
+    let plan = aside(move || Plan::draw(scenario, cast)).await??;
     drop(task);
 
     let machine = Machine::new(&setup.data)?;
     let nodes = create_nodes(&plan, setup, &machine, &authority)?;
     let founders: Vec<_> = nodes.values().filter(|node| node.part.role != Role::Joiner).collect();
-    for_each(&progress, "Importing it", founders, async |node| {
-        let has_history = node.part.role == Role::Resident && whole.exists();
-        node.import(&machine, if has_history { &whole } else { &short }).await
-    })
-    .await?;
+    let imports = for_each(&progress, "Importing it", founders, async |node| {
+        let has_history = plan.scenario.room.history_messages.is_some();
+        let form =
+            if has_history && node.part.role == Role::Resident { Form::Whole } else { Form::Short };
+        let (importer, room) = (setup.importer.clone(), plan.room.clone());
+        let (node, machine, runtime) = (node.clone(), machine.clone(), Handle::current());
+        aside(move || importer.load(&room, form, &node, &machine, &runtime)).await?
+    });
+    let (room, path) = (plan.room.clone(), setup.out.join(ROOM_FILE));
+    let copy = async { aside(move || if here == 0 { write(&room, &path) } else { Ok(()) }).await? };
+    tokio::try_join!(imports, copy)?;
 
     let rules = plan.room.spec().version.rules().context("unknown room version")?;
     let ledger = Arc::new(Ledger::new(&plan.cast, rules));
@@ -128,20 +134,11 @@ fn version_of(wade: &Path) -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }
 
-fn generate(
-    scenario: Scenario,
-    cast: Cast,
-    here: usize,
-    short: &Path,
-    whole: &Path,
-) -> Result<Plan> {
-    let plan = Plan::draw(scenario, cast)?;
-    plan.room.write(Form::Short, File::create(short)?)?;
-    let has_resident = plan.cast.real_on(here).any(|part| part.role == Role::Resident);
-    if has_resident && plan.scenario.room.history_messages.is_some() {
-        plan.room.write(Form::Whole, File::create(whole)?)?;
-    }
-    Ok(plan)
+/// Synced now, since writing it back later would hold up the servers' own syncs.
+fn write(room: &Room, path: &Path) -> Result<()> {
+    let file = File::create(path)?;
+    room.write(Form::Short, &file)?;
+    Ok(file.sync_all()?)
 }
 
 fn create_nodes(
@@ -182,7 +179,7 @@ async fn for_each(
     progress: &Progress,
     name: &str,
     nodes: Vec<&Arc<Node>>,
-    work: impl AsyncFn(&Node) -> Result<()>,
+    work: impl AsyncFn(&Arc<Node>) -> Result<()>,
 ) -> Result<()> {
     let task = progress.task(name, Some(nodes.len()));
     let cores = thread::available_parallelism().map_or(1, usize::from);

@@ -1,0 +1,114 @@
+//! Each join taken apart, and what the joins did to their residents' own users.
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::{
+    MILLISECOND, SECOND,
+    cost::{self, Role},
+    latency,
+    spread::{Samples, Spread},
+};
+use crate::{
+    history::{Join, Sent, Time},
+    judge::{Arrival, Case, Made, Sightings},
+};
+
+/// When each of the four conditions of "time to speak" came true: at the end of the run if it never
+/// did, and `None` if the run gave it no chance to.
+#[derive(Clone, Copy)]
+pub(super) struct Speech([Option<Time>; 4]);
+
+impl Speech {
+    pub(super) fn of(case: &Case, sightings: &Sightings, arrival: &Arrival) -> Self {
+        let Join { server, via, witness, due, .. } = arrival.join;
+        let Some(returned) = arrival.returned else { return Self([Some(case.end); 4]) };
+        let heard = arrival.first_send.zip(witness.as_ref()).map(|(send, witness)| {
+            let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
+            own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due))
+                .unwrap_or(case.end)
+        });
+        let from_afar =
+            |made: &Made| made.origin != server && !via.iter().any(|it| it == made.origin);
+        let read = (case.messages())
+            .filter(|(_, made)| made.due >= *due && from_afar(made))
+            .map(|(ix, _)| sightings.first(server, ix).unwrap_or(case.end))
+            .min();
+        Self([Some(returned), arrival.first_send.map(|send| send.done), read, heard])
+    }
+
+    /// When the last of them did.
+    pub(super) fn spoke(self) -> Option<Time> {
+        self.0.into_iter().try_fold(Time(0), |last, at| Some(last.max(at?)))
+    }
+}
+
+/// One join. Times count from when it was due, and costs from then until it had full state.
+#[derive(Clone, Debug, Serialize)]
+pub struct JoinFigures {
+    pub server: String,
+    pub due_s: f64,
+    pub returned_ms: Option<f64>,
+    /// Until its user's first message had an ID.
+    pub sent_ms: Option<f64>,
+    /// Until it showed a new message from a non-resident.
+    pub read_ms: Option<f64>,
+    /// Until its witness had its user's message.
+    pub heard_ms: Option<f64>,
+    pub full_s: Option<f64>,
+    pub cpu_s: Option<f64>,
+    pub received_mb: Option<f64>,
+    pub peak_rss_mib: Option<f64>,
+    pub disk_mb: Option<f64>,
+}
+
+impl JoinFigures {
+    pub(super) fn new(case: &Case, arrival: &Arrival, speech: Speech) -> Self {
+        let Join { server, due, .. } = arrival.join;
+        let took = |at: Option<Time>, unit: Duration| Some(at?.since(*due).div_duration_f64(unit));
+        let [returned_ms, sent_ms, read_ms, heard_ms] = speech.0.map(|at| took(at, MILLISECOND));
+        let samples: Vec<_> = case.history.usage.iter().filter(|it| it.server == *server).collect();
+        let cost = cost::cost(case, &samples, *due..arrival.full.unwrap_or(case.end));
+        let cost = cost.as_ref();
+        Self {
+            server: server.clone(),
+            due_s: due.since(case.start).as_secs_f64(),
+            returned_ms,
+            sent_ms,
+            read_ms,
+            heard_ms,
+            full_s: took(arrival.full, SECOND),
+            cpu_s: cost.map(|it| it.cpu_s),
+            received_mb: cost.and_then(|it| it.received_mb),
+            peak_rss_mib: cost.map(|it| it.peak_rss_mib),
+            disk_mb: cost.and_then(|it| it.disk_mb),
+        }
+    }
+}
+
+/// How long the residents' own users waited for event IDs: before the first join, and from then until
+/// the last joiner had full state.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Hospitality {
+    pub calm_ms: Spread,
+    pub storm_ms: Spread,
+    pub p99_ratio: f64,
+}
+
+impl Hospitality {
+    pub(super) fn measure(case: &Case, arrivals: &[Arrival]) -> Option<Self> {
+        let first = arrivals.iter().map(|it| it.join.due).min()?;
+        let last = arrivals.iter().map(|it| it.full.unwrap_or(case.end)).max()?;
+        let [calm_ms, storm_ms] = [case.start..first, first..last].map(|span| {
+            let wanted = |send: &Sent| {
+                span.contains(&send.due) && Role::of(&send.server, case) == Role::Resident
+            };
+            let never = case.end.since(span.start);
+            let sends = latency::sends(case, wanted).into_iter().map(|took| took.unwrap_or(never));
+            Samples::from_iter(sends).spread(MILLISECOND)
+        });
+        let (calm_ms, storm_ms) = calm_ms.zip(storm_ms)?;
+        Some(Self { calm_ms, storm_ms, p99_ratio: storm_ms.p99 / calm_ms.p99 })
+    }
+}
