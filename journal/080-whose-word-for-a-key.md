@@ -43,4 +43,4 @@ In the full-size room with 720 servers that accept connections and never answer,
 **The price** is time. A lying witness can dispute a true key that only one other knows, and a key
 that no witness has stays unavailable although some member may hold it. Wade as a witness passes on
 only what it had from owners, so a room whose witnesses all arrived after a server died needs a notary.
-And events that a false key has verified are not checked again when its owner turns up.
+For events that a false key has verified, see [120](120-an-owner-needs-a-witness-to-unsay-an-event.md).

@@ -69,6 +69,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 082 [No signed event proves that another is absent](082-a-witness-can-add-but-not-remove.md)
 - 083 [Digests are announced in the key document](083-digests-are-announced-with-the-keys.md)
 - 084 [Ask a second server before the room turns full, not only after](084-a-second-opinion-before-the-first-use.md)
+- 120 [An owner needs a witness to unsay an event](120-an-owner-needs-a-witness-to-unsay-an-event.md)
 
 ## Other judges
 

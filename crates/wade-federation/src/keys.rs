@@ -7,6 +7,7 @@
 //! A missing key is never a verdict, and neither is a signature that fails under a key which we
 //! know only second-hand.
 
+mod disputes;
 mod document;
 mod fetch;
 mod held;
@@ -27,7 +28,10 @@ use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, Ver
 use wade_net::Transport;
 use wade_store::Store;
 
-pub(crate) use self::serve::{own_keys, query_many, query_one};
+pub(crate) use self::{
+    disputes::Dispute,
+    serve::{own_keys, query_many, query_one},
+};
 use self::{held::Provenance, owners::Owners, ring::Ring};
 use crate::{
     Dialect,

@@ -6,6 +6,7 @@
 
 mod about;
 mod api;
+mod audit;
 mod bulk;
 mod checks;
 mod delivery;
@@ -87,6 +88,7 @@ impl Federation {
             Retrieval::new(transport.clone(), keys.clone(), examiner.clone(), spool_folder);
         let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
         tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone()));
+        tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);

@@ -4,6 +4,7 @@ mod heads;
 mod ids;
 mod outliers;
 mod question;
+mod sighting;
 mod state;
 
 use std::path::Path;
@@ -15,6 +16,7 @@ use wade_rooms::Room;
 pub(crate) use self::{
     heads::MAX_HEADS,
     question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
+    sighting::Sighting,
 };
 use crate::{KeyRing, bulk::Bulk, examine::Examiner, turns::Turns};
 

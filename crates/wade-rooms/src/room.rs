@@ -10,7 +10,7 @@ use wade_graph::{
 use wade_store::rooms::ClientTransaction;
 
 use crate::{
-    Arrival, Backfilled, Error, Lacking, Members, Result, StateIds, Status, View,
+    Arrival, Authenticity, Backfilled, Error, Lacking, Members, Result, StateIds, Status, View,
     archive::Archive,
     doubt::Confidence,
     engine::Engine,
@@ -278,6 +278,11 @@ impl Room {
                 return Ok(Ok(Comparison { differing, corrected }));
             }
         }
+    }
+
+    /// Takes a finding on a held event whose key was contradicted. A later one may overturn it.
+    pub async fn authenticate(&self, event: EventIndex, finding: Authenticity) -> Result<()> {
+        self.writer.call(move |engine| engine.authenticate(event, finding)).await
     }
 
     /// Lets the room turn full without an edge whose state nobody will tell. The edge and its

@@ -40,6 +40,8 @@ pub struct Status {
     pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
+    /// How many held events have proved to be forged.
+    pub forgeries: usize,
     /// How many events wait for others.
     pub pending: usize,
     /// `Some` exactly while the state is partial.
@@ -48,7 +50,7 @@ pub struct Status {
     /// verdicts, and while a deep fork is being resolved.
     pub is_steady: bool,
 
-    pub(crate) us: OwnedServerName,
+    pub us: OwnedServerName,
     /// A full state that is likely to be close to whatever a peer tells us next.
     pub(crate) reference_state: State,
     /// The current state without anything provisional that a third server could have forged.

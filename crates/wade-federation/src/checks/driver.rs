@@ -12,7 +12,7 @@ use tokio::{
     sync::{Notify, mpsc},
     time,
 };
-use wade_rooms::{Display, LogIndex, Result, Room, View};
+use wade_rooms::{Display, LogIndex, Result, Room, Unchecked, View};
 
 use super::{
     MAX_DISPUTES,
@@ -47,6 +47,7 @@ pub(super) struct Driver {
     room: Room,
     retrieval: Retrieval,
     machine: Machine,
+    forgeries: usize,
     news: Arc<Notify>,
     disputes: mpsc::Receiver<OwnedServerName>,
 }
@@ -55,7 +56,8 @@ impl Driver {
     pub(super) fn spawn(us: OwnedServerName, room: Room, retrieval: Retrieval) -> Handle {
         let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
         let handle = Handle { news: news.clone(), disputes: sender };
-        let mut driver = Self { us, room, retrieval, machine: Machine::default(), news, disputes };
+        let (machine, forgeries) = Default::default();
+        let mut driver = Self { us, room, retrieval, machine, forgeries, news, disputes };
         tokio::spawn(async move {
             loop {
                 if let Err(error) = driver.step().await {
@@ -74,6 +76,10 @@ impl Driver {
             return Ok(());
         }
         let candidates = self.candidates().await?;
+        if std::mem::replace(&mut self.forgeries, status.forgeries) != status.forgeries {
+            // A forgery may have beaten what the witnesses showed us, so all are heard again.
+            self.machine.observe(Instant::now(), &Unchecked::default());
+        }
         self.machine.observe(Instant::now(), &status.unchecked);
         while let Ok(server) = self.disputes.try_recv() {
             let known = candidates.iter().find(|known| known.server == server).cloned();

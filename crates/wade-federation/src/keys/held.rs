@@ -72,6 +72,9 @@ pub(super) struct HeldKeys {
     /// all of its witnesses, and invite one of our users.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     hearsay: BTreeMap<OwnedRoomId, Vec<(Provenance, Key)>>,
+    /// The rooms in which hearsay has been contradicted and not yet audited, and how often.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) disputed: BTreeMap<OwnedRoomId, u32>,
     /// The owner's last document for each set of keys that it has used, the newest first.
     documents: Vec<(Vec<String>, Arc<RawValue>)>,
     /// Those that the newest of them lists.
@@ -126,15 +129,31 @@ impl HeldKeys {
         self.documents.truncate(MAX_DOCUMENTS);
         self.extensions = document.extensions;
 
+        let is_listed = |heard: &Key| document.keys.iter().any(|own| own.id == heard.id);
+        self.dispute(|provenance, heard| !withstands_owner(provenance) && !is_listed(heard));
+        document.keys.into_iter().for_each(|key| self.learn(Provenance::Owner, key));
         self.hearsay.retain(|_, entries| {
             entries.retain(|(provenance, _)| withstands_owner(*provenance));
             !entries.is_empty()
         });
-        document.keys.into_iter().for_each(|key| self.learn(Provenance::Owner, key));
+    }
+
+    /// Drops the hearsay that `is_false`, and notes the rooms in which it may have verified events.
+    fn dispute(&mut self, is_false: impl Fn(Provenance, &Key) -> bool) {
+        for (room, entries) in &mut self.hearsay {
+            if entries.extract_if(.., |(provenance, key)| is_false(*provenance, key)).count() > 0 {
+                *self.disputed.entry(room.clone()).or_default() += 1;
+            }
+        }
+    }
+
+    pub(super) fn is_only_hearsay(&self) -> bool {
+        self.entries.is_empty() && !self.hearsay.is_empty()
     }
 
     /// Takes the word of the owner or of a notary.
     pub(super) fn learn(&mut self, provenance: Provenance, mut key: Key) {
+        self.dispute(|_, heard| heard.id == key.id && heard.key != key.key);
         let same = |(p, held): &mut (Provenance, Key)| held.id == key.id && *p == provenance;
         let replaced = self.entries.extract_if(.., same).last();
         if let Some((Provenance::Notary, held)) = replaced.filter(|(_, held)| held.key == key.key) {
@@ -159,6 +178,8 @@ impl HeldKeys {
             } else if provenance <= *held_provenance {
                 // Otherwise whoever spoke last could replace a dead server's key.
                 return;
+            } else {
+                *self.disputed.entry(room.to_owned()).or_default() += 1;
             }
             entries.remove(position);
         }

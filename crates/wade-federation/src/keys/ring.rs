@@ -8,6 +8,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use ruma::{OwnedServerName, ServerName};
+use tokio::sync::Notify;
 use wade_store::{Batch, Error, Result, Store};
 
 use super::held::HeldKeys;
@@ -15,6 +16,7 @@ use super::held::HeldKeys;
 pub(super) struct Ring {
     servers: RwLock<HashMap<OwnedServerName, HeldKeys>>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
+    pub(super) contradicted: Notify,
     /// Locked while saving, so that an older copy never overwrites a newer one.
     store: tokio::sync::Mutex<Store>,
 }
@@ -28,7 +30,8 @@ impl Ring {
             store.server_keys()?.into_iter().map(parse).collect()
         };
         let servers = store.read(load).await?.into();
-        Ok(Arc::new(Self { servers, unsaved: Mutex::default(), store: store.into() }))
+        let (unsaved, contradicted) = Default::default();
+        Ok(Arc::new(Self { servers, unsaved, contradicted, store: store.into() }))
     }
 
     pub(super) fn read<T>(
@@ -39,13 +42,26 @@ impl Ring {
         self.servers.read().get(server).and_then(read)
     }
 
+    pub(super) fn gather<I: IntoIterator>(
+        &self,
+        pick: impl Fn(&ServerName, &HeldKeys) -> I,
+    ) -> Vec<I::Item> {
+        self.servers.read().iter().flat_map(|(server, held)| pick(server, held)).collect()
+    }
+
     /// The change counts at once. It is saved soon after, and a crash between costs only a fetch.
     pub(super) fn update(
         self: &Arc<Self>,
         server: &ServerName,
         change: impl FnOnce(&mut HeldKeys),
     ) {
-        change(self.servers.write().entry(server.to_owned()).or_default());
+        let mut servers = self.servers.write();
+        let held = servers.entry(server.to_owned()).or_default();
+        change(held);
+        if !held.disputed.is_empty() {
+            self.contradicted.notify_one();
+        }
+        drop(servers);
         let mut unsaved = self.unsaved.lock();
         if unsaved.is_empty() {
             let ring = self.clone();

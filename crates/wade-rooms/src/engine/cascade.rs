@@ -49,7 +49,8 @@ impl Engine {
 
     /// Repeats check 4, and says whether that changed if the event is rejected.
     pub(super) fn reassess(&mut self, event: &Event) -> Result<bool> {
-        let unsound = self.check_cited(event, &event.auth)?.is_err();
+        let unsound =
+            self.forgeries.contains(&event.index) || self.check_cited(event, &event.auth)?.is_err();
         let before = self.ledger.standing(event.index)?;
         if before.unsound != unsound {
             self.ledger.amend(event.index, |standing| standing.unsound = unsound)?;

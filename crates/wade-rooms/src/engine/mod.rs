@@ -6,6 +6,7 @@
 mod announce;
 mod cascade;
 mod current;
+mod forgery;
 mod heads;
 mod history;
 mod hold;
@@ -24,7 +25,10 @@ mod review;
 mod speakers;
 mod witness;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use ruma::{OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -46,18 +50,19 @@ use self::{
     review::Review,
     speakers::Speakers,
 };
+pub use self::{
+    forgery::Authenticity,
+    history::{Backfilled, Gap},
+    horizon::Horizon,
+    intake::Arrival,
+    join::Members,
+};
 pub(crate) use self::{
     history::gap_note,
     loader::Loader,
     local::create_event,
     merge::Merge,
     witness::{ANCHORS_NOTE, Anchors},
-};
-pub use self::{
-    history::{Backfilled, Gap},
-    horizon::Horizon,
-    intake::Arrival,
-    join::Members,
 };
 use crate::{Audience, Result, Resync, Status, Unchecked, archive::Archive};
 
@@ -73,6 +78,7 @@ pub(crate) struct Engine {
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
     unchecked: Note<Unchecked>,
+    forgeries: Note<BTreeSet<EventIndex>>,
     via: Note<Arc<[OwnedServerName]>>,
     gaps: HashMap<u32, Note<Gap>>,
     audience: Audience,
@@ -134,6 +140,7 @@ impl Engine {
             behind: Note::load(&archive, "behind")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
+            forgeries: Note::load(&archive, "forgeries")?,
             via: Note::load(&archive, "via")?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
@@ -197,6 +204,7 @@ impl Engine {
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);
+        self.forgeries.save(archive, batch);
         self.via.save(archive, batch);
         self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
         self.pending.save(archive.number, batch);
@@ -224,6 +232,7 @@ impl Engine {
             wants: self.pending.wants.clone(),
             edges: self.pending.edges.clone(),
             unchecked: self.unchecked.clone(),
+            forgeries: self.forgeries.len(),
             pending: self.pending.len(),
             resync: self.resync.clone(),
             is_steady: self.progress.review_start.is_none() && !self.progress.is_interim,

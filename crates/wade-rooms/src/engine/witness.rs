@@ -18,6 +18,7 @@ impl Engine {
     pub(crate) fn tell(&mut self, id: &EventId, state: State, teller: &ServerName) -> Result<()> {
         let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
         self.check_create(state)?;
+        let state = self.without_forgeries(state)?;
         let standing = self.ledger.standing(index)?;
         // What we have worked out ourselves, or been told before, changes only by `retell`.
         if standing.told.is_none() && standing.settled.is_none() {
@@ -53,6 +54,7 @@ impl Engine {
             return Ok(false);
         }
         self.check_create(new)?;
+        let new = self.without_forgeries(new)?;
         self.ledger.amend(anchor, |standing| standing.told = Some(new))?;
         if standing.settled.is_some() {
             self.progress.is_retold = true;

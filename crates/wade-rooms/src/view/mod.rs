@@ -5,6 +5,7 @@ mod chains;
 mod heads;
 mod moderators;
 mod redaction;
+mod signers;
 mod told;
 mod visibility;
 

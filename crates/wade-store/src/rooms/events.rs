@@ -1,5 +1,6 @@
 //! Events and state nodes: the parts of a room that never change.
 
+use ruma::ServerName;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, Pdu, Slot};
 
@@ -137,6 +138,21 @@ impl Store {
         let sql =
             "SELECT citer FROM auth_edges WHERE key = ?1 AND citer > ?2 ORDER BY citer LIMIT 32";
         self.values(sql, params![room.key(cited.0), after])
+    }
+
+    /// The next few events, starting at `from`, that may bear `server`'s signature. It reads the
+    /// whole room, since an index would cost every event something for a very rare question.
+    pub fn signed_by(
+        &self,
+        room: RoomNumber,
+        server: &ServerName,
+        from: EventIndex,
+    ) -> Result<Vec<EventIndex>> {
+        let sql = "SELECT key FROM events WHERE key >= ?1 AND key < ?2 AND json LIKE ?3
+                   ORDER BY key LIMIT 256";
+        let pattern = format!("%\"{server}\":{{%");
+        let keys = self.values(sql, params![room.key(from.0), room.keys().end, pattern])?;
+        Ok(keys.into_iter().map(index_of).collect())
     }
 
     /// The redactions that name `target`, valid or not.

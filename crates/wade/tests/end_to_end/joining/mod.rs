@@ -3,6 +3,7 @@
 mod crashes;
 mod doors;
 mod edges;
+mod false_keys;
 mod history;
 mod keys;
 mod lies;
