@@ -36,3 +36,5 @@ its messages stopped reaching us for good. An origin in `via` is now asked after
 
 **What a liar can cost us** as a witness: four long answers that prove nothing, or one for each of 64 anchors
 if it agrees at every one after differing at the confluence; and 15 minutes at most.
+
+[121](121-every-witness-is-heard.md) has since widened who is heard.

@@ -30,3 +30,5 @@ The story of it found two ways round, both open to the liar:
 What remains: a lie is still shown as complete, until the checks correct it, if the only honest witnesses are
 plain servers, mere senders, slow, more than half a second behind, or servers whose keys we have not yet had
 reason to fetch; or if two of the moderators' servers are the liar's accomplices.
+
+[121](121-every-witness-is-heard.md) has since widened who is heard.

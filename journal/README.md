@@ -70,6 +70,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 083 [Digests are announced in the key document](083-digests-are-announced-with-the-keys.md)
 - 084 [Ask a second server before the room turns full, not only after](084-a-second-opinion-before-the-first-use.md)
 - 120 [An owner needs a witness to unsay an event](120-an-owner-needs-a-witness-to-unsay-an-event.md)
+- 121 [Every witness is heard, not a panel of three](121-every-witness-is-heard.md)
+- 122 [Ways out of a state that never verifies](122-ways-out-of-a-state-that-never-verifies.md)
 
 ## Other judges
 

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future;
 use http::StatusCode;
 use ruma::{EventId, OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
@@ -22,8 +23,9 @@ use crate::{
     witnesses::Witnesses,
 };
 
-/// Beside every server that our user named, on which the resident has no influence.
-const MODERATORS_HEARD: usize = 2;
+/// Every witness is heard, since any may be the honest one. If we were lied to, each of these
+/// answers is a whole list.
+const AT_ONCE: usize = 6;
 /// The newest events may still be on their way to a witness.
 const CATCHING_UP: Duration = Duration::from_millis(500);
 const FIRST_BYTE: Duration = Duration::from_secs(3);
@@ -51,32 +53,55 @@ impl SecondOpinions {
         mut state: FullState,
         teller: &ServerName,
     ) -> Result<FullState> {
-        let (witnesses, mut heard) = (Witnesses::of(&self.room).await?, 0);
-        for witness in witnesses.with_digests(&self.retrieval.keys, teller) {
-            let left = ALLOWANCE.saturating_sub(self.charge(witness, Duration::ZERO));
-            let is_chosen = witnesses.has_chosen(witness);
-            if !is_chosen && heard == MODERATORS_HEARD || left.is_zero() {
-                continue;
-            }
-            let (source, began) =
-                (self.retrieval.source(&self.room, witness.clone()), Instant::now());
-            let opinion = time::timeout(left, opinion(&source, event, state)).await;
-            let cost = match opinion {
-                Ok(Ok(Opinion::Given(improved))) => {
-                    (state, heard) = (improved, heard + usize::from(!is_chosen));
-                    began.elapsed()
-                }
-                Ok(Ok(Opinion::DoesNotKnow)) => began.elapsed(),
-                Ok(Err(ours @ Failure::Room(_))) => return Err(ours),
-                Ok(Ok(Opinion::Fruitless) | Err(_)) | Err(_) => {
-                    let room = self.room.id();
-                    tracing::info!(%room, %witness, "the resync goes on without this witness");
-                    ALLOWANCE
-                }
+        let witnesses = Witnesses::of(&self.room).await?;
+        let mut witnesses = witnesses.with_digests(&self.retrieval.keys, teller);
+        witnesses.retain(|witness| self.charge(witness, Duration::ZERO) < ALLOWANCE);
+        for some in witnesses.chunks(AT_ONCE) {
+            let (shown, source) =
+                (state, |w: &ServerName| self.retrieval.source(&self.room, w.into()));
+            let ask = async |witness: &ServerName| {
+                self.within_allowance(witness, opinion(&source(witness), event, shown)).await
             };
-            self.charge(witness, cost);
+            let opinions = future::join_all(some.iter().map(|witness| ask(witness))).await;
+            let mut lengthy = Vec::<&OwnedServerName>::new();
+            for (&witness, theirs) in some.iter().zip(opinions) {
+                let Some(theirs) = theirs?.flatten() else { continue };
+                lengthy.extend(matches!(*theirs, StateIds::Whole(_)).then_some(witness));
+                let source = source(witness);
+                let improved = source.improve_state(event, state, theirs, FIRST_BYTE);
+                state = self.within_allowance(witness, improved).await?.unwrap_or(state);
+            }
+            if state == shown {
+                lengthy.into_iter().for_each(|witness| self.pass_over(witness));
+            }
         }
         Ok(state)
+    }
+
+    /// `None` if the witness fails, or uses up its time.
+    async fn within_allowance<T>(
+        &self,
+        witness: &ServerName,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let left = ALLOWANCE.saturating_sub(self.charge(witness, Duration::ZERO));
+        let began = Instant::now();
+        match time::timeout(left, work).await {
+            Ok(Ok(outcome)) => {
+                self.charge(witness, began.elapsed());
+                Ok(Some(outcome))
+            }
+            Ok(Err(ours @ Failure::Room(_))) => Err(ours),
+            Ok(Err(_)) | Err(_) => {
+                self.pass_over(witness);
+                Ok(None)
+            }
+        }
+    }
+
+    fn pass_over(&self, witness: &ServerName) {
+        tracing::info!(room = %self.room.id(), %witness, "the resync goes on without this witness");
+        self.charge(witness, ALLOWANCE);
     }
 
     /// Returns what the witness has had in all.
@@ -88,25 +113,19 @@ impl SecondOpinions {
     }
 }
 
-enum Opinion {
-    Given(FullState),
-    DoesNotKnow,
-    /// It listed a whole state, and that proved nothing.
-    Fruitless,
-}
-
-async fn opinion(witness: &Source, event: &EventId, ours: FullState) -> Result<Opinion> {
+/// `None` if the witness does not know the state there.
+async fn opinion(
+    witness: &Source,
+    event: &EventId,
+    ours: FullState,
+) -> Result<Option<Arc<StateIds>>> {
     let ask = async || match witness.state_ids_beside(event, Some(ours), FIRST_BYTE).await {
         Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
         answer => answer.map(Some),
     };
-    let mut theirs = ask().await?;
-    if theirs.is_none() {
-        time::sleep(CATCHING_UP).await;
-        theirs = ask().await?;
+    if let Some(theirs) = ask().await? {
+        return Ok(Some(theirs));
     }
-    let Some(theirs) = theirs else { return Ok(Opinion::DoesNotKnow) };
-    let is_long = matches!(*theirs, StateIds::Whole(_));
-    let improved = witness.improve_state(event, ours, theirs, FIRST_BYTE).await?;
-    Ok(if is_long && improved == ours { Opinion::Fruitless } else { Opinion::Given(improved) })
+    time::sleep(CATCHING_UP).await;
+    ask().await
 }

@@ -17,6 +17,7 @@ pub(crate) use self::{
     heads::MAX_HEADS,
     question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
     sighting::Sighting,
+    state::Heard,
 };
 use crate::{KeyRing, bulk::Bulk, examine::Examiner, turns::Turns};
 

@@ -13,7 +13,7 @@ use wade_rooms::{Comparison, Confluence, Room, StateIds, View};
 
 use crate::{
     failure::{Failure, Result},
-    source::{Retrieval, Source},
+    source::{Heard, Retrieval, Source},
 };
 
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
@@ -142,11 +142,12 @@ impl Hearing {
         }
         let Some(theirs) = self.ask(anchor).await? else { return Ok(()) };
         let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
-        let Comparison { differing, corrected } =
+        let (Comparison { differing, corrected }, heard) =
             self.source.compare_state(anchor, theirs, self.trust, FIRST_BYTE).await?;
-        self.findings.answered.push(anchor.index);
+        self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));
         self.findings.corrected += corrected;
-        self.fruitless += usize::from(corrected == 0 && (differing > 0 || is_needlessly_long));
+        let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
+        self.fruitless += usize::from(corrected == 0 && is_wasteful);
 
         let (room, witness, event) = (self.room.id(), &self.witness, anchor.id());
         if corrected > 0 {

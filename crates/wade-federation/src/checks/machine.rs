@@ -12,12 +12,16 @@ use wade_rooms::View;
 /// Ruling 10. It also gathers the edges of a join, so that one question covers them all.
 pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
 
-/// How many servers are heard on each anchor. At least one is a live sender, since a resident
+/// How many servers are heard first on each anchor. At least one is a live sender, since a resident
 /// that lies about the state may lie about who the moderators are.
 const PANEL: usize = 3;
 const VOUCHED_ON_PANEL: usize = 2;
 
-/// After this many servers have failed, those that have answered must do, or all get a rest.
+/// They may all be the liar's accomplices, so then every other witness is heard, and this many
+/// senders in all. Plain ones take turns, one for each wait, since their answers are huge.
+const MAX_SENDERS: usize = 32;
+
+/// After this many strangers have failed, the rest of them wait for the next round.
 const MAX_FAILURES: usize = 12;
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -61,11 +65,12 @@ pub(super) enum Effect {
 
 struct Case {
     teller: OwnedServerName,
+    /// When the wait for plain peers began.
     since: Instant,
     due: Instant,
     heard: Vec<Candidate>,
     /// Those that have failed since the last pause.
-    failed: Vec<OwnedServerName>,
+    failed: Vec<Candidate>,
     pause: Duration,
 }
 
@@ -122,7 +127,7 @@ impl Machine {
         for anchor in asked {
             match self.cases.get_mut(anchor) {
                 Some(case) if answered.contains(anchor) => case.heard.push(witness.clone()),
-                Some(case) => case.failed.push(witness.server.clone()),
+                Some(case) => case.failed.push(witness.clone()),
                 None => {}
             }
         }
@@ -147,7 +152,9 @@ impl Machine {
             match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
                 Some(&witness) => next = next.or(Some((anchor, witness))),
                 None if !panel.is_empty() => case.due = ripe,
-                None if case.is_proven(candidates) => checked.push(anchor),
+                None if case.is_proven(candidates) && !case.awaits_somebody() => {
+                    checked.push(anchor)
+                }
                 None => {
                     case.failed.clear();
                     case.pause = longer(case.pause);
@@ -171,7 +178,13 @@ impl Machine {
                 case.due = case.due.min(now);
                 anchor
             });
-            return Effect::Hear(witness.clone(), [first].into_iter().chain(others).collect());
+            let anchors = Vec::from_iter([first].into_iter().chain(others));
+            for (_, case) in self.cases.iter_mut().filter(|(anchor, _)| anchors.contains(anchor)) {
+                if !witness.has_digests && case.heard.len() + 1 >= PANEL {
+                    case.since = now;
+                }
+            }
+            return Effect::Hear(witness.clone(), anchors);
         }
         let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
         let times = resting.filter_map(|disputes| disputes.rests_until);
@@ -184,13 +197,12 @@ impl Machine {
 
 impl Case {
     fn still_to_hear<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
-        if self.failed.len() >= MAX_FAILURES {
-            return Vec::new();
-        }
+        let strangers_failed = self.failed.iter().filter(|f| f.role != Role::Vouched).count();
         let fresh = |role| {
+            let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
             candidates.iter().filter(move |Candidate { server, role: its, .. }| {
-                let is_heard = self.heard.iter().any(|heard| heard.server == *server);
-                *its == role && *server != self.teller && !is_heard && !self.failed.contains(server)
+                let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
+                has_turn && *its == role && *server != self.teller && !is_asked
             })
         };
         let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
@@ -198,10 +210,19 @@ impl Case {
         let mut panel = Vec::from_iter(fresh(Role::Vouched).take(vouched));
         let seats = PANEL.saturating_sub(heard(Role::Vouched) + heard(Role::Sender) + panel.len());
         panel.extend(fresh(Role::Sender).take(seats));
+        if panel.is_empty() {
+            let seats = MAX_SENDERS.saturating_sub(heard(Role::Sender));
+            panel.extend(fresh(Role::Vouched).chain(fresh(Role::Sender).take(seats)));
+        }
         if panel.is_empty() && self.heard.is_empty() {
             panel.extend(fresh(Role::Listed).take(1));
         }
         panel
+    }
+
+    /// One that has failed may be the honest one, so it has about an hour to do better.
+    fn awaits_somebody(&self) -> bool {
+        self.pause < LONGEST_PAUSE && self.failed.iter().any(|failed| failed.role != Role::Listed)
     }
 
     /// A server that only the teller has named proves nothing while there are better ones to await.

@@ -88,7 +88,13 @@ fn wade_peers_are_asked_at_once_and_plain_ones_later_each_about_all_the_anchors(
     let asked = room.run(DAY, |_| true);
 
     let (at_once, later) = (Duration::ZERO, PLAIN_PEERS_WAIT);
-    let expected = [("mod", 40, at_once), ("via", 40, later), ("talker", 40, later)];
+    let expected = [
+        ("mod", 40, at_once),
+        ("via", 40, later),
+        ("talker", 40, later),
+        ("spare", 40, later),
+        ("chatter", 40, later),
+    ];
     assert_eq!(asked, expected.map(|(name, count, at)| (name.to_owned(), count, at)));
     assert!(room.unchecked.is_empty());
 }
@@ -114,7 +120,29 @@ fn no_server_is_a_witness_to_what_it_told_us_itself() {
 fn a_witness_that_fails_gives_its_seat_to_the_next() {
     let candidates = ["dead", "gone", "alive"].map(|name| wade(name, Vouched));
     let mut room = Room::new(&["hub"], candidates.into());
-    assert_eq!(names(&room.run(DAY, |server| server == "alive")), ["dead", "gone", "alive"]);
+    let answers = |server: &str| server == "alive";
+    assert_eq!(names(&room.run(Duration::ZERO, answers)), ["dead", "gone", "alive"]);
+    assert_eq!(names(&room.run(DAY, answers)), ["dead", "gone"].repeat(12));
+    assert!(room.unchecked.is_empty());
+}
+
+#[test]
+fn accomplices_who_fill_the_panel_keep_no_witness_or_sender_from_being_heard() {
+    let panel = [wade("ally", Vouched), wade("crony", Vouched), wade("shill", Sender)];
+    let honest = [plain("mod", Vouched), plain("talker", Sender)];
+    let mut room = Room::new(&["hub"], [&panel[..], &honest].concat());
+    let asked = room.run(DAY, |_| true);
+    let expected = [("mod", PLAIN_PEERS_WAIT), ("talker", 2 * PLAIN_PEERS_WAIT)];
+    assert_eq!(asked[3..], expected.map(|(name, at)| (name.to_owned(), 1, at)));
+}
+
+#[test]
+fn a_slow_witness_is_asked_again_though_an_accomplice_has_answered_and_many_are_dead() {
+    let dead = (0..14).map(|number| wade(&format!("dead{number}"), Vouched));
+    let live = [wade("ally", Vouched), wade("slow", Vouched)];
+    let mut room = Room::new(&["hub"], dead.chain(live).collect());
+    room.run(Duration::from_mins(10), |server| server == "ally");
+    assert!(names(&room.run(DAY, |server| server == "slow")).contains(&"slow"));
     assert!(room.unchecked.is_empty());
 }
 

@@ -25,6 +25,7 @@ use crate::{
     failure::Failure,
     second_opinion::SecondOpinions,
     source::{Answer, Retrieval, Source},
+    witnesses::Witnesses,
 };
 
 /// A driver stays for this long without work, since a room that lacked something soon will again.
@@ -88,7 +89,12 @@ impl Driver {
         while last_needed.elapsed() < LINGER {
             let status = watch.borrow_and_update().clone();
             let is_needed = lacks_something(&status);
+            let is_new_resync = status.resync.is_some() && status.resync != self.resync;
             self.observe(status);
+            // The resident may have left out of its list the very servers that would contradict it.
+            if is_new_resync && let Ok(witnesses) = Witnesses::of(&self.room).await {
+                self.sources.include(witnesses.all());
+            }
             let due = self.gaps.next_due().into_iter().chain(self.edges.next_due()).min();
             tokio::select! {
                 Ok(()) = watch.changed() => {}
@@ -246,7 +252,14 @@ async fn inquire(
         if source.offer_parents(&request.event).await? {
             return Ok(edges::Outcome::GaveParents);
         }
-        let hearsay = source.learn_state(&request.event, request.patience).await?;
+        let hearsay = match source.learn_state(&request.event, request.patience).await? {
+            Ok(state) => state,
+            Err(lacking) => {
+                let (event, teller) = (&request.event, &request.server);
+                tracing::warn!(%event, %teller, "the state before it is still unknown: {lacking}");
+                return Ok(edges::Outcome::Unusable);
+            }
+        };
         let state = opinions.improve(&request.event, hearsay, &request.server).await?;
         room.tell(&request.event, state, request.server.clone()).await?;
         Ok::<_, Failure>(edges::Outcome::Told)

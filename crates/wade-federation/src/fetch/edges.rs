@@ -42,6 +42,8 @@ pub(super) enum Outcome {
     GaveParents,
     /// The server does not know the event, or the state before it.
     Denied,
+    /// Its state has events that cannot be had or verified, which helps no more than a denial.
+    Unusable,
     TimedOut,
     Failed,
 }
@@ -186,13 +188,13 @@ impl Edges {
                 self.awaits_first_state = false;
                 return self.close(event);
             }
-            Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
+            Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied => {}
         }
         let inquiry = self.inquiries.get_mut(&event)?;
         self.agenda.set(&event, now + inquiry.fail(now));
         match outcome {
-            Outcome::Denied => inquiry.deny(now, server),
+            Outcome::Denied | Outcome::Unusable => inquiry.deny(now, server),
             Outcome::TimedOut => inquiry.time_out(),
             Outcome::Told | Outcome::GaveParents | Outcome::Failed => {}
         }

@@ -12,6 +12,8 @@ pub(crate) struct Sources {
     members: Vec<OwnedServerName>,
     cursor: usize,
     via: Vec<OwnedServerName>,
+    /// Taken to be members, whatever the room's list says.
+    presumed: Vec<OwnedServerName>,
 }
 
 impl Sources {
@@ -23,17 +25,24 @@ impl Sources {
     }
 
     pub(super) fn starting_at(cursor: u16, via: Vec<OwnedServerName>) -> Self {
-        let (favourites, members) = (Vec::new(), Vec::new());
-        let mut sources = Self { favourites, members, cursor: cursor.into(), via: via.clone() };
+        let (favourites, members, presumed) = (Vec::new(), Vec::new(), via.clone());
+        let mut sources =
+            Self { favourites, members, cursor: cursor.into(), via: via.clone(), presumed };
         via.iter().for_each(|server| sources.answered(server));
         sources
     }
 
     /// Takes a new list of the servers in the room.
     pub(super) fn list<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
-        self.members = servers.cloned().chain(self.via.clone()).collect();
+        self.members = servers.cloned().chain(self.presumed.clone()).collect();
         self.members.sort();
         self.members.dedup();
+    }
+
+    pub(super) fn include<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.presumed.extend(servers.cloned());
+        let members = std::mem::take(&mut self.members);
+        self.list(members.iter());
     }
 
     pub(super) fn members(&self) -> &[OwnedServerName] {

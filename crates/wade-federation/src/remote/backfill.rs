@@ -91,6 +91,7 @@ impl Remote {
                 Some(event) if told.as_ref() != Some(&event) => {
                     let event = told.insert(event);
                     let state = source.learn_state(event, STATE_PATIENCE).await?;
+                    let state = state.map_err(|why| Failure::bad_answer(server, why))?;
                     room.tell(event, state, server.clone()).await?;
                 }
                 _ => return Ok(added),

@@ -19,6 +19,13 @@ const KEY_PATIENCE: Duration = Duration::from_secs(120);
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Heard {
+    InFull,
+    /// Some of the witness's events cannot be had or verified yet.
+    InPart,
+}
+
 impl Source {
     /// Gives the room those parents of `event` that it wants and the server has, and says whether
     /// there were any. Being told the state instead would leave them unfetched for good.
@@ -43,7 +50,7 @@ impl Source {
         &self,
         event: &EventId,
         patience: Duration,
-    ) -> Result<FullState> {
+    ) -> Result<Result<FullState, Lacking>> {
         let state = self.state_ids(event, patience).await?;
         self.supply(event, &state, patience, || self.room.assemble(state.clone())).await
     }
@@ -57,8 +64,8 @@ impl Source {
         state: Arc<StateIds>,
         patience: Duration,
     ) -> Result<FullState> {
-        let improve = || self.room.improve(event, hearsay, state.clone());
-        let improved = self.supply(event, &state, patience, improve).await?;
+        let improve = |state| self.room.improve(event, hearsay, state);
+        let (improved, _) = self.supply_some(event, state, patience, improve).await?;
         if improved != hearsay {
             let (room, witness) = (self.room.id(), &self.server);
             tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
@@ -73,9 +80,25 @@ impl Source {
         state: Arc<StateIds>,
         trust: Trust,
         patience: Duration,
-    ) -> Result<Comparison> {
-        let compare = || self.room.compare(anchor.index, state.clone(), trust);
-        self.supply(anchor.id(), &state, patience, compare).await
+    ) -> Result<(Comparison, Heard)> {
+        let compare = |state| self.room.compare(anchor.index, state, trust);
+        self.supply_some(anchor.id(), state, patience, compare).await
+    }
+
+    /// A witness can only add to our state, so what it proves counts though the rest is unusable.
+    async fn supply_some<T, F: Future<Output = wade_rooms::Result<Result<T, Lacking>>>>(
+        &self,
+        event: &EventId,
+        state: Arc<StateIds>,
+        patience: Duration,
+        attempt: impl Fn(Arc<StateIds>) -> F,
+    ) -> Result<(T, Heard)> {
+        let outcome = match self.supply(event, &state, patience, || attempt(state.clone())).await? {
+            Ok(outcome) => return Ok((outcome, Heard::InFull)),
+            Err(Lacking::Few(unusable)) => attempt(state.without(&unusable).into()).await?,
+            Err(many) => Err(many),
+        };
+        Ok((outcome.map_err(|why| Failure::bad_answer(&self.server, why))?, Heard::InPart))
     }
 
     /// Repeats an `attempt` to use `state`, fetching in between what the room lacks of it.
@@ -85,7 +108,7 @@ impl Source {
         state: &StateIds,
         patience: Duration,
         attempt: impl Fn() -> F,
-    ) -> Result<T> {
+    ) -> Result<Result<T, Lacking>> {
         let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, state) {
             (Err(Lacking::Many), _) => true,
             (Err(Lacking::Few(few)), StateIds::Whole(all)) => {
@@ -107,14 +130,7 @@ impl Source {
             self.hold(self.fetch(lacking.iter().map(EventHash::event_id).collect()).await?).await?;
             outcome = attempt().await?;
         }
-        outcome.map_err(|lacking| {
-            let count = match lacking {
-                Lacking::Few(few) => few.len().to_string(),
-                Lacking::Many => "many".to_owned(),
-            };
-            let why = format!("{count} of its events cannot be had or verified");
-            Failure::bad_answer(&self.server, why)
-        })
+        Ok(outcome)
     }
 
     async fn load_state(&self, event: &EventId, patience: Duration) -> Result<()> {

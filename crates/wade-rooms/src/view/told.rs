@@ -23,11 +23,24 @@ pub enum StateIds {
     },
 }
 
+impl StateIds {
+    pub fn without(&self, unwanted: &[EventHash]) -> Self {
+        let mut ids = self.clone();
+        let (Self::Whole(events) | Self::Relative { added: events, .. }) = &mut ids;
+        for hash in unwanted {
+            events.remove(hash);
+        }
+        ids
+    }
+}
+
 /// Nothing changed, because the room must first hold some of a state's events.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Lacking {
+    #[error("{} of its events cannot be had or verified", .0.len())]
     Few(Vec<EventHash>),
     /// So many that the whole state is better fetched.
+    #[error("many of its events cannot be had or verified")]
     Many,
 }
 

@@ -187,3 +187,21 @@ fn an_edges_sender_is_believed_when_there_is_nobody_else() {
     assert_eq!(effects[0], ask("edge", "dead"));
     assert!(effects.contains(&ask("edge", "origin")));
 }
+
+#[test]
+fn a_later_edge_whose_state_never_verifies_is_set_aside_and_holds_up_nothing_else() {
+    let mut story = Story::with_the_first_state();
+    story.edge("edge", "origin");
+    let effects = story.frustrate(2 * DENYING, Outcome::Unusable);
+    assert!(effects.contains(&Effect::SetAside(event("edge"))));
+}
+
+#[test]
+fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_set_aside() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::Unusable));
+    let effects = story.frustrate(Duration::from_hours(1), Outcome::Unusable);
+    assert!(effects.contains(&ask("join", "via")));
+    assert!(!effects.contains(&Effect::SetAside(event("join"))));
+}

@@ -194,6 +194,79 @@ async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_sam
     converge_speaking(&scene.cleo, &scene).await;
 }
 
+/// Has `gate` add to every state an event that nobody has.
+fn list_a_phantom(gate: &Gate) {
+    gate.falsify("/state_ids/", |answer| {
+        if let Some(ids) = answer["pdu_ids"].as_array_mut() {
+            ids.push(json!(format!("${}", "A".repeat(43))));
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_state_that_never_verifies_is_replaced_by_that_of_a_moderator_whom_the_resident_hid() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, liar, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    cleo.sees(room, &ada.say(room, "Nothing to see").await).await;
+    liar.falsify("/send_join/", |answer| answer["servers_in_room"] = json!([]));
+    list_a_phantom(liar);
+
+    bob.join(room, hub.name()).await;
+
+    converge(bob, cleo, room).await;
+}
+
+#[tokio::test]
+async fn what_a_witness_proves_counts_though_another_of_its_events_cannot_be_had() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, witness, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    scene.lie(scene.member_event(&format!("@fay:{}", hub.name())).await, Vec::new()).await;
+    list_a_phantom(witness);
+
+    bob.join(room, hub.name()).await;
+
+    scene.ends_right().await;
+}
+
+#[tokio::test]
+async fn two_moderators_who_bear_out_a_lie_do_not_keep_the_third_from_being_heard_in_time() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, liar, room, ada, bob, cleo, .. } = &scene;
+    let (mut accomplices, mut levels) = (Vec::new(), json!({ &cleo.id: 50 }));
+    for name in ["dan", "eve"] {
+        let (server, echo) = scene.world.gated_wade().await;
+        let user = server.user(name).await;
+        user.join(room, hub.name()).await;
+        converge(&user, ada, room).await;
+        levels[&user.id] = 100.into();
+        accomplices.push((user, server, echo));
+    }
+    ada.set_state(room, "m.room.power_levels", json!({ "users": levels })).await;
+    let moderators = Vec::from_iter(accomplices.iter().map(|(user, ..)| user).chain([cleo]));
+    scene.lie(scene.member_event(&format!("@fay:{}", hub.name())).await, Vec::new()).await;
+    accomplices.iter().for_each(|(.., echo)| agree_to_anything(echo));
+    liar.hold("/state");
+
+    bob.join(room, hub.name()).await;
+    for user in moderators {
+        has_membership(user, room, bob, "join").await;
+        // Its server's key is fetched for this event, and says that it has digests.
+        bob.sees(room, &user.say(room, "Hello").await).await;
+    }
+    liar.release();
+
+    assert_eq!(bob.state(room).await, ada.state(room).await);
+}
+
+fn agree_to_anything(gate: &Gate) {
+    gate.falsify("/state_ids/", |answer| {
+        *answer = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
+    });
+    gate.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
+}
+
 /// Cleo bans Fay on a fork that the join does not cite, which gives Bob's server a second anchor.
 /// Returns how often her plain server was asked for a state in checking them.
 async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
@@ -267,10 +340,7 @@ async fn a_lie_that_passed_its_check() -> (Scene, Server, Gate) {
     converge(&dan, &scene.ada, &scene.room).await;
     let fay = scene.member_event(&format!("@fay:{}", scene.hub.name())).await;
     scene.lie(fay, Vec::new()).await;
-    echo.falsify("/state_ids/", |answer| {
-        *answer = json!({ "org.riverbendcommons.difference": { "removed": [], "added": [] } });
-    });
-    echo.falsify("/send/", |answer| *answer = json!({ "pdus": {} }));
+    agree_to_anything(&echo);
 
     // The accomplice must know Bob by the time it is asked, or its seat goes to the honest server.
     scene.liar.hold("/state");
