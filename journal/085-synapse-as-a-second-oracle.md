@@ -53,6 +53,8 @@ and third-party invites.
   that one invite, and the script makes Synapse do the same.
 - Synapse drops some bad events, such as a level that is a string, where we reject them. Both are
   counted as "not accepted", which gives the same states.
-- Synapse parses an event whose *sender* is no valid user ID, or whose timestamp is negative. We drop
-  it as malformed, since ruma's types cannot hold it. The corpus has none.
+- Synapse parses an event whose *sender* is no valid user ID, or whose timestamp is negative. We dropped
+  it at first, since ruma's types cannot hold it. Now the sender gets a stand-in on the same server, and
+  ruma sorts by the times' ranks. Only a sender with no valid server name is still dropped: it has no keys
+  to fetch. The corpus has none of these; the stories do.
 - The auth chain difference is SQL in Synapse, so the script computes it from the definition.

@@ -39,6 +39,7 @@ We left these, because they test what Synapse happens to do, and ours is deliber
   show it when its parent comes.
 - Two `TestOutboundFederation*` tests fail us for asking `/event` for a parent that came malformed. In
   one it is a version 10 event with a state key of over 255 bytes, which Synapse keeps as rejected.
+  Since that run, so do we.
 - `TestRestrictedRoomsRemoteJoinFailOverInMSC3787Room` wants a rejoin to fail when the only `via`
   cannot help. We also try the servers that we knew to be in the room, and succeed.
 - `TestSyncOmitsStateChangeOnFilteredEvents` looks in `state` for an event that is in our timeline.

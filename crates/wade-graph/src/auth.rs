@@ -20,9 +20,11 @@ use serde_json::value::RawValue;
 use self::subject::Subject;
 pub(crate) use self::{
     excerpt::Levels,
-    restated::{AUTHORIZER, Restated},
+    restated::{AUTHORIZER, Restated, server_of, user as stand_in_for},
 };
-use crate::{Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot};
+use crate::{
+    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot, receipt::MAX_NAME,
+};
 
 /// Without join rules ruma lets nobody join, and Synapse lets in the invited (ruling 2).
 static DEFAULT_JOIN_RULES: LazyLock<Box<RawValue>> = LazyLock::new(|| {
@@ -78,6 +80,9 @@ impl AuthEvents {
     /// Check 4 on a received event: these are the right events to cite, and they allow it.
     /// The caller knows whether any of them was itself rejected.
     pub fn check_cited(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
+        if pdu.names().any(|name| name.len() > MAX_NAME) {
+            return Err(Unauthorized(format!("a name in it is longer than {MAX_NAME} bytes")));
+        }
         let by_id = |id: &_| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));
         check_state_independent_auth_rules(
             &version.rules().authorization,
@@ -126,7 +131,15 @@ impl FromIterator<Arc<Event>> for AuthEvents {
 impl Pdu {
     /// The parts of the state that decide whether this event is allowed.
     pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Unauthorized> {
-        slots_for(version, self.kind(), self.sender(), self.state_key(), self.content())
+        let mut slots =
+            slots_for(version, self.kind(), self.sender(), self.state_key(), self.content())?;
+        if self.sender() != self.stated_sender() {
+            // The state has the sender under its own name, which may also be the target's.
+            let own = Slot::new("m.room.member", self.stated_sender());
+            slots.retain(|&slot| slot != own && slot != Slot::member(self.sender()));
+            slots.push(own);
+        }
+        Ok(slots)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    CanonicalJsonObject, EventId, Int, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
     OwnedUserId, RoomId, UInt, UserId, events::TimelineEventType,
 };
 use serde::{Deserialize, de::DeserializeOwned};
@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
-    auth::{Levels, Restated},
+    auth::{Levels, Restated, server_of, stand_in_for},
     redaction,
 };
 
@@ -33,7 +33,7 @@ pub struct Pdu {
 #[derive(Clone, Debug, Deserialize)]
 struct Fields {
     room_id: Option<OwnedRoomId>,
-    sender: OwnedUserId,
+    sender: Sender,
     #[serde(rename = "type")]
     type_name: Box<str>,
     state_key: Option<String>,
@@ -41,7 +41,27 @@ struct Fields {
     prev_events: Vec<OwnedEventId>,
     auth_events: Vec<OwnedEventId>,
     depth: UInt,
-    origin_server_ts: MilliSecondsSinceUnixEpoch,
+    origin_server_ts: Int,
+}
+
+/// Synapse takes any name that has a server after its first colon (ruling 2).
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+struct Sender {
+    id: OwnedUserId,
+    /// The name as it was sent, if `id` only stands in for it.
+    stated: Option<Box<str>>,
+}
+
+impl TryFrom<String> for Sender {
+    type Error = ruma::IdParseError;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        Ok(match stand_in_for(&name).filter(|_| server_of(&name).is_some()) {
+            Some(stand_in) => Self { id: stand_in.try_into()?, stated: Some(name.into()) },
+            None => Self { id: name.try_into()?, stated: None },
+        })
+    }
 }
 
 impl Pdu {
@@ -89,8 +109,18 @@ impl Pdu {
         &self.room_id
     }
 
+    /// For a name that is no user ID, a stand-in on the same server.
     pub fn sender(&self) -> &UserId {
-        &self.fields.sender
+        &self.fields.sender.id
+    }
+
+    pub(crate) fn stated_sender(&self) -> &str {
+        self.fields.sender.stated.as_deref().unwrap_or(self.sender().as_str())
+    }
+
+    /// The fields whose length is limited.
+    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
+        [self.type_name(), self.stated_sender()].into_iter().chain(self.state_key())
     }
 
     pub fn kind(&self) -> &TimelineEventType {
@@ -123,7 +153,13 @@ impl Pdu {
         self.fields.depth.into()
     }
 
+    /// A time before 1970 counts as its start.
     pub fn origin_server_ts(&self) -> MilliSecondsSinceUnixEpoch {
+        MilliSecondsSinceUnixEpoch(i64::from(self.stated_time()).try_into().unwrap_or_default())
+    }
+
+    /// What resolution orders by. Synapse lets it be negative (ruling 2).
+    pub(crate) fn stated_time(&self) -> Int {
         self.fields.origin_server_ts
     }
 
@@ -219,7 +255,9 @@ impl Pdu {
     }
 
     pub(crate) fn restated(&self) -> Option<&Restated> {
-        let restate = || Restated::new(self.type_name(), self.state_key(), self.content());
+        let restate = || {
+            Restated::new(self.type_name(), self.stated_sender(), self.state_key(), self.content())
+        };
         self.restated.get_or_init(|| restate().map(Box::new)).as_deref()
     }
 

@@ -17,6 +17,9 @@ use crate::{
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).
 pub const MAX_PDU_BYTES: usize = 65_536;
 
+/// The limit on an event's type, state key and sender.
+pub(crate) const MAX_NAME: usize = 255;
+
 /// Why some JSON is not an event. It is dropped, not rejected: it never had an ID to reject.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -193,8 +196,19 @@ fn check_format(version: RoomVersion, object: &mut CanonicalJsonObject) -> Resul
     }
     // Without its signatures, an event that is within our size limit is within ruma's too.
     let signatures = object.remove_entry("signatures");
+    // Synapse once counted characters, so in version 10 it keeps such an event, as rejected.
+    let mut overlong = Vec::new();
+    for field in ["type", "state_key", "sender"].into_iter().filter(|_| version == RoomVersion::V10)
+    {
+        let name = object.get(field).and_then(|name| name.as_str()).unwrap_or_default();
+        if name.len() > MAX_NAME && name.chars().count() <= MAX_NAME {
+            overlong.extend(
+                object.insert(field.to_owned(), "".into()).map(|name| (field.to_owned(), name)),
+            );
+        }
+    }
     let checked = check_pdu_format(object, &version.rules().event_format);
-    object.extend(signatures);
+    object.extend(signatures.into_iter().chain(overlong));
     checked.map_err(Malformed::Invalid)
 }
 

@@ -73,7 +73,7 @@ impl AuthEvents {
         listed.retain(|(user, _)| !users.contains(user));
         listed.sort_by_key(|&(_, power)| Reverse(*power));
         users.extend(listed.into_iter().map(|(user, _)| user.clone()));
-        users.retain(|user| !user.as_str().ends_with(STAND_IN));
+        users.retain(|user| !user.as_str().contains(STAND_IN));
         users
     }
 

@@ -12,8 +12,10 @@ use serde_json::{
 
 pub(crate) const AUTHORIZER: &str = "join_authorised_via_users_server";
 
-/// Names that end like this get stand-ins too, so that no two names come to mean the same.
-pub(super) const STAND_IN: &str = ":stand-in.invalid";
+/// Names with this in them get stand-ins too, so that no two names come to mean the same.
+pub(super) const STAND_IN: &str = "!stand-in:";
+/// The server of a stand-in whose original names none that could be reached.
+const NOWHERE: &str = "nowhere.invalid";
 
 /// The parts that had to change. For an event that an honest client sent, that is nothing.
 #[derive(Clone, Debug, Default)]
@@ -26,13 +28,16 @@ pub(crate) struct Restated {
 impl Restated {
     pub(crate) fn new(
         type_name: &str,
+        sender: &str,
         state_key: Option<&str>,
         content: &RawValue,
     ) -> Option<Self> {
         let is_member = type_name == "m.room.member";
         let restated = Self {
             kind: event_type(type_name).map(Into::into),
-            state_key: state_key.filter(|key| is_member && key.contains(':')).and_then(user),
+            state_key: state_key
+                .filter(|key| is_member && key.contains(':') || *key == sender)
+                .and_then(user),
             content: restate_content(type_name, content),
         };
         let Self { kind, state_key, content } = &restated;
@@ -109,7 +114,8 @@ fn rename_user(name: &mut Value) {
     }
 }
 
-fn user(name: &str) -> Option<String> {
+/// The stand-in for a user, if one is needed. It is on the same server.
+pub(crate) fn user(name: &str) -> Option<String> {
     stand_in(name, <&UserId>::try_from(name).is_ok())
 }
 
@@ -118,6 +124,12 @@ fn event_type(name: &str) -> Option<String> {
 }
 
 fn stand_in(name: &str, ruma_reads_it_right: bool) -> Option<String> {
-    (!ruma_reads_it_right || name.ends_with(STAND_IN))
-        .then(|| format!("@{}{STAND_IN}", BASE64_URL_SAFE_NO_PAD.encode(name)))
+    (!ruma_reads_it_right || name.contains(STAND_IN)).then(|| {
+        let server = server_of(name).map_or(NOWHERE, ServerName::as_str);
+        format!("@{}{STAND_IN}{server}", BASE64_URL_SAFE_NO_PAD.encode(name))
+    })
+}
+
+pub(crate) fn server_of(user: &str) -> Option<&ServerName> {
+    user.split_once(':')?.1.try_into().ok()
 }

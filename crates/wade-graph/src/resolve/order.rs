@@ -6,7 +6,7 @@ use std::{
 };
 
 use ruma::{
-    EventId,
+    EventId, MilliSecondsSinceUnixEpoch, UInt,
     events::TimelineEventType,
     state_res::{
         reverse_topological_power_sort,
@@ -44,7 +44,14 @@ pub(super) fn take_power_events<G: Graph>(
         let power = AuthEvents::load(graph, &event.auth)?.power_of(version, event.sender());
         details.insert(event.id(), (event, power));
     }
-    let tie_breaker = |id: &EventId| Ok((details[id].1, details[id].0.origin_server_ts()));
+    // ruma's times cannot be negative, so it is given their ranks.
+    let mut times = Vec::from_iter(taken.values().map(|event| event.stated_time()));
+    times.sort_unstable();
+    let tie_breaker = |id: &EventId| {
+        let (event, power) = details[id];
+        let rank = times.partition_point(|&time| time < event.stated_time());
+        Ok((power, MilliSecondsSinceUnixEpoch(UInt::new_saturating(rank as u64))))
+    };
     let sorted = reverse_topological_power_sort(&edges, tie_breaker)
         .expect("only the tie-breaker could fail");
     Ok(sorted.into_iter().map(|id| details[id].0.clone()).collect())
@@ -53,7 +60,9 @@ pub(super) fn take_power_events<G: Graph>(
 fn is_power_event(event: &Event) -> bool {
     use TimelineEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
     match event.membership() {
-        Some(Membership::Leave | Membership::Ban) => event.target() != Some(event.sender()),
+        Some(Membership::Leave | Membership::Ban) => {
+            event.state_key() != Some(event.stated_sender())
+        }
         _ => {
             matches!(event.kind(), RoomCreate | RoomJoinRules | RoomPowerLevels)
                 && event.state_key() == Some("")
@@ -75,7 +84,7 @@ pub(super) fn by_mainline<G: Graph>(
             .push((mainline.as_ref().map(|line| line.position(graph, &event)).transpose()?, event));
     }
     positioned.sort_by(|(a_at, a), (b_at, b)| {
-        (a_at, a.origin_server_ts(), a.id()).cmp(&(b_at, b.origin_server_ts(), b.id()))
+        (a_at, a.stated_time(), a.id()).cmp(&(b_at, b.stated_time(), b.id()))
     });
     Ok(positioned.into_iter().map(|(_, event)| event).collect())
 }

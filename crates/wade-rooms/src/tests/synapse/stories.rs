@@ -2,10 +2,11 @@
 
 use ruma::OwnedEventId;
 use serde_json::{Value, json};
-use wade_graph::{Draft, RoomVersion};
+use wade_graph::{Draft, RoomVersion, Slot, Verified};
 use wade_store::{Sqlite, Store, rooms::Verdict};
 
 use super::corpus::{SMALL_KEY, TWINS, forged_signature, public_key, signed_token};
+use crate::Arrival;
 use crate::tests::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     oracle::{Oracle, Rules},
@@ -185,4 +186,66 @@ fn a_null_third_party_invite_is_no_ordinary_invite() {
     let content = json!({"membership": "invite", "third_party_invite": null});
     state(&mut model, ANN, "m.room.member", "@gus:west", content);
     unlike_ruma(&model, Verdict::Rejected);
+}
+
+#[test]
+fn a_timestamp_may_be_negative_and_still_breaks_ties() {
+    for (kind, rule) in [("m.room.topic", "topic"), ("m.room.join_rules", "join_rule")] {
+        let mut model = room_with_ann();
+        let mut server = server_in(&model);
+        let mut latest = None;
+        for time in -8..0 {
+            let change = draft(ANN, kind, Some(""), json!({rule: "public"}));
+            let change = model.sign_after(change, &model.heads(), &[]);
+            let change = reissued(RoomVersion::V11, &change, "origin_server_ts", json!(time));
+            latest = Some(change.id().to_owned());
+            server.offer(change, Arrival::Pushed).unwrap();
+        }
+        let state = server.view().status().state.known();
+        let winner = state.event(&server.view(), Slot::new(kind, "")).unwrap().unwrap();
+        assert_eq!(Some(winner.id()), latest.as_deref());
+    }
+}
+
+/// Gives `server` an event that is `like` another but for `changes`, which the model cannot judge.
+fn verdict_on(server: &mut Server, like: &Verified, changes: Value) -> (OwnedEventId, Verdict) {
+    let version = server.view().version();
+    let changes = changes.as_object().unwrap().iter();
+    let event =
+        changes.fold(like.clone(), |e, (field, new)| reissued(version, &e, field, new.clone()));
+    let id = event.id().to_owned();
+    server.offer(event, Arrival::Pushed).unwrap();
+    let index = server.view().find(&id).unwrap().unwrap().index;
+    (id, server.view().standing(index).unwrap().settled.unwrap().verdict)
+}
+
+#[test]
+fn anything_with_a_server_after_its_colon_can_join_and_speak() {
+    for name in ["nobody:far", "@nul\0:far"] {
+        let mut model = room_with_ann();
+        let mut server = server_in(&model);
+        let like = model.sign_after(member("@bo:far", "@bo:far", "join"), &model.heads(), &[]);
+        let (join, verdict) =
+            verdict_on(&mut server, &like, json!({"sender": name, "state_key": name}));
+        assert_eq!(verdict, Verdict::Accepted);
+
+        let like = model.sign_after(
+            draft("@bo:far", "m.room.name", Some(""), json!({})),
+            &model.heads(),
+            &[],
+        );
+        let cited = [like.auth_events(), std::slice::from_ref(&join)].concat();
+        let by = |sender| json!({"sender": sender, "auth_events": cited, "prev_events": [join]});
+        assert_eq!(verdict_on(&mut server, &like, by(name)).1, Verdict::Accepted);
+        assert_eq!(verdict_on(&mut server, &like, by("another:far")).1, Verdict::Rejected);
+    }
+}
+
+#[test]
+fn in_version_10_a_key_that_is_too_long_only_in_bytes_is_rejected_and_not_dropped() {
+    let mut model = Model::new(RoomVersion::V10, 1);
+    let mut server = server_in(&model);
+    let like = model.sign_after(topic(FOUNDER, "Soldering"), &model.heads(), &[]);
+    let (_, verdict) = verdict_on(&mut server, &like, json!({"state_key": "é".repeat(200)}));
+    assert_eq!(verdict, Verdict::Rejected);
 }
