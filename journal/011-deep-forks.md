@@ -29,3 +29,7 @@ event never does.
 
 In the tests the allowance is 150 reads, so that the random graphs take both ways, and half of the runs
 leave background work undone for several inputs.
+
+A resolution that is running when an intact copy replaces a stripped one may have read either. We cleared the
+cache at that moment and then put the late answer into it, so the wrong power levels won for good. Each errand
+now carries the edition of the events that it was given, and a stale one is run again.

@@ -11,7 +11,7 @@ use wade_graph::Identity;
 use crate::{
     Error, Result, Status,
     archive::Archive,
-    engine::{Engine, Merge},
+    engine::{Engine, Errand},
     news::News,
 };
 
@@ -133,7 +133,7 @@ impl Writer {
         Ok(engine)
     }
 
-    fn start(&self, merge: Merge) {
+    fn start(&self, merge: Errand) {
         let (archive, Some(queue)) = (self.archive.clone(), self.queue.upgrade()) else { return };
         tokio::spawn(async move {
             let (store, inputs) = (archive.store.clone(), merge.clone());

@@ -70,7 +70,10 @@ impl Engine {
         self.progress.has_restored = true;
         self.reassess(&event)?;
         let standing = self.ledger.standing(index)?;
-        if let Some(place) = standing.place.filter(|_| standing.settled.is_some()) {
+        if self.is_edge(&event) {
+            // It may be in the auth chain of a state that we were told, and so in any merge.
+            self.review_from(LogIndex::MIN);
+        } else if let Some(place) = standing.place.filter(|_| standing.settled.is_some()) {
             self.review_from(place);
         }
         self.cascade(index)

@@ -12,7 +12,12 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
-use super::{Engine, intake::Arrival, judge::Basis, merge::Merge};
+use super::{
+    Engine,
+    intake::Arrival,
+    judge::Basis,
+    merge::{Errand, Merge},
+};
 use crate::{Error, Result};
 
 pub(crate) fn create_event(
@@ -169,10 +174,10 @@ impl Engine {
     }
 
     /// Whoever asks may have chosen the parents, so a costly merge of them is handed back.
-    pub(crate) fn admit_if_cheap(&mut self, event: Verified) -> Result<Result<Arc<Event>, Merge>> {
+    pub(crate) fn admit_if_cheap(&mut self, event: Verified) -> Result<Result<Arc<Event>, Errand>> {
         match self.parents(self.world(), &event)? {
             Some(parents) if self.resolve_if_cheap(&parents.states)?.is_none() => {
-                Ok(Err(parents.states))
+                Ok(Err(self.merges.errand(parents.states)))
             }
             _ => self.admit(event).map(Ok),
         }

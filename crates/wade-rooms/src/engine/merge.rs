@@ -24,7 +24,7 @@ const RUNNING_AT_ONCE: usize = 2;
 
 /// States to be resolved, sorted and distinct.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Merge(Vec<State>);
+pub(super) struct Merge(Vec<State>);
 
 impl FromIterator<State> for Merge {
     fn from_iter<I: IntoIterator<Item = State>>(states: I) -> Self {
@@ -35,15 +35,27 @@ impl FromIterator<State> for Merge {
     }
 }
 
-impl Merge {
+/// A merge that is to be worked out away from the writer.
+#[derive(Clone)]
+pub(crate) struct Errand {
+    merge: Merge,
+    edition: Edition,
+}
+
+/// Stands for the events' contents between two changes. No two are equal, even across a reload.
+#[derive(Clone, Default)]
+struct Edition(Arc<()>);
+
+impl Errand {
     /// The work itself, for any thread. The states must have been committed.
     pub(crate) fn work_out(&self, archive: &Archive) -> Result<Resolution> {
-        resolve(&Scratch::over(archive), archive.version, &self.0)
+        resolve(&Scratch::over(archive), archive.version, &self.merge.0)
     }
 }
 
 pub(super) struct Merges {
     known: Cache<Merge, State>,
+    edition: Edition,
     /// Every merge that is queued or running, with the pending events that wait for it.
     awaited: BTreeMap<Merge, Vec<OwnedEventId>>,
     queued: VecDeque<Merge>,
@@ -53,6 +65,7 @@ impl Default for Merges {
     fn default() -> Self {
         Self {
             known: Cache::new(RESOLUTIONS_KEPT),
+            edition: Edition::default(),
             awaited: BTreeMap::new(),
             queued: VecDeque::new(),
         }
@@ -75,6 +88,11 @@ impl Merges {
     /// For when an event's content has changed, and with it what resolves to what.
     pub(super) fn forget(&mut self) {
         self.known.clear();
+        self.edition = Edition::default();
+    }
+
+    pub(super) fn errand(&self, merge: Merge) -> Errand {
+        Errand { merge, edition: self.edition.clone() }
     }
 }
 
@@ -108,17 +126,25 @@ impl Engine {
         }
     }
 
-    /// The merges to [work out](Merge::work_out) now. Call it after a commit.
-    pub(crate) fn merges_to_start(&mut self) -> Vec<Merge> {
+    /// The merges to [work out](Errand::work_out) now. Call it after a commit.
+    pub(crate) fn merges_to_start(&mut self) -> Vec<Errand> {
         let Merges { awaited, queued, .. } = &mut self.merges;
         let free = RUNNING_AT_ONCE.saturating_sub(awaited.len() - queued.len());
-        queued.drain(..free.min(queued.len())).collect()
+        let starting = Vec::from_iter(queued.drain(..free.min(queued.len())));
+        starting.into_iter().map(|merge| self.merges.errand(merge)).collect()
     }
 
-    pub(crate) fn merged(&mut self, merge: &Merge, resolution: Resolution) -> Result<()> {
-        let state = self.remember(merge, resolution)?;
+    pub(crate) fn merged(&mut self, errand: &Errand, resolution: Resolution) -> Result<()> {
+        let Errand { merge, edition } = errand;
         // After a reload, it may have been queued anew while it ran.
         self.merges.queued.retain(|queued| queued != merge);
+        if !Arc::ptr_eq(&edition.0, &self.merges.edition.0) {
+            if self.merges.awaited.contains_key(merge) {
+                self.merges.queued.push_back(merge.clone());
+            }
+            return Ok(());
+        }
+        let state = self.remember(merge, resolution)?;
         for waiter in self.merges.awaited.remove(merge).into_iter().flatten() {
             self.pending.look_again(&waiter);
         }

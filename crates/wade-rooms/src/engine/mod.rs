@@ -61,7 +61,7 @@ pub(crate) use self::{
     history::gap_note,
     loader::Loader,
     local::create_event,
-    merge::Merge,
+    merge::Errand,
     witness::{ANCHORS_NOTE, Anchors},
 };
 use crate::{Audience, Result, Resync, Status, Unchecked, archive::Archive};

@@ -5,10 +5,10 @@ use wade_graph::RoomVersion;
 use wade_store::Store;
 
 use super::{
-    model::{FOUNDER, Model, draft, member, message},
+    model::{FOUNDER, Model, draft, member, message, stripped},
     server::{Haste, Server},
 };
-use crate::Display;
+use crate::{Arrival, Display};
 
 const DEPTH: usize = 150;
 
@@ -54,4 +54,36 @@ fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking()
     assert!(server.merges_worked_out <= 5, "{} resolutions", server.merges_worked_out);
     let shown = server.shown(Display::Live);
     assert!(far.iter().chain(&own).chain([&merge]).all(|id| shown.contains(id)));
+}
+
+#[test]
+fn a_merge_that_was_under_way_when_an_intact_copy_came_is_worked_out_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let split = [model.add(model.levels(FOUNDER, json!({"@bo:far": 50})))];
+    // Bo's change loses to the founder's only because of a field that a redaction strips.
+    let mut guarded = model.levels(FOUNDER, json!({"@bo:far": 50}));
+    guarded.content.insert("notifications".into(), json!({"room": 95}).try_into().unwrap());
+    let guarded = model.add(guarded);
+    let rival = model.levels("@bo:far", json!({"@bo:far": 50, "@cy:far": 10}));
+    let mut tip = model.add_after(rival, &split, &[]);
+    for user in (0..100).map(|n| format!("@user{n}:far")) {
+        tip = model.add_after(member(&user, &user, "join"), &[tip], &[]);
+    }
+    let mut server = Server::founding(&Store::open_in(folder.path()).unwrap(), "near", &model);
+    model.order.iter().filter(|&id| *id != guarded).for_each(|id| server.push(&model, id));
+    let copy = stripped(RoomVersion::V11, &model[&guarded].event);
+    server.engine.receive(vec![copy], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
+    server.engine.advance_while(|| true).unwrap();
+    server.engine.commit().unwrap();
+    let merge = server.engine.merges_to_start().remove(0);
+    let resolution = merge.work_out(server.engine.archive()).unwrap();
+
+    server.haste = Haste::OneTurn;
+    server.push(&model, &guarded);
+    server.engine.merged(&merge, resolution).unwrap();
+    server.resync(&model);
+
+    server.assert_agrees(&model);
 }

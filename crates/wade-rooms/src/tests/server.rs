@@ -22,13 +22,13 @@ use super::{
 use crate::{
     Arrival, Display, LogIndex, Members, Result, StateIds, View,
     archive::Archive,
-    engine::{Engine, Merge},
+    engine::{Engine, Errand},
 };
 
 pub(super) struct Server {
     pub(super) engine: Engine,
     pub(super) haste: Haste,
-    merging: Vec<Merge>,
+    merging: Vec<Errand>,
     pub(super) merges_worked_out: usize,
 }
 
