@@ -53,7 +53,8 @@ Now an old event that only another event brought up, or that a third server rela
 past*: it counts through its descendants and is never a head. What remains is an old event that its own
 server pushes to us as if it were news. The standard protocol gives no way to tell that from a slow
 server's honest message; nor does comparing heads, which can only
-raise an event that was presumed past ([106](106-an-old-head.md)).
+raise an event that was presumed past ([106](106-an-old-head.md)). So that is now presumed past too
+([111](111-what-lies-behind-an-edge.md)).
 
 ## Another: an event is old if it is shallow
 
@@ -63,7 +64,7 @@ has fallen behind goes on making shallow events. We took the newest of those for
 state there, and never fetched the ones before it. The state was right and the messages were lost.
 
 Now an event is from before our stay only if it is both shallower and older than the join. A sender
-whose clock is slow *and* who lags can still slip through.
+whose clock is slow *and* who lags can still slip through; see [111](111-what-lies-behind-an-edge.md).
 
 That fix brought the first bug back, for an ancestor of the join whose sender's clock was fast. The 1,500
 usual seeds passed; seeds 4,629 and 29,733 did not. Whether to *follow* an event's parents now depends on

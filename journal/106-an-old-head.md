@@ -10,7 +10,7 @@ of our heads, since then nothing that we hold descends from it. In a busy room t
 need not, because the event is soon cited.
 
 Making it a head changes the state, and a liar could name any ancient event. So it must be confirmed by
-the event's own server or by a witness (ruling 9). The log is then reviewed from that event on.
+a witness, or by the event's own server if none answers (ruling 9). The log is then reviewed from that event on.
 
 The test of this failed for a reason I had not foreseen. The joiner's message was placed with the right
 state, and then soft-failed, because our current state did not have its sender yet. An event that comes

@@ -94,3 +94,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 105 [Each plain peer has about three tutors](105-plain-peers-have-three-tutors.md)
 - 106 [When an event from before our join is a head after all](106-an-old-head.md)
 - 125 [A checksum on every page](125-a-checksum-on-every-page.md)
+
+## Wrong answers put right
+
+- 110 [A redaction is held to the levels that were in force when it came](110-a-redaction-is-weighed-when-it-came.md)
+- 111 [Nobody's word makes an old event news, and nothing behind an edge is lost](111-what-lies-behind-an-edge.md)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName, UInt, api::federation::backfill::get_backfill};
 use tokio::time;
 use wade_net::Limits;
@@ -46,6 +47,9 @@ impl Remote {
     }
 
     async fn fill(&self, room: &Room, stay: u32, mut frontier: Vec<OwnedEventId>) -> Result<()> {
+        // Half are drawn by lot, or a few events that nobody serves could shut out all the rest.
+        let less_promising = frontier.len().saturating_sub(MAX_STARTING_POINTS / 2);
+        frontier[..less_promising].shuffle(&mut rand::rng());
         frontier.drain(..frontier.len().saturating_sub(MAX_STARTING_POINTS));
         let mut sources = Sources::new(&room.status());
         let mut tried = Vec::new();

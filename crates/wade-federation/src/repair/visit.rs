@@ -161,14 +161,19 @@ impl Visit {
         Ok(())
     }
 
-    /// To make a head of an old event changes the state, so it takes the word of that event's own
-    /// server or of a witness (ruling 9).
+    /// To make a head of an old event changes the state, so it takes the word of a witness. That of
+    /// the event's own server will do only if none answers (ruling 9).
     async fn verify_head(&self, event: &Event) -> Result<()> {
         let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.means.us);
         let own = event.sender().server_name().to_owned();
-        let vouchers = [&own].into_iter().chain(witnesses.all()).filter(|&server| server != us);
-        for voucher in vouchers.take(MAX_VOUCHERS) {
+        let others = witnesses.all().filter(|&server| server != us && *server != own);
+        let mut is_answered = false;
+        for voucher in others.take(MAX_VOUCHERS).chain(Some(&own).filter(|&own| own != us)) {
+            if is_answered && *voucher == own {
+                break;
+            }
             let Ok(heads) = self.source(voucher).heads(us).await else { continue };
+            is_answered = true;
             let Difference { presumed_past, includes_ours, .. } = self.difference(&heads).await?;
             if includes_ours && presumed_past.iter().any(|head| head.index == event.index) {
                 return Ok(self.room.affirm_head(event.index).await?);

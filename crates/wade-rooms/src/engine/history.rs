@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::{Engine, note::Note};
+use super::{Engine, note::Note, redaction::LevelsInForce};
 use crate::Result;
 
 /// Parents that nobody serves would otherwise pile up.
-const FRONTIER_LIMIT: usize = 200;
+const FRONTIER_LIMIT: usize = 500;
 
 /// The history before a stay that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,14 +42,33 @@ pub(crate) fn gap_note(stay: u32) -> String {
 impl Engine {
     pub(super) fn open_gap(&mut self, stay: u32, first: &Event, state: State) -> Result<()> {
         let (frontier, oldest) = (first.prev_events().to_vec(), LogIndex::start_of(stay));
-        **self.gap(stay)? = Gap { frontier, oldest, state };
+        let in_force = self.levels_in(state)?;
+        let (gap, levels) = self.gap(stay)?;
+        levels.reach(&frontier, in_force);
+        **gap = Gap { frontier, oldest, state };
         Ok(())
     }
 
-    fn gap(&mut self, stay: u32) -> Result<&mut Note<Gap>> {
+    /// What lies behind an edge need not be behind our join, and then no other way leads to it.
+    pub(super) fn widen_gap(&mut self, edge: &Event) -> Result<()> {
+        let in_force = self.levels_in(self.progress.state)?;
+        let (gap, levels) = self.gap(self.progress.log_end.stay())?;
+        let id = edge.id().to_owned();
+        if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(&id) {
+            levels.reach(std::slice::from_ref(&id), in_force);
+            gap.frontier.push(id);
+        }
+        Ok(())
+    }
+
+    fn gap(&mut self, stay: u32) -> Result<&mut (Note<Gap>, Note<LevelsInForce>)> {
+        let archive = &self.ledger.archive;
         Ok(match self.gaps.entry(stay) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(Note::load(&self.ledger.archive, &gap_note(stay))?),
+            Entry::Vacant(new) => new.insert((
+                Note::load(archive, &gap_note(stay))?,
+                Note::load(archive, &format!("levels in gap {stay}"))?,
+            )),
         })
     }
 
@@ -60,7 +79,8 @@ impl Engine {
                 events.insert(id, self.ledger.event(index)?);
             }
         }
-        let mut gap = Gap::clone(self.gap(stay)?);
+        let (gap, levels) = self.gap(stay)?;
+        let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
@@ -70,12 +90,16 @@ impl Engine {
             let row = self.row_of(event.index)?.filter(|row| row.display != Display::Hidden);
             // Either an earlier stay or an earlier backfill has shown it, and all before it.
             let is_done = row.is_some_and(|row| row.place < LogIndex::start_of(stay));
-            if !is_done {
+            if !is_done && !self.came_as_news(&event, stay)? {
                 let Some(state) = self.rewind(gap.state, &event)? else {
                     outcome.needs_state = Some(event.id().to_owned());
                     break;
                 };
                 gap.state = state;
+                let in_force = levels.pass(&self.ledger, &event)?;
+                if self.claims_power_to_redact(&event)? {
+                    self.weigh_redaction(&event, in_force)?;
+                }
                 if row.is_none() && !self.ledger.standing(event.index)?.is_rejected() {
                     self.prepend(&mut gap, &event)?;
                     outcome.added += 1;
@@ -86,8 +110,18 @@ impl Engine {
             gap.frontier.retain(|id| id != event.id());
         }
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
-        **self.gap(stay)? = gap;
+        levels.keep_only(&gap.frontier);
+        let saved = self.gap(stay)?;
+        (*saved.0, *saved.1) = (gap, levels);
         Ok(outcome)
+    }
+
+    /// An edge can cite anything. What the stay itself has judged is not for backfill to revise.
+    fn came_as_news(&mut self, event: &Event, stay: u32) -> Result<bool> {
+        let (standing, start) = (self.ledger.standing(event.index)?, LogIndex::start_of(stay));
+        Ok(!standing.presumed_past
+            && standing.place.is_some_and(|place| place >= start)
+            && self.ledger.log_row(start)?.is_some_and(|first| event.index >= first.event))
     }
 
     fn prepend(&mut self, gap: &mut Gap, event: &Event) -> Result<()> {

@@ -63,8 +63,8 @@ impl Engine {
     fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
         if let Some(index) = self.held_copy(&event)? {
             let is_placed = self.world().judgement(&self.ledger.standing(index)?).is_some();
-            // It is in the state that we joined with, or in history: placing it would make a
-            // head of something that is long past.
+            // It is in the state that we joined with, or in history: placing it would cost a
+            // request for the state before it.
             let is_past = self.progress.horizon.is_after(&event);
             if is_placed || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(());
@@ -110,7 +110,7 @@ impl Engine {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
         let need = waiting.need;
-        // Anyone can replay an old event. Only its own server can say that it is news.
+        // Anyone can replay an old event. Only its own server can have it shown as news.
         let is_replay = self.is_edge(&copy) && origin != copy.sender().server_name();
         let arrival = if is_replay { Arrival::Fetched } else { waiting.arrival };
 

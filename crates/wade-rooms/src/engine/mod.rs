@@ -21,6 +21,7 @@ mod merge;
 mod note;
 mod pending;
 mod place;
+mod redaction;
 mod review;
 mod speakers;
 mod witness;
@@ -47,6 +48,7 @@ use self::{
     merge::Merges,
     note::Note,
     pending::Pending,
+    redaction::LevelsInForce,
     review::Review,
     speakers::Speakers,
 };
@@ -62,6 +64,7 @@ pub(crate) use self::{
     loader::Loader,
     local::create_event,
     merge::Errand,
+    redaction::too_late_note,
     witness::{ANCHORS_NOTE, Anchors},
 };
 use crate::{Audience, Result, Resync, Status, Unchecked, archive::Archive};
@@ -80,7 +83,7 @@ pub(crate) struct Engine {
     unchecked: Note<Unchecked>,
     forgeries: Note<BTreeSet<EventIndex>>,
     via: Note<Arc<[OwnedServerName]>>,
-    gaps: HashMap<u32, Note<Gap>>,
+    gaps: HashMap<u32, (Note<Gap>, Note<LevelsInForce>)>,
     audience: Audience,
     pending: Pending,
 
@@ -206,7 +209,10 @@ impl Engine {
         self.unchecked.save(archive, batch);
         self.forgeries.save(archive, batch);
         self.via.save(archive, batch);
-        self.gaps.values_mut().for_each(|gap| gap.save(archive, batch));
+        for (gap, levels) in self.gaps.values_mut() {
+            gap.save(archive, batch);
+            levels.save(archive, batch);
+        }
         self.pending.save(archive.number, batch);
 
         if let Some(position) = self.ledger.commit()?.filter(|_| is_news) {

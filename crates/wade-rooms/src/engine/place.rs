@@ -27,12 +27,19 @@ impl Engine {
         let is_shown =
             judgement.verdict == Verdict::Accepted && !self.soft_fails(event, judgement)?;
         let display = if is_shown { self.display(event, arrival) } else { Display::Hidden };
-        if self.append(event.index, display)? == Display::Live {
+        let display = self.append(event.index, display)?;
+        if display == Display::Live {
             self.speakers.shown(event);
         }
-        // By depth alone: a fast clock can date an ancestor of our join after it.
-        let may_be_past = event.depth() < self.progress.horizon.depth || self.is_join_parent(event);
-        let presumed_past = arrival == Arrival::Fetched && may_be_past;
+        let presumed_past = self.may_be_past(event, arrival) && !self.follows_news(event)?;
+        if display != Display::Hidden && presumed_past && self.parents(world, event)?.is_none() {
+            self.widen_gap(event)?;
+        }
+        if self.claims_power_to_redact(event)? {
+            // No review weighs an old one again, so it is not held to levels that may be forged.
+            let confirmed = self.partial.as_ref().filter(|_| presumed_past).map(|p| p.confirmed);
+            self.weigh_redaction(event, self.levels_in(confirmed.unwrap_or(self.progress.state))?)?;
+        }
         self.ledger.amend(event.index, |standing| standing.presumed_past = presumed_past)?;
         if judgement.verdict == Verdict::Accepted && !presumed_past {
             self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;
@@ -41,6 +48,28 @@ impl Engine {
         }
         self.pending.placed(event.id());
         Ok(judgement)
+    }
+
+    fn may_be_past(&self, event: &Event, arrival: Arrival) -> bool {
+        let is_from_a_peer = self.pending.get(event.id()).is_some();
+        // What nobody offered as news goes by depth alone, since a fast clock can date an ancestor
+        // of our join after it.
+        is_from_a_peer && self.is_edge(event)
+            || arrival == Arrival::Fetched && event.depth() < self.progress.horizon.depth
+    }
+
+    /// Then it is no ancestor of our join, whatever it claims.
+    fn follows_news(&mut self, event: &Event) -> Result<bool> {
+        let stay = LogIndex::start_of(self.progress.log_end.stay());
+        for parent in event.prev_events() {
+            if let Some((_, parent)) = self.ledger.find_standing(parent)?
+                && parent.place.is_some_and(|place| place >= stay)
+                && !parent.presumed_past
+            {
+                return Ok(!self.is_join_parent(event));
+            }
+        }
+        Ok(false)
     }
 
     /// The heads at every later row may change with it, so those are reviewed.

@@ -140,6 +140,15 @@ impl Engine {
         }
         if judgement.verdict == Verdict::Accepted && !self.ledger.standing(row.event)?.presumed_past
         {
+            if self.claims_power_to_redact(&event)? && review.heads.indexes().next().is_some() {
+                let heads = review.heads.merge();
+                let Some(current) = self.resolve_for_review(&heads)? else {
+                    self.merges.request(heads, None);
+                    review.is_blocked = true;
+                    return Ok(());
+                };
+                self.weigh_redaction(&event, self.levels_in(current)?)?;
+            }
             let predecessors =
                 Predecessors::of(&mut self.ledger, World::Settled, &event, row.place)?;
             review.behind.extend(&predecessors.unplaced);

@@ -6,6 +6,7 @@ mod cases;
 mod forks;
 mod hostile;
 mod import;
+mod latecomers;
 mod model;
 mod oracle;
 mod partial;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ruma::events::{StateEventType, TimelineEventType};
 use wade_graph::{AuthEvents, Event, EventIndex, Slot};
 
-use crate::{LogEntry, Result, View};
+use crate::{Result, View, engine::too_late_note};
 
 const BULK: usize = 512;
 
@@ -63,8 +63,8 @@ impl View {
         }
         for index in self.archive.store.redactions(self.archive.number, target.hash())? {
             let Some(redaction) = self.log_entry(index)? else { continue };
-            if redaction.event.sender().server_name() == target.sender().server_name()
-                || self.has_power_to_redact(&redaction)?
+            if is_by_same_server(&redaction.event, target)
+                || self.has_power_to_redact(&redaction.event)?
             {
                 return Ok(Some(redaction.event));
             }
@@ -72,20 +72,30 @@ impl View {
         Ok(None)
     }
 
+    /// Whether it is a redaction that we do not apply. A client would, so none is given it.
+    pub(super) fn is_void_redaction(&self, event: &Event) -> Result<bool> {
+        let Some(target) = event.redacts(self.version()) else { return Ok(false) };
+        let is_own = self.find(&target)?.is_some_and(|target| is_by_same_server(event, &target));
+        Ok(!is_own && !self.has_power_to_redact(event)?)
+    }
+
     /// No authorization rule asks this, so an accepted redaction may hark back to levels that are
     /// long gone. As in Synapse, it is asked of all three states by which an event is checked.
-    fn has_power_to_redact(&self, redaction: &LogEntry) -> Result<bool> {
-        let event = &redaction.event;
+    fn has_power_to_redact(&self, event: &Event) -> Result<bool> {
         let allows = |levels: &AuthEvents| levels.may_redact(self.version(), event.sender());
         let cited = AuthEvents::load(self, &event.auth)?;
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-        // A partial state may have held forged levels, and a row's state is never corrected.
-        let on_arrival = Some(redaction.state).filter(|state| !state.is_partial());
-        for state in self.standing(event.index)?.state_before().into_iter().chain(on_arrival) {
-            if !allows(&AuthEvents::select(self, state, &slots, &cited)?) {
-                return Ok(false);
-            }
+        if let Some(before) = self.standing(event.index)?.state_before()
+            && !allows(&AuthEvents::select(self, before, &slots, &cited)?)
+        {
+            return Ok(false);
         }
-        Ok(allows(&cited))
+        let too_late =
+            self.archive.store.room_note(self.archive.number, &too_late_note(event.index))?;
+        Ok(allows(&cited) && too_late != Some(true))
     }
+}
+
+fn is_by_same_server(redaction: &Event, target: &Event) -> bool {
+    redaction.sender().server_name() == target.sender().server_name()
 }

@@ -55,6 +55,9 @@ impl View {
         entry: &LogEntry,
     ) -> Result<bool> {
         let event = &entry.event;
+        if self.is_void_redaction(event)? {
+            return Ok(false);
+        }
         let state = match self.standing(event.index)?.state_before() {
             Some(state @ RoomState::Full(_)) => state,
             Some(provisional) if !entry.is_backfilled() => provisional,

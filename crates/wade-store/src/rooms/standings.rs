@@ -16,8 +16,8 @@ pub struct Standing {
     pub unsound: bool,
     /// The state before it according to a peer, for an event whose parents we do not follow.
     pub told: Option<State>,
-    /// It is older than our join and only another event brought it up, so it may well have
-    /// descendants that we do not hold. It counts through its descendants, never as a head.
+    /// It looks older than our join, so it may well have descendants that we do not hold. It
+    /// counts through its descendants, never as a head.
     pub presumed_past: bool,
     /// The judgement under partial state. It is kept beside the final one, so that the room can
     /// go on using partial states until the last provisional event is settled.

@@ -1,0 +1,92 @@
+//! Whether the sender of a redaction still had the power when it came.
+//!
+//! A demoted moderator can choose old parents and old auth events, so neither says. A server that
+//! is there asks its current state. One that comes later works out what that state was.
+
+use std::collections::BTreeMap;
+
+use ruma::{
+    OwnedEventId,
+    events::{StateEventType, TimelineEventType},
+};
+use serde::{Deserialize, Serialize};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
+
+use super::{Engine, ledger::Ledger};
+use crate::Result;
+
+/// The name of the note that says whether a redaction came after its sender lost the power.
+pub(crate) fn too_late_note(redaction: EventIndex) -> String {
+    format!("too late {}", redaction.0)
+}
+
+/// A power-level event, or the time before the first.
+type Levels = Option<EventIndex>;
+
+impl Engine {
+    /// Whether it is a redaction that the levels which it cites allow against anyone's events.
+    pub(super) fn claims_power_to_redact(&self, event: &Event) -> Result<bool> {
+        Ok(*event.kind() == TimelineEventType::RoomRedaction
+            && AuthEvents::load(&self.ledger, &event.auth)?
+                .may_redact(self.version, event.sender()))
+    }
+
+    pub(super) fn levels_in(&self, state: State) -> Result<Levels> {
+        let entry = state.get(&self.ledger, Slot::of(StateEventType::RoomPowerLevels))?;
+        Ok(entry.map(|entry| entry.event))
+    }
+
+    /// Holds a redaction that [claims power](Self::claims_power_to_redact) to the levels in force.
+    pub(super) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
+        let cited = cited_levels(&self.ledger, redaction)?;
+        let others = redaction.auth.iter().copied().filter(|&index| Some(index) != cited);
+        let actual = AuthEvents::load(&self.ledger, &Vec::from_iter(others.chain(in_force)))?;
+        let is_too_late = !actual.may_redact(self.version, redaction.sender());
+        let room = self.archive().number;
+        self.ledger.batch.set_room_note(room, &too_late_note(redaction.index), &is_too_late);
+        Ok(())
+    }
+}
+
+/// For each event that backfill is yet to reach, the newest levels that do not descend from it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LevelsInForce(BTreeMap<OwnedEventId, Levels>);
+
+impl LevelsInForce {
+    /// Of two ways to an event, the one with the older levels has shown more to descend from it.
+    pub(super) fn reach(&mut self, events: &[OwnedEventId], levels: Levels) {
+        for id in events {
+            self.0
+                .entry(id.clone())
+                .and_modify(|known| *known = levels.min(*known))
+                .or_insert(levels);
+        }
+    }
+
+    /// Gives the levels in force when `event` came, and hands them on to its parents.
+    pub(super) fn pass(&mut self, ledger: &Ledger, event: &Event) -> Result<Levels> {
+        let cited = cited_levels(ledger, event)?;
+        let mut levels = self.0.remove(event.id()).unwrap_or(cited);
+        if event.slot() == Some(Slot::of(StateEventType::RoomPowerLevels)) {
+            // Only a change that led to these levels counts. Anyone can make others on a fork.
+            let mut earlier = levels;
+            while let Some(index) = earlier.filter(|&index| index > event.index) {
+                earlier = cited_levels(ledger, &*ledger.event(index)?)?;
+            }
+            if earlier == Some(event.index) {
+                levels = cited;
+            }
+        }
+        self.reach(event.prev_events(), levels);
+        Ok(levels)
+    }
+
+    pub(super) fn keep_only(&mut self, frontier: &[OwnedEventId]) {
+        self.0.retain(|id, _| frontier.contains(id));
+    }
+}
+
+fn cited_levels(ledger: &Ledger, event: &Event) -> Result<Levels> {
+    let cited = AuthEvents::load(ledger, &event.auth)?;
+    Ok(cited.in_slot(Slot::of(StateEventType::RoomPowerLevels)).map(|levels| levels.index))
+}

@@ -1,0 +1,202 @@
+//! A server that joined late shows what one that was there all along shows.
+
+use ruma::{OwnedEventId, api::Direction};
+use serde_json::json;
+use wade_graph::RoomVersion;
+use wade_store::{Sqlite, Store};
+
+use super::{
+    model::{FOUNDER, Model, draft, member, message, reissued, topic},
+    server::Server,
+};
+use crate::{Arrival, Display, LogIndex};
+
+const ADA: &str = "@ada:newcomer";
+const MALLORY: &str = "@mallory:rogue";
+
+/// A room in which Mallory is a moderator.
+fn room() -> Model {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    model.add(member(MALLORY, MALLORY, "join"));
+    model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
+    model
+}
+
+fn ada_joins(model: &mut Model) -> Server {
+    let join = model.add(member(ADA, ADA, "join"));
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", model);
+    server.join(model, &join);
+    server
+}
+
+fn chatter(model: &mut Model) {
+    (0..10).for_each(|n| drop(model.add(message(FOUNDER, &n.to_string()))));
+}
+
+fn follow(server: &mut Server, model: &Model, start: usize) {
+    for id in &model.order[start..] {
+        server.push(model, id);
+        server.fetch_all(model);
+    }
+}
+
+fn scroll_back(server: &mut Server, model: &Model) {
+    server.hold(model, model.order.clone());
+    server.engine.backfill(1, &model.order).unwrap();
+    server.run();
+    assert!(server.view().gap(1).unwrap().is_none());
+}
+
+/// Has Mallory redact `target` on top of `parent`, citing `levels`.
+fn redact(
+    model: &mut Model,
+    target: &OwnedEventId,
+    parent: &OwnedEventId,
+    levels: &[OwnedEventId],
+) {
+    let redaction = draft(MALLORY, "m.room.redaction", None, json!({"redacts": target}));
+    model.add_after(redaction, std::slice::from_ref(parent), levels);
+}
+
+/// Mallory redacts one message as a moderator, and two once she is demoted: on top of the demotion,
+/// and on a fork from before it. Gives the three messages.
+fn redactions_around_a_demotion(model: &mut Model, levels: &[OwnedEventId]) -> [OwnedEventId; 3] {
+    let targets = ["spam", "keep me", "and me"].map(|body| model.add(message(FOUNDER, body)));
+    redact(model, &targets[0], &targets[2], levels);
+    let fork = model.heads().remove(0);
+    let demotion = model.add(model.levels(FOUNDER, json!({})));
+    chatter(model);
+    redact(model, &targets[1], &demotion, levels);
+    redact(model, &targets[2], &fork, levels);
+    model.add(message(FOUNDER, "nice try"));
+    targets
+}
+
+fn is_redacted(server: &Server, id: &OwnedEventId) -> bool {
+    let view = server.view();
+    view.shown(view.find(id).unwrap().unwrap()).unwrap().redacted_because.is_some()
+}
+
+#[test]
+fn a_demoted_moderator_cannot_redact_during_partial_state() {
+    let mut model = room();
+    let levels = model.heads();
+    let mut server = ada_joins(&mut model);
+    let joined_at = model.order.len();
+    let targets = redactions_around_a_demotion(&mut model, &levels);
+    follow(&mut server, &model, joined_at);
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false, false]);
+
+    server.resync(&model);
+
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false, false]);
+}
+
+#[test]
+fn a_demoted_moderator_cannot_redact_by_way_of_backfill() {
+    let mut model = room();
+    let levels = model.heads();
+    let targets = redactions_around_a_demotion(&mut model, &levels);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model);
+
+    assert_eq!(targets.each_ref().map(|id| is_redacted(&server, id)), [true, false, false]);
+}
+
+#[test]
+fn a_forged_demotion_does_not_undo_a_moderators_redaction_for_good() {
+    let mut model = room();
+    let eves_join = model.add(member("@eve:far", "@eve:far", "join"));
+    let users = json!({MALLORY: 50, "@eve:far": 90});
+    model.add(model.levels(FOUNDER, users));
+    model.add(member("@eve:far", "@eve:far", "leave"));
+    let mut server = ada_joins(&mut model);
+    let joined_at = model.order.len();
+    let spam = model.add(message(FOUNDER, "spam"));
+    let demotion = model.levels("@eve:far", json!({"@eve:far": 90}));
+    model.add_after(demotion, &model.heads(), &[eves_join]);
+    redact(&mut model, &spam, &spam, &[]);
+    follow(&mut server, &model, joined_at);
+
+    server.resync(&model);
+
+    assert!(is_redacted(&server, &spam));
+}
+
+#[test]
+fn a_server_cannot_make_a_head_of_its_old_event_by_sending_it_again() {
+    let mut model = room();
+    let old = model.add(message(MALLORY, "remember this?"));
+    model.add(topic(MALLORY, "Knitting"));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    server.push(&model, &old);
+    server.resync(&model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
+    let mut model = room();
+    let (mut lagging, slow_clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let clock = std::mem::replace(&mut model.clock, slow_clock);
+    for n in 0..3 {
+        lagging.push(model.add_after(message(MALLORY, &n.to_string()), &lagging[n..], &[]));
+    }
+    model.clock = clock;
+    let merge = model.add(message(FOUNDER, "the first to cite them"));
+    server.push(&model, &merge);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model);
+
+    let mut shown = server.shown(Display::Quiet);
+    assert_eq!(shown.len(), model.order.len());
+    shown.retain(|id| lagging.contains(id));
+    assert_eq!(shown, lagging);
+}
+
+#[test]
+fn what_follows_our_join_is_news_whatever_depth_and_time_it_claims() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.clock = 0;
+    let change = model.sign_after(topic(MALLORY, "Knitting"), &model.heads(), &[]);
+    let change = reissued(RoomVersion::V11, &change, "depth", json!(1));
+    model.adopt(change.clone());
+
+    server.engine.receive(vec![change], ruma::server_name!("relay"), Arrival::Pushed).unwrap();
+    server.run();
+
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn clients_are_not_given_a_redaction_that_they_would_wrongly_apply() {
+    let mut model = room();
+    let levels = model.heads();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let joined_at = model.order.len();
+    let [spam, ..] = redactions_around_a_demotion(&mut model, &levels);
+    follow(&mut server, &model, joined_at);
+
+    let (view, ada) = (server.view(), ADA.try_into().unwrap());
+    let log = view.log(LogIndex::MIN..LogIndex::MAX, Direction::Forward, Display::Live, 100);
+    let seen =
+        log.unwrap().into_iter().filter(|e| view.user_may_see(ada, LogIndex::MAX, e).unwrap());
+
+    assert_eq!(Vec::from_iter(seen.filter_map(|e| e.event.redacts(view.version()))), [spam]);
+}
