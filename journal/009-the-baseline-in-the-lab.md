@@ -32,11 +32,11 @@ Time to speak was 16.9 s at the median and 451 s at worst, and a delivery cost 5
 - **`saved`.** The killed residents were not started again, so their last events were nowhere to be found,
   and ten million deliveries were still outstanding when the lab's patience ran out.
 - **`converge`.** The founders' states were not those of the events that they held. They were minutes behind
-  and still taking events in while they were asked, which may be all there is to it. We have not shown that.
+  and still taking events in while they were asked, but the server had faults too ([116](116-a-filled-gap-leaves-no-trace.md)).
 - **`order`.** 72 times a founder showed an event after its sender's next. That can happen only across a gap
   that was closed by being told the state, and a room guards against it by remembering each sender's latest
-  event. It remembered 16,384 senders and then forgot them all, which we take to be the cause. It now remembers
-  220,000. No storm has been run since, and a restart still forgets.
+  event. It remembered 16,384 senders and then forgot them all, which we take to be the cause. It now forgets
+  none ([115](115-order-across-a-gap.md)).
 
 Judging the history, of 4 GB, took 326 s and 16 GiB or more.
 

@@ -93,6 +93,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 104 [Repair hands over the oldest events first](104-the-oldest-first.md)
 - 105 [Each plain peer has about three tutors](105-plain-peers-have-three-tutors.md)
 - 106 [When an event from before our join is a head after all](106-an-old-head.md)
+- 115 [One sender's order across a gap, for any number of senders](115-order-across-a-gap.md)
+- 116 [A filled gap must leave no trace, and an audit must know what it judges](116-a-filled-gap-leaves-no-trace.md)
 - 125 [A checksum on every page](125-a-checksum-on-every-page.md)
 
 ## Wrong answers put right

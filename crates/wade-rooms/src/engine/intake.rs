@@ -166,11 +166,13 @@ impl Engine {
             }
             self.place(event, parents.resolved_to(state), arrival)?;
         } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
+            self.bridge(event);
             self.place(event, Basis::firm(state), arrival)?;
         } else if standing.unsound && !self.pending.is_wanted(event.id()) {
             // Anyone can send these, so they are not worth a request until something cites them.
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
         } else if standing.told.is_some() || self.is_edge(event) && self.may_guess() {
+            self.bridge(event);
             self.place_by_guess(event, origin, arrival)?;
         } else if self.is_edge(event) {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));

@@ -13,7 +13,6 @@ use super::{
     horizon::Horizon,
     intake::Arrival,
     judge::{Basis, World},
-    speakers::Speakers,
 };
 use crate::{Error, Need, Result, Resync, Unchecked};
 
@@ -128,7 +127,11 @@ impl Engine {
         *self.heads = Heads::default();
         self.behind.clear();
         self.pending.clear();
-        self.speakers = Speakers::none_yet();
+        self.bridges.clear();
+        (*self.leaps, self.speakers) = (None, None);
+        if !first.prev_events().is_empty() {
+            self.note_leap(first);
+        }
         self.open_gap(stay, first, state)
     }
 

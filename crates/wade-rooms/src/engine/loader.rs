@@ -92,6 +92,9 @@ impl Loader {
                 engine.progress.horizon.reach(event);
                 *engine.heads = Heads::default();
                 engine.behind.clear();
+                if !is_first {
+                    engine.note_leap(event);
+                }
                 Basis::firm(so_far)
             }
         };
@@ -102,6 +105,7 @@ impl Loader {
 
     /// Writes out events and states, but nothing that would make the room appear.
     pub(crate) fn commit(&mut self) -> Result<()> {
+        self.engine.file_speakers_if_due();
         self.engine.ledger.commit().map(drop)
     }
 

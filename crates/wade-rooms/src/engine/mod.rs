@@ -4,6 +4,7 @@
 //! start in [`local`]. A stay begins in [`join`] and turns full in [`review`].
 
 mod announce;
+mod bridges;
 mod cascade;
 mod current;
 mod forgery;
@@ -40,6 +41,7 @@ use wade_store::{
 };
 
 use self::{
+    bridges::Bridges,
     current::Chase,
     heads::{Behind, Heads},
     join::PartialJoin,
@@ -50,7 +52,7 @@ use self::{
     pending::Pending,
     redaction::LevelsInForce,
     review::Review,
-    speakers::Speakers,
+    speakers::{Leaps, Speakers},
 };
 pub use self::{
     forgery::Authenticity,
@@ -77,6 +79,8 @@ pub(crate) struct Engine {
     progress: Note<Progress>,
     heads: Note<Heads>,
     behind: Note<Behind>,
+    bridges: Note<Bridges>,
+    leaps: Note<Option<Leaps>>,
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
@@ -93,7 +97,7 @@ pub(crate) struct Engine {
     rewind: Option<LogIndex>,
     reviewed_until: Option<LogIndex>,
     resync: Option<Resync>,
-    speakers: Speakers,
+    speakers: Option<Speakers>,
     merges: Merges,
     chase: Chase,
     local_members: u32,
@@ -141,6 +145,8 @@ impl Engine {
             version: archive.version,
             heads: Note::load(&archive, "heads")?,
             behind: Note::load(&archive, "behind")?,
+            bridges: Note::load(&archive, "bridges")?,
+            leaps: Note::load(&archive, "leaps")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
             forgeries: Note::load(&archive, "forgeries")?,
@@ -152,7 +158,7 @@ impl Engine {
             rewind: progress.review_start,
             reviewed_until: None,
             resync: None,
-            speakers: Speakers::forgotten(),
+            speakers: None,
             merges: Merges::default(),
             chase: Chase::default(),
             local_members: state.known_on(&archive, &identity.server_name)?.joined,
@@ -195,6 +201,7 @@ impl Engine {
 
     /// Returns once everything is on disk, with the users whose memberships changed.
     pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
+        self.file_speakers_if_due();
         let mark = self.mark();
         let is_news = mark != self.marked.1;
         let Ledger { archive, batch, .. } = &mut self.ledger;
@@ -204,6 +211,8 @@ impl Engine {
         self.progress.save(archive, batch);
         self.heads.save(archive, batch);
         self.behind.save(archive, batch);
+        self.bridges.save(archive, batch);
+        self.leaps.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);

@@ -8,7 +8,6 @@ use super::{
     heads::{Author, Predecessors},
     intake::Arrival,
     judge::{Basis, World},
-    speakers::Turn,
 };
 use crate::Result;
 
@@ -26,10 +25,10 @@ impl Engine {
         let judgement = self.judge(world, event, basis, place)?;
         let is_shown =
             judgement.verdict == Verdict::Accepted && !self.soft_fails(event, judgement)?;
-        let display = if is_shown { self.display(event, arrival) } else { Display::Hidden };
+        let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event.index, display)?;
         if display == Display::Live {
-            self.speakers.shown(event);
+            self.note_shown(event, place)?;
         }
         let presumed_past = self.may_be_past(event, arrival) && !self.follows_news(event)?;
         if display != Display::Hidden && presumed_past && self.parents(world, event)?.is_none() {
@@ -45,6 +44,13 @@ impl Engine {
             self.advance_heads(event, Basis { state: judgement.after, footing: basis.footing })?;
             self.update_current(event, judgement, is_shown)?;
             self.confirm(event)?;
+        } else if self.behind.contains(&event.hash()) {
+            // It counts for nothing itself, but an accepted event descends from its parents.
+            self.supersede_predecessors(event)?;
+            self.progress.is_interim = true;
+        }
+        if world == World::Settled {
+            self.check_bridges_from(event.hash())?;
         }
         self.pending.placed(event.id());
         Ok(judgement)
@@ -107,17 +113,15 @@ impl Engine {
     }
 
     /// An event that follows its parents is in order. The rest is about those that may not.
-    fn display(&self, event: &Event, arrival: Arrival) -> Display {
-        let is_old = self.progress.horizon.is_after(event);
-        let is_behind = self.behind.contains(&event.hash());
-        match self.speakers.turn(event) {
-            // Backfill will show it where it belongs.
-            _ if self.precedes_join(event) => Display::Hidden,
-            Turn::Overtaken => Display::Quiet,
-            _ if is_behind || is_old && arrival == Arrival::Fetched => Display::Quiet,
-            Turn::Unknown if is_old => Display::Quiet,
-            Turn::InOrder | Turn::Unknown => Display::Live,
+    fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
+        // Backfill will show it where it belongs.
+        if self.precedes_join(event) {
+            return Ok(Display::Hidden);
         }
+        let is_history = self.progress.horizon.is_after(event) && arrival == Arrival::Fetched;
+        let is_late =
+            is_history || self.behind.contains(&event.hash()) || self.is_overtaken(event)?;
+        Ok(if is_late { Display::Quiet } else { Display::Live })
     }
 
     /// Adds a row to the log, and says how it is shown: no event is shown twice (ruling 6).
@@ -143,13 +147,18 @@ impl Engine {
         Ok(place.map(|place| self.ledger.log_row(place)).transpose()?.flatten())
     }
 
-    fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
+    fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {
         let world = self.world();
         let predecessors = Predecessors::of(&mut self.ledger, world, event, LogIndex::MAX)?;
         if !predecessors.unplaced.is_empty() {
             self.behind.extend(&predecessors.unplaced);
         }
         self.heads.supersede(&predecessors);
+        Ok(predecessors)
+    }
+
+    fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
+        let predecessors = self.supersede_predecessors(event)?;
         if !self.behind.contains(&event.hash()) {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);

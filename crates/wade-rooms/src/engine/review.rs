@@ -138,9 +138,13 @@ impl Engine {
         if self.is_guessed(row.event) {
             self.close_edge(row.event, event.id());
         }
-        if judgement.verdict == Verdict::Accepted && !self.ledger.standing(row.event)?.presumed_past
-        {
-            if self.claims_power_to_redact(&event)? && review.heads.indexes().next().is_some() {
+        let counts = judgement.verdict == Verdict::Accepted
+            && !self.ledger.standing(row.event)?.presumed_past;
+        if counts || review.behind.contains(&event.hash()) {
+            if counts
+                && self.claims_power_to_redact(&event)?
+                && review.heads.indexes().next().is_some()
+            {
                 let heads = review.heads.merge();
                 let Some(current) = self.resolve_for_review(&heads)? else {
                     self.merges.request(heads, None);
@@ -211,6 +215,7 @@ impl Engine {
         self.set_current(current);
         self.turn_full(&review.unsettled)?;
         self.make_amends()?;
+        self.check_all_bridges()?;
         self.pending.look_at_all();
         self.announce()
     }

@@ -1,57 +1,99 @@
 //! Keeping each sender's events in order when some arrive without their parents.
+//!
+//! An event can be overtaken only by way of a *leap*: one that was placed before its parents. So
+//! nothing is noted until a room's first leap, and only an event that is shallower than a leap is
+//! looked up. The notes go to disk in sorted batches, and until then the log itself keeps them safe.
 
-use std::{collections::HashMap, hash::BuildHasher};
+use std::collections::BTreeMap;
 
-use ruma::MilliSecondsSinceUnixEpoch;
-use wade_graph::Pdu;
+use ruma::api::Direction;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Graph, Pdu};
+use wade_store::rooms::{Display, LogIndex, Speaker, Utterance};
 
-/// More than the largest room has members. It takes about 7 MB.
-const REMEMBERED: usize = 220_000;
+use super::Engine;
+use crate::Result;
 
-/// The depth and time of each sender's latest event in the sync timeline. Depth alone would not
-/// do: honest servers count on from their parents' depths, so one liar can pull everyone's down.
-pub(super) struct Speakers {
-    /// By a keyed hash of the sender, which is a fraction of the size.
-    latest: HashMap<u64, (u64, MilliSecondsSinceUnixEpoch)>,
-    /// Whether it goes back to the start of the stay.
-    is_complete: bool,
+/// This many rows bound both the memory and what a restart reads again.
+const FILE_EVERY: u64 = if cfg!(test) { 16 } else { 8192 };
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Leaps {
+    latest: LogIndex,
+    deepest: u64,
+    /// The rows before this are accounted for on disk.
+    filed_until: LogIndex,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Turn {
-    InOrder,
-    /// A later event of the same sender has been shown.
-    Overtaken,
-    Unknown,
+/// Each sender's latest event among the rows that are not yet filed.
+pub(super) type Speakers = BTreeMap<Speaker, Utterance>;
+
+impl Engine {
+    /// `event` is about to be placed without its parents.
+    pub(super) fn note_leap(&mut self, event: &Pdu) {
+        let (latest, depth) = (self.progress.log_end, event.depth());
+        *self.leaps = Some(match *self.leaps {
+            Some(leaps) => Leaps { latest, deepest: leaps.deepest.max(depth), ..leaps },
+            None => Leaps { latest, deepest: depth, filed_until: latest },
+        });
+    }
+
+    /// Whether a later event of the same sender has been shown. Depth alone would not say: honest
+    /// servers count on from their parents' depths, so one liar can pull everyone's down.
+    pub(super) fn is_overtaken(&mut self, event: &Pdu) -> Result<bool> {
+        let Some(leaps) = self.leaps.filter(|leaps| event.depth() < leaps.deepest) else {
+            return Ok(false);
+        };
+        let speaker = Speaker::of(event.sender());
+        let shown = match self.unfiled(leaps)?.get(&speaker) {
+            Some(&shown) => Some(shown),
+            None => self.archive().store.utterance(self.archive().number, speaker)?,
+        };
+        let Utterance { depth, time, .. } = utterance(event, self.progress.log_end);
+        Ok(shown.is_some_and(|shown| shown.depth > depth && shown.time >= time))
+    }
+
+    /// The row at `place` has put `event` into the sync timeline.
+    pub(super) fn note_shown(&mut self, event: &Pdu, place: LogIndex) -> Result<()> {
+        if let Some(leaps) = *self.leaps {
+            self.unfiled(leaps)?.insert(Speaker::of(event.sender()), utterance(event, place));
+        }
+        Ok(())
+    }
+
+    /// Only for a commit, since nothing can read the batch before then. One event from beyond the
+    /// leaps overtakes all that they left behind, so each sender costs one write for each gap.
+    pub(super) fn file_speakers_if_due(&mut self) {
+        let (room, end) = (self.archive().number, self.progress.log_end);
+        let is_due = |leaps: &Leaps| end.0 - leaps.filed_until.0 >= FILE_EVERY;
+        let (Some(leaps), Some(speakers)) = (self.leaps.filter(is_due), &mut self.speakers) else {
+            return;
+        };
+        for (speaker, shown) in std::mem::take(speakers) {
+            let past = (leaps.latest, leaps.deepest);
+            self.ledger.batch.set_utterance_unless_past(room, speaker, shown, past);
+        }
+        *self.leaps = Some(Leaps { filed_until: end, ..leaps });
+    }
+
+    fn unfiled(&mut self, leaps: Leaps) -> Result<&mut Speakers> {
+        let speakers = self.speakers.take().map_or_else(|| self.read_unfiled(leaps), Ok)?;
+        Ok(self.speakers.insert(speakers))
+    }
+
+    fn read_unfiled(&self, leaps: Leaps) -> Result<Speakers> {
+        let (archive, rest) = (self.archive(), leaps.filed_until..self.progress.log_end);
+        let all = (rest.end.0 - rest.start.0) as usize;
+        let rows =
+            archive.store.log(archive.number, rest, Direction::Forward, Display::Live, all)?;
+        let spoken = rows.into_iter().map(|row| {
+            let event = self.ledger.event(row.event)?;
+            Ok((Speaker::of(event.sender()), utterance(&event, row.place)))
+        });
+        spoken.collect()
+    }
 }
 
-impl Speakers {
-    pub(super) fn none_yet() -> Self {
-        Self { latest: HashMap::new(), is_complete: true }
-    }
-
-    pub(super) fn forgotten() -> Self {
-        Self { latest: HashMap::new(), is_complete: false }
-    }
-
-    pub(super) fn turn(&self, pdu: &Pdu) -> Turn {
-        match self.latest.get(&self.key(pdu)) {
-            Some(&(depth, time)) if depth > pdu.depth() && time >= pdu.origin_server_ts() => {
-                Turn::Overtaken
-            }
-            None if !self.is_complete => Turn::Unknown,
-            _ => Turn::InOrder,
-        }
-    }
-
-    pub(super) fn shown(&mut self, pdu: &Pdu) {
-        if self.latest.len() == REMEMBERED {
-            *self = Self::forgotten();
-        }
-        self.latest.insert(self.key(pdu), (pdu.depth(), pdu.origin_server_ts()));
-    }
-
-    fn key(&self, pdu: &Pdu) -> u64 {
-        self.latest.hasher().hash_one(pdu.sender())
-    }
+fn utterance(event: &Pdu, place: LogIndex) -> Utterance {
+    Utterance { place, depth: event.depth(), time: event.origin_server_ts().0.into() }
 }

@@ -4,6 +4,7 @@
 mod arrival;
 mod cases;
 mod forks;
+mod gaps;
 mod hostile;
 mod import;
 mod latecomers;

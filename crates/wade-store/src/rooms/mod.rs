@@ -5,6 +5,7 @@ mod log;
 mod memberships;
 mod outbox;
 mod pending;
+mod speakers;
 mod standings;
 mod transactions;
 
@@ -20,6 +21,7 @@ pub use self::{
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
+    speakers::{Speaker, Utterance},
     standings::{Footing, Judgement, Provisional, Standing, Verdict},
     transactions::ClientTransaction,
 };

@@ -12,6 +12,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("aliases.sql"),
     include_str!("runs.sql"),
     include_str!("joins.sql"),
+    include_str!("speakers.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

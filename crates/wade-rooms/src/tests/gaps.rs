@@ -1,0 +1,146 @@
+//! `order` and `converge` across a gap that was closed by being told the state, and filled later.
+
+use std::collections::BTreeSet;
+
+use rand::{RngExt, seq::SliceRandom};
+use ruma::OwnedEventId;
+use wade_graph::{Graph, RoomVersion};
+use wade_store::Store;
+
+use super::{
+    cases::for_seeds,
+    model::{FOUNDER, Model, member, message, topic},
+    random,
+    server::Server,
+};
+use crate::Display;
+
+struct Story {
+    model: Model,
+    server: Server,
+    _folder: tempfile::TempDir,
+}
+
+fn user(number: usize) -> String {
+    format!("@user{number}:far")
+}
+
+impl Story {
+    fn with_users(count: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut model = Model::new(RoomVersion::V12, 1);
+        (0..count).for_each(|n| _ = model.add(member(&user(n), &user(n), "join")));
+        let store = Store::open_in(folder.path()).unwrap();
+        let mut server = Server::founding(&store, "watcher", &model);
+        model.order.iter().for_each(|id| server.push(&model, id));
+        Self { model, server, _folder: folder }
+    }
+
+    fn push(&mut self, ids: &[OwnedEventId]) {
+        ids.iter().for_each(|id| self.server.push(&self.model, id));
+    }
+
+    /// The founder speaks after `parent`, which nobody serves, so the server is told the state.
+    fn leap_over(&mut self, parent: &OwnedEventId) {
+        let parents = std::slice::from_ref(parent);
+        let leap = self.model.add_after(message(FOUNDER, "across"), parents, &[]);
+        self.server.push(&self.model, &leap);
+        self.server.tell(&self.model, &leap);
+    }
+
+    fn all_say(&mut self, users: std::ops::Range<usize>) -> Vec<OwnedEventId> {
+        users.map(|n| self.model.add(message(&user(n), "hello"))).collect()
+    }
+}
+
+#[test]
+fn only_the_events_that_their_own_senders_overtook_stay_out_of_sync_whenever_we_restart() {
+    for restart_after in [0, 1, 7, 20, 39] {
+        let mut story = Story::with_users(45);
+        let missed = story.all_say(0..45);
+        story.leap_over(&missed[44]);
+        let later = story.all_say(0..40);
+        story.push(&later[..=restart_after]);
+        story.server.restart();
+        story.push(&later);
+        story.push(&missed);
+
+        let live = story.server.shown(Display::Live);
+        let shown = Vec::from_iter((0..44).filter(|&n| live.contains(&missed[n])));
+        assert_eq!(shown, [40, 41, 42, 43], "restarted after {restart_after}");
+        let history = story.server.shown(Display::Quiet);
+        assert!(missed.iter().all(|id| history.contains(id)));
+        story.server.assert_agrees(&story.model);
+    }
+}
+
+#[test]
+fn a_second_gap_is_guarded_like_the_first() {
+    let mut story = Story::with_users(21);
+    for _ in 0..2 {
+        let missed = story.all_say(0..21);
+        story.leap_over(&missed[20]);
+        let later = story.all_say(0..20);
+        story.push(&later);
+        story.server.restart();
+        story.push(&missed);
+        assert!(!story.server.shown(Display::Live).iter().any(|id| missed.contains(id)));
+    }
+}
+
+#[test]
+fn an_event_in_a_gap_is_no_head_though_only_a_rejected_event_leads_on_from_it() {
+    let mut story = Story::with_users(1);
+    let missed = story.model.add(topic(FOUNDER, "Soldering"));
+    let rejected = story.model.add(topic(&user(0), "Spam"));
+    story.leap_over(&rejected);
+    story.push(&[missed, rejected]);
+
+    assert_eq!(story.server.engine.status().heads.len(), 1);
+    story.server.assert_agrees(&story.model);
+}
+
+#[test]
+fn the_events_of_a_gap_overrule_the_state_that_we_were_told() {
+    let mut story = Story::with_users(1);
+    let ban = story.model.add(member(FOUNDER, &user(0), "ban"));
+    let leap = story.model.add(message(FOUNDER, "across"));
+    story.server.push(&story.model, &leap);
+    story.server.tell_as(&story.model, &leap, &story.model[&ban].before);
+    story.server.restart();
+    story.push(&[ban]);
+
+    story.server.assert_agrees(&story.model);
+}
+
+#[test]
+fn any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled() {
+    for_seeds(500, |case| {
+        let (store, rng) = (&case.store, &mut case.rng());
+        let mut model = random::room(case);
+        let mut server = Server::founding(store, "watcher", &model);
+        model.order.iter().for_each(|id| server.push(&model, id));
+        let (stale, known) = (model.current(), model.order.len());
+        for mut rng in case.steps(40) {
+            random::grow(&mut model, &mut rng, 0);
+        }
+        let mut order = model.order[known..].to_vec();
+        order.shuffle(rng);
+        for id in &order {
+            server.push(&model, id);
+            if rng.random_bool(0.3) {
+                server.hold(&model, [id.clone()]);
+                let state = if rng.random_bool(0.3) { &stale } else { &model[id].before };
+                server.tell_as(&model, id, state);
+            }
+            if rng.random_bool(0.05) {
+                server.restart();
+            }
+        }
+        server.resync(&model);
+        server.assert_agrees(&model);
+        let (view, heads) = (server.view(), server.engine.status().heads);
+        let heads = heads.iter().map(|&head| view.event(head).unwrap().id().to_owned());
+        assert_eq!(BTreeSet::from_iter(heads), BTreeSet::from_iter(model.heads()));
+    });
+}

@@ -1,0 +1,58 @@
+//! How far each sender's events have been shown.
+
+use ruma::UserId;
+use wade_graph::Slot;
+
+use super::{LogIndex, RoomNumber};
+use crate::{
+    Batch, Result, Store,
+    value::{column_type, params},
+};
+
+/// A sender, by 64 bits of a hash. It sorts as its rows do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Speaker(i64);
+
+column_type!(Speaker as Integer: |speaker| speaker.0, |n| Some(Self(n)));
+
+impl Speaker {
+    pub fn of(sender: &UserId) -> Self {
+        let [.., a, b, c, d, e, f, g, h] = Slot::member(sender).0;
+        Self(i64::from_be_bytes([a, b, c, d, e, f, g, h]))
+    }
+}
+
+/// Where an event is in the log, and where its sender says that it is in the graph and in time.
+#[derive(Clone, Copy, Debug)]
+pub struct Utterance {
+    pub place: LogIndex,
+    pub depth: u64,
+    pub time: u64,
+}
+
+impl Store {
+    pub fn utterance(&self, room: RoomNumber, speaker: Speaker) -> Result<Option<Utterance>> {
+        let sql = "SELECT place, depth, time FROM speakers WHERE room = ?1 AND sender = ?2";
+        let row = self.rows(sql, params![room, speaker])?.pop();
+        Ok(row.map(|(place, depth, time)| Utterance { place, depth, time }))
+    }
+}
+
+impl Batch {
+    /// Writes nothing if the speaker's row is already at or past both `place` and `depth`.
+    pub fn set_utterance_unless_past(
+        &mut self,
+        room: RoomNumber,
+        speaker: Speaker,
+        new: Utterance,
+        (place, depth): (LogIndex, u64),
+    ) {
+        self.push(
+            "INSERT INTO speakers VALUES (?1, ?2, ?3, ?4, ?5)
+             ON CONFLICT (room, sender) DO UPDATE
+             SET place = excluded.place, depth = excluded.depth, time = excluded.time
+             WHERE speakers.place < ?6 OR speakers.depth < ?7",
+            params![room, speaker, new.place, new.depth, new.time, place, depth],
+        );
+    }
+}
