@@ -98,8 +98,12 @@ impl Sightings {
             let Seen { gaps, overtaken, .. } = self.0.get(server)?;
             let gaps = &gaps[gaps.partition_point(|&(at, _)| at < due)..];
             let by_place = gaps.iter().find(|&&(_, newest)| newest > oracle.place(event));
-            let &(first_gap, _) = gaps.first()?;
-            let by_descendant = overtaken.get(&event).copied().filter(|&at| first_gap <= at);
+            // No gap can have held it while one of its parents was still to be shown.
+            let parents = oracle.graph[event].parents.iter();
+            let possible = parents.filter_map(|&parent| self.first(server, parent)).max();
+            let gap = gaps.iter().map(|&(at, _)| at).find(|&at| possible <= Some(at));
+            let by_descendant =
+                overtaken.get(&event).copied().filter(|&at| gap.is_some_and(|gap| gap <= at));
             by_place.map(|&(at, _)| at).into_iter().chain(by_descendant).min()
         })
     }

@@ -55,6 +55,16 @@ fn a_gap_that_shows_nothing_later_does_not_end_a_stall() {
 }
 
 #[test]
+fn a_gap_that_came_before_an_events_parent_cannot_have_held_it() {
+    let mut story = Story::honest();
+    let parent = story.id("hello");
+    let (at, update) = story.sync(HUB, "hello");
+    (*at, update.timeline, update.limited) = (ms(2520), Vec::new(), true);
+    story.sync(HUB, "first").1.timeline = vec![parent];
+    assert_eq!(story.judge().stall_ms, Some(27_490.0));
+}
+
+#[test]
 fn an_outage_is_taken_out_of_a_wait_but_does_not_hide_it() {
     let mut story = Story::honest();
     story.sync(HUB, "second").0 = ms(8500);
