@@ -201,6 +201,9 @@ pub struct Audit {
     pub at: Time,
     /// The IDs in a joined user's `/state`.
     pub state: Result<IdSet, Failure>,
+    /// How many events it lacked just before it gave its state, and held just after.
+    #[serde(default)]
+    pub taken_in_meanwhile: usize,
     /// The events that `/messages` showed.
     pub shown: IdSet,
     /// The further events that it served over federation.

@@ -104,7 +104,9 @@ fn judge_server(
         let expected = expected.events().map(|ix| oracle.graph[ix].event.short_id).collect();
         difference(case, &state.ids, &expected)
     });
-    if let Some(difference) = difference {
+    // Otherwise nobody knows which events the state was of, and `coverage` fails the run for that.
+    let had_settled = holdings.audit.taken_in_meanwhile == 0;
+    if let Some(difference) = difference.as_ref().filter(|_| had_settled) {
         findings.violation(
             Converge,
             format!("the state of {server} is not that of the events it holds: {difference}"),

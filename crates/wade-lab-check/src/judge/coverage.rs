@@ -75,6 +75,10 @@ fn judge_server(case: &Case, streams: &[Stream], server: &str, findings: &mut Fi
     if holdings.audit.at < case.end {
         findings.doubt(format!("{server} was audited before the run had settled"));
     }
+    if let count @ 1.. = holdings.audit.taken_in_meanwhile {
+        findings
+            .doubt(format!("{server} never settled: it took in {count} events during its audit"));
+    }
     // A joiner that is still partial is the `join` promise's business.
     let excused = |failure: &Failure| {
         matches!(failure, Failure::Refused { status: 503, .. })

@@ -25,6 +25,13 @@ fn a_server_that_never_came_back_fails_the_run() {
 }
 
 #[test]
+fn a_server_that_took_events_in_during_its_audit_fails_the_run() {
+    let mut story = Story::honest();
+    story.audits[FAR].taken_in_meanwhile = 1;
+    story.assert_doubted("far never settled");
+}
+
+#[test]
 fn a_server_that_was_never_audited_fails_the_run() {
     let mut story = Story::honest();
     story.audits.remove(FAR);

@@ -155,6 +155,7 @@ impl Story {
             let shown =
                 syncs.iter().flat_map(|it| &it.1.timeline).filter(|&&id| id != self.names["spam"]);
             self.audits.push(Audit {
+                taken_in_meanwhile: 0,
                 server: server.into(),
                 at: ms(30_000),
                 state: Ok(IdSet::Listed(self.room.ids())),

@@ -91,16 +91,19 @@ async fn audit_server(
 ) -> Audit {
     let (recorder, user) = (&lab.recorder, node.first_user());
     let at = recorder.now();
-    let state = user.ask(&Question::State).await.map(|listing| recorder.set(listing.ids));
     // Paging back makes a server fetch what it lacks, so what it never showed is asked for first.
     let early = served(lab, node, events.iter().filter(|id| lacking.contains(&Id::of(id)))).await;
     lacking.retain(|id| !early.contains(id));
+    let state = user.ask(&Question::State).await.map(|listing| recorder.set(listing.ids));
+    // Events are never dropped, so if it still lacks the rest, it held the same ones throughout.
+    let rest = events.iter().filter(|id| lacking.contains(&Id::of(id)));
+    let taken_in_meanwhile = served(lab, node, rest).await.len();
     let shown = &page_back(&user, events).await - &lacking;
     let is_open =
         |id: &&String| [&shown, &early, &lacking].iter().all(|set| !set.contains(&Id::of(id)));
     let late = served(lab, node, events.iter().filter(is_open)).await;
     let served = recorder.set(early.difference(&shown).copied().chain(late));
-    Audit { server: node.name(), at, state, shown: recorder.set(shown), served }
+    Audit { server: node.name(), at, state, taken_in_meanwhile, shown: recorder.set(shown), served }
 }
 
 /// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the words.
