@@ -13,10 +13,9 @@ use wade_http::{Anyone, Result, Routes};
 
 use crate::{Settings, services::Services, session::Session};
 
-/// Up to the last version before authenticated media, which clients take as a promise of a media
-/// repository.
-const VERSIONS: [&str; 11] =
-    ["r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10"];
+/// The least that lets clients use the `r0` and `v3` paths. They take later versions as a promise
+/// of what is not served here: spaces (v1.2), relations (v1.3), threads (v1.4) and so on.
+const VERSIONS: [&str; 2] = ["r0.6.1", "v1.1"];
 
 pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
     routes.serve(versions).serve(capabilities)
