@@ -28,3 +28,5 @@ What remains: a stranger can put into our past what it is still allowed to do, s
 to a public room, which other servers then lack and which may open history to it. And an omitted event that
 would lose today, such as a ban by a moderator who has left, is restored only by `via` or a moderator's server.
 Those two are believed for the whole stay: either can add to an anchor any event that its own auth events allow.
+
+[123](123-what-cannot-be-removed-is-handed-over.md) hands such an entry to the others instead.

@@ -72,6 +72,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 120 [An owner needs a witness to unsay an event](120-an-owner-needs-a-witness-to-unsay-an-event.md)
 - 121 [Every witness is heard, not a panel of three](121-every-witness-is-heard.md)
 - 122 [Ways out of a state that never verifies](122-ways-out-of-a-state-that-never-verifies.md)
+- 123 [What cannot be removed is handed over](123-what-cannot-be-removed-is-handed-over.md)
 
 ## Other judges
 

@@ -1,5 +1,6 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
+mod handover;
 mod heads;
 mod ids;
 mod outliers;

@@ -45,12 +45,14 @@ pub struct JoinAnswer {
 }
 
 /// What came of comparing a witness's state with the one that we were told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
     /// In how many slots the two differ.
     pub differing: usize,
     /// In how many of those the witness proved us wrong. The room is then reviewed.
     pub corrected: usize,
+    /// Some of the events that we keep and that its state lacks, each after its auth events.
+    pub surplus: Vec<EventIndex>,
 }
 
 impl Room {
@@ -265,7 +267,7 @@ impl Room {
                 let ours = told.ok_or_else(|| Error::invalid("that is no anchor"))?;
                 view.reconcile(anchor, ours, &events, trust)
             };
-            let Reconciled { ours, differing, edits } = match self.read(reconcile).await? {
+            let Reconciled { ours, differing, edits, surplus } = match self.read(reconcile).await? {
                 Ok(reconciled) => reconciled,
                 Err(lacking) => return Ok(Err(lacking)),
             };
@@ -275,7 +277,7 @@ impl Room {
             if new == ours
                 || self.writer.call(move |engine| engine.retell(anchor, ours, new)).await?
             {
-                return Ok(Ok(Comparison { differing, corrected }));
+                return Ok(Ok(Comparison { differing, corrected, surplus }));
             }
         }
     }

@@ -142,9 +142,8 @@ impl Hearing {
         }
         let Some(theirs) = self.ask(anchor).await? else { return Ok(()) };
         let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
-        let (Comparison { differing, corrected }, heard) =
+        let (Comparison { differing, corrected, surplus }, heard) =
             self.source.compare_state(anchor, theirs, self.trust, FIRST_BYTE).await?;
-        self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));
         self.findings.corrected += corrected;
         let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
         self.fruitless += usize::from(corrected == 0 && is_wasteful);
@@ -156,6 +155,11 @@ impl Hearing {
         if let unresolved @ 1.. = differing - corrected {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
+        // We cannot drop what only our teller had, but the rest of the room can take it up.
+        if self.trust == Trust::Vouched && self.room.status().audience.contains(witness) {
+            self.source.hand_over(surplus).await?;
+        }
+        self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));
         Ok(())
     }
 

@@ -11,6 +11,9 @@ use crate::{Result, View, scratch::Scratch};
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
 
+/// As many as one transaction holds.
+const MAX_SURPLUS: usize = 50;
+
 /// A peer's word on a state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StateIds {
@@ -49,6 +52,7 @@ pub(crate) struct Reconciled {
     pub(crate) differing: usize,
     /// What a witness has proved `ours` to need.
     pub(crate) edits: Edits,
+    pub(crate) surplus: Vec<EventIndex>,
 }
 
 impl View {
@@ -104,7 +108,14 @@ impl View {
             let with = without.edited(scratch, edits)?;
             edits = reconcile(scratch, self.version(), without, with, depth, trust)?;
         }
-        Ok(Ok(Reconciled { ours, differing, edits }))
+        let mut surplus = Vec::new();
+        ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |change| {
+            if surplus.len() < MAX_SURPLUS && !edits.contains_key(&change.slot) {
+                surplus.extend(change.old.map(|entry| entry.event));
+            }
+        })?;
+        surplus.sort();
+        Ok(Ok(Reconciled { ours, differing, edits, surplus }))
     }
 
     /// How to turn `reference` into the state that `ids` describe. Only the events that it does

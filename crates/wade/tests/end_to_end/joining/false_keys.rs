@@ -43,23 +43,33 @@ async fn a_forgery_is_withdrawn_when_the_keys_owner_returns_and_its_true_events_
         moderator.join(&room, hub.name()).await;
         promote(&ada, &room, &moderator.id).await;
     }
-    cleo.sees(&room, &ada.say(&room, "Welcome").await).await;
+    let welcome = ada.say(&room, "Welcome").await;
+    cleo.sees(&room, &welcome).await;
     converge(&dan, &ada, &room).await;
     absent.kill();
     let false_key = Arc::new(double_of(&absent));
     let (document, forger) = (key_document(&false_key), false_key.clone());
     witness.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
     liar.falsify("/key/v2/query", move |answer| answer["server_keys"] = json!([document]));
-    liar.falsify("/state/", move |answer| {
-        sign_anew(&mut answer["pdus"], &forger);
-        sign_anew(&mut answer["auth_chain"], &forger);
-    });
-    bob.join(&room, hub.name()).await;
-    converge(&bob, &ada, &room).await;
-
     let cites = [("m.room.power_levels", ""), ("m.room.member", &dan.id)];
     let auth_events = state_ids(&ada, &room, &cites).await;
     let pen = Pen { identity: &false_key, sender: dan.id.clone(), room: room.clone(), auth_events };
+    let true_name = state_ids(&ada, &room, &[("m.room.name", "")]).await.remove(0);
+    let false_name = pen.event("m.room.name", Some(""), json!({ "name": "Forged" }), &welcome);
+    let (id, copy) = (json!(false_name.id()), pdu(&false_name));
+    liar.falsify("/state_ids/", move |answer| {
+        let ids = answer["pdu_ids"].as_array_mut().into_iter().flatten();
+        ids.filter(|listed| **listed == true_name).for_each(|listed| *listed = id.clone());
+    });
+    liar.falsify("/state/", move |answer| {
+        sign_anew(&mut answer["pdus"], &forger);
+        sign_anew(&mut answer["auth_chain"], &forger);
+        answer["pdus"].as_array_mut().unwrap().push(copy.clone());
+    });
+    bob.join(&room, hub.name()).await;
+    let name = ("m.room.name".to_owned(), String::new());
+    assert_eq!(bob.state(&room).await[&name], false_name.id().as_str());
+
     let hello = bob.say(&room, "Hello").await;
     let forged = pen.event("m.room.topic", Some(""), json!({ "topic": "Forged" }), &hello);
     push(&Puppet::in_place_of(&world, &hub), &newcomer, &[pdu(&forged)]).await.ok();

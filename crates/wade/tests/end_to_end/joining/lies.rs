@@ -194,6 +194,30 @@ async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_sam
     converge_speaking(&scene.cleo, &scene).await;
 }
 
+#[tokio::test]
+async fn an_event_that_the_resident_showed_to_us_alone_is_handed_to_the_rest_of_the_room() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { hub, liar, newcomer, room, ada, bob, cleo, .. } = &scene;
+    promote(ada, room, &cleo.id).await;
+    let (identity, sender) = (hub.identity(), ada.id.clone());
+    let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
+    let auth_events = state_ids(ada, room, &cites).await;
+    let pen = Pen { identity: &identity, sender, room: room.clone(), auth_events };
+    let fork = ada.say(room, "Before").await;
+    let secret = pen.event("m.room.topic", Some(""), json!({ "topic": "For Bob" }), &fork);
+    let copy = pdu(&secret);
+    liar.falsify("/state/", move |answer| {
+        answer["pdus"].as_array_mut().unwrap().push(copy.clone())
+    });
+    scene.lie(Vec::new(), vec![secret.id().to_string()]).await;
+
+    bob.join(room, hub.name()).await;
+    newcomer.logs("the room has full state").await;
+
+    converge(bob, cleo, room).await;
+    assert_eq!(cleo.content(room, "m.room.topic").await.text("topic"), "For Bob");
+}
+
 /// Has `gate` add to every state an event that nobody has.
 fn list_a_phantom(gate: &Gate) {
     gate.falsify("/state_ids/", |answer| {
