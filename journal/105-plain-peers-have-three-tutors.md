@@ -22,8 +22,5 @@ The first run of `fanout-gaps` failed with 16 events missing on each of four sta
 lab's: stand-ins share one copy of the room, so each named as its heads what only its neighbours had been
 given. They now stop short of the first event that they were not given themselves.
 
-That makes a stand-in kinder than Synapse in one case. Given an event but not its parent, it goes on showing
-the hole in its heads until somebody pushes it. Synapse would pull the parent, and failing that would take the
-state and name the later event as its head, which hides the hole from tutors. `every-fault` broke `saved` on
-seeds 2 and 3 before this change, for events that their origin lost with its disk, and keeps it since. Until
-stand-ins pull for themselves, that is no proof for holes in the middle of a plain peer's timeline.
+That made a stand-in kinder than Synapse, which pulls a missing parent and then names the child as its head. They
+now do the same (127).

@@ -134,6 +134,11 @@ impl Graph {
         self.by_id.get(&id).copied()
     }
 
+    /// This event and all that were kept after it, parents first.
+    pub(crate) fn since(&self, first: Index) -> impl Iterator<Item = Index> {
+        (first.0..self.events.len()).map(Index)
+    }
+
     /// The newest version of a piece of state, on whichever branch.
     pub(crate) fn newest(&self, key: &StateKey) -> Option<Index> {
         self.newest.get(key).copied()

@@ -11,7 +11,7 @@ use std::{
 use crate::{pdu::Id, server::Rank};
 
 /// Until then an event is taken to be on its way.
-const OVERDUE: Duration = Duration::from_secs(10);
+pub(super) const OVERDUE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Arrears {
@@ -24,7 +24,7 @@ pub(super) struct Arrears {
 #[derive(Default)]
 struct Account {
     first_lacking: usize,
-    given_later: BTreeSet<usize>,
+    settled_later: BTreeSet<usize>,
 }
 
 impl Arrears {
@@ -35,11 +35,26 @@ impl Arrears {
         });
     }
 
-    pub(super) fn give(&mut self, to: Rank, events: &[Id]) {
-        let Account { first_lacking, given_later } = self.accounts.entry(to).or_default();
+    pub(super) fn is_owed(&self, event: Id) -> bool {
+        self.places.contains_key(&event)
+    }
+
+    pub(super) fn lacks(&self, who: Rank, event: Id) -> bool {
+        let is_settled = |account: &Account, place| {
+            place < account.first_lacking || account.settled_later.contains(&place)
+        };
+        let account = self.accounts.get(&who);
+        self.places
+            .get(&event)
+            .is_some_and(|&place| !account.is_some_and(|it| is_settled(it, place)))
+    }
+
+    /// It has these events, or has gone past them and no longer knows that it lacks them.
+    pub(super) fn settle(&mut self, to: Rank, events: &[Id]) {
+        let Account { first_lacking, settled_later } = self.accounts.entry(to).or_default();
         let places = events.iter().filter_map(|event| self.places.get(event));
-        given_later.extend(places.filter(|&place| place >= first_lacking));
-        while given_later.remove(first_lacking) {
+        settled_later.extend(places.filter(|&place| place >= first_lacking));
+        while settled_later.remove(first_lacking) {
             *first_lacking += 1;
         }
     }
@@ -48,7 +63,7 @@ impl Arrears {
         let account = self.accounts.entry(to).or_default();
         let rest = self.owed.iter().enumerate().skip(account.first_lacking);
         rest.take_while(|(_, (_, since))| *since + OVERDUE <= now)
-            .filter(|(place, _)| !account.given_later.contains(place))
+            .filter(|(place, _)| !account.settled_later.contains(place))
             .map(|(_, &(event, _))| event)
             .collect()
     }
@@ -63,8 +78,8 @@ mod tests {
         let [one, two] = ["A", "E"].map(|c| Id::parse(&format!("${}", c.repeat(43))).unwrap());
         let (mut arrears, now) = (Arrears::default(), Instant::now());
         [one, two].into_iter().for_each(|event| arrears.owe_to_all(event, now));
-        arrears.give(Rank(0), &[one, two]);
-        arrears.give(Rank(1), &[two]);
+        arrears.settle(Rank(0), &[one, two]);
+        arrears.settle(Rank(1), &[two]);
 
         assert_eq!(arrears.overdue(Rank(1), now), []);
         assert_eq!(arrears.overdue(Rank(1), now + OVERDUE), [one]);

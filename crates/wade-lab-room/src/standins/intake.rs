@@ -1,6 +1,10 @@
 //! Other servers' events on their way in: checked, recorded, and their missing parents fetched.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, RwLock};
@@ -33,6 +37,8 @@ const FETCH_ATTEMPTS: u32 = 9;
 
 pub(super) struct Intake {
     pub(super) arrears: Mutex<Arrears>,
+    /// Those of every shard.
+    pub(super) stand_ins: HashSet<OwnedServerName>,
     pub(super) replica: Arc<RwLock<Replica>>,
     pub(super) keyring: Arc<Keyring>,
     pub(super) client: Arc<FederationClient>,
@@ -101,9 +107,17 @@ impl Intake {
         self.admit_then_wait(event, handover, GRACE)
     }
 
+    /// What real servers make and bring, they owe to each stand-in itself.
+    pub(super) fn owe_if_real(&self, event: &Received, via: &Handover) {
+        let is_real = |server| !self.stand_ins.contains(server);
+        if is_real(&*via.from) && is_real(event.sender().server_name()) {
+            self.arrears.lock().owe_to_all(event.id, Instant::now());
+        }
+    }
+
     pub(super) fn record_delivery(&self, to: &StandIn, events: &[Id]) {
         if !events.is_empty() {
-            self.arrears.lock().give(to.rank, events);
+            self.arrears.lock().settle(to.rank, events);
             let (to, events) = (to.caller.name.to_string(), events.iter().copied().map(short));
             self.recorder.record(Delivery {
                 to,
@@ -137,6 +151,7 @@ impl Intake {
                     return;
                 }
                 if let Some(event) = self.fetch(id, &via).await {
+                    self.owe_if_real(&event, &via);
                     self.record_delivery(&via.to, &[id]);
                     // Its own parents are older still, and have had their time to come.
                     self.admit_then_wait(event, &via, Duration::ZERO);
@@ -148,7 +163,7 @@ impl Intake {
         .boxed()
     }
 
-    async fn fetch(&self, id: Id, via: &Handover) -> Option<Received> {
+    pub(super) async fn fetch(&self, id: Id, via: &Handover) -> Option<Received> {
         let encoded = utf8_percent_encode(id.as_str(), NON_ALPHANUMERIC);
         let uri = format!("/_matrix/federation/v1/event/{encoded}");
         let answer = self.client.call(&via.to.caller, &via.from, Call::get(&uri)).await.ok()?;

@@ -7,6 +7,7 @@ mod api;
 mod arrears;
 mod audience;
 mod conspiracy;
+mod holes;
 mod intake;
 mod keyring;
 mod layout;
@@ -118,6 +119,7 @@ impl StandIns {
             Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone(), tasks.clone()));
         let intake = Arc::new(Intake {
             arrears: Default::default(),
+            stand_ins: layout.servers().cloned().collect(),
             replica: replica.clone(),
             keyring: keyring.clone(),
             client,
@@ -130,7 +132,6 @@ impl StandIns {
             keyring,
             intake,
             outbox: outbox.clone(),
-            stand_ins: layout.servers().cloned().collect(),
             counter: counter.clone(),
         };
         let doors = Arc::new(Doors::new(api, layout.connections, tasks.clone()));

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests fail as tests do")]
 
 mod generator;
+mod holes;
 mod misbehaviour;
 mod newcomer;
 mod oracle;

@@ -8,6 +8,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use percent_encoding::percent_decode_str;
 use ruma::{CanonicalJsonObject, OwnedEventId, OwnedRoomId, RoomVersionId, ServerName, signatures};
 use serde_json::{Value, json, value::to_raw_value};
 use tokio::net::TcpListener;
@@ -19,10 +20,14 @@ use crate::{
     world::{World, name},
 };
 
+/// The events that it serves: one chain, oldest first.
+type Shelf = Arc<Mutex<Vec<(OwnedEventId, Value)>>>;
+
 pub(crate) struct Newcomer {
     pub(crate) caller: Caller,
     pub(crate) client: FederationClient,
     pub(crate) inbox: Arc<Mutex<Vec<Value>>>,
+    pub(crate) shelf: Shelf,
     room: OwnedRoomId,
     version: RoomVersionId,
 }
@@ -40,12 +45,19 @@ impl Newcomer {
 
         let tls = world.authority.issue(&name).unwrap().server_config().unwrap();
         let listener = TcpListener::bind(world.spare_address()).await.unwrap();
-        let inbox = Arc::default();
-        tokio::spawn(serve(listener, Arc::new(tls).into(), json!(keys), Arc::clone(&inbox)));
+        let (inbox, shelf) = (Arc::default(), Shelf::default());
+        tokio::spawn(serve(
+            listener,
+            Arc::new(tls).into(),
+            json!(keys),
+            Arc::clone(&inbox),
+            shelf.clone(),
+        ));
         Self {
             caller: Caller { name, key },
             client: FederationClient::new(&world.authority, BTreeMap::new(), 100).unwrap(),
             inbox,
+            shelf,
             room: world.room.id().to_owned(),
             version: world.room.spec().version.clone(),
         }
@@ -135,18 +147,34 @@ async fn serve(
     tls: TlsAcceptor,
     keys: Value,
     inbox: Arc<Mutex<Vec<Value>>>,
+    shelf: Shelf,
 ) {
     while let Ok((stream, _)) = listener.accept().await {
-        let (tls, keys, inbox) = (tls.clone(), keys.clone(), inbox.clone());
+        let (tls, keys, inbox, shelf) = (tls.clone(), keys.clone(), inbox.clone(), shelf.clone());
         tokio::spawn(async move {
             let service = service_fn(async |request: Request<Incoming>| {
+                let path =
+                    percent_decode_str(request.uri().path()).decode_utf8_lossy().into_owned();
                 let body = request.into_body().collect().await.unwrap().to_bytes();
                 let answer = match serde_json::from_slice::<Value>(&body) {
+                    Ok(gap) if path.contains("/get_missing_events/") => {
+                        let shelf = shelf.lock();
+                        let before = shelf
+                            .iter()
+                            .rev()
+                            .skip_while(|(id, _)| gap["latest_events"][0] != id.as_str());
+                        let events = before.skip(1).take(gap["limit"].as_u64().unwrap() as usize);
+                        json!({ "events": Vec::from_iter(events.map(|(_, pdu)| pdu)) })
+                    }
                     Ok(transaction) => {
                         inbox.lock().extend_from_slice(transaction["pdus"].as_array().unwrap());
                         json!({ "pdus": {} })
                     }
-                    Err(_) => keys.clone(),
+                    Err(_) => match shelf.lock().iter().find(|(id, _)| path.ends_with(id.as_str()))
+                    {
+                        Some((_, pdu)) => json!({ "pdus": [pdu] }),
+                        None => keys.clone(),
+                    },
                 };
                 Ok::<_, Infallible>(Response::new(Full::new(Bytes::from(answer.to_string()))))
             });

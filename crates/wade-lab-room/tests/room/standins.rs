@@ -24,7 +24,7 @@ fn descends(oracle: &Oracle, event: &OwnedEventId, ancestor: &OwnedEventId) -> b
     seen.contains(ancestor)
 }
 
-fn power_levels(stand_ins: &StandIns) -> OwnedEventId {
+pub(crate) fn power_levels(stand_ins: &StandIns) -> OwnedEventId {
     let mut state = stand_ins.state().into_iter();
     state.find(|entry| entry.event_type == StateEventType::RoomPowerLevels).unwrap().event_id
 }

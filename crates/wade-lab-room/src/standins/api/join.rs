@@ -1,7 +1,5 @@
 //! Being the resident that a server joins through.
 
-use std::time::Instant;
-
 use http::StatusCode;
 use ruma::{CanonicalJsonObject, UserId, events::StateEventType, state_res::Event as _};
 use serde_json::json;
@@ -39,13 +37,11 @@ impl Api {
         let draft = Draft::state(user, StateEventType::RoomMember, user.as_str(), content);
         let rank = visit.parties.to.rank;
         let mut proposal = graph.propose(draft, rank, now(), &mut rand::rng());
-        // A member asks only to see the heads, and these stop short of the first event that we lack.
-        if membership == Some(Membership::Joined) {
-            let lacking = self.intake.arrears.lock().overdue(rank, Instant::now());
-            let first = lacking.into_iter().filter_map(|id| graph.find(id)).min_by_key(|it| it.0);
-            if let Some(first) = first {
-                proposal.pdu.prev_events.clone_from(&graph[first].prev_events);
-            }
+        // A member asks only to see the heads, so it is shown this stand-in's own.
+        if membership == Some(Membership::Joined)
+            && let Some(heads) = self.intake.heads_of(&visit.parties.to, graph)
+        {
+            proposal.pdu.prev_events = heads;
         }
         Ok(json!({ "room_version": room_version, "event": proposal.pdu }).into())
     }

@@ -7,7 +7,7 @@ mod reply;
 mod request;
 mod send;
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use http::{Method, Response, StatusCode};
 use hyper::body::Incoming;
@@ -34,8 +34,6 @@ pub(super) struct Api {
     pub(super) keyring: Arc<Keyring>,
     pub(super) intake: Arc<Intake>,
     pub(super) outbox: Arc<Outbox>,
-    /// Those of every shard.
-    pub(super) stand_ins: HashSet<OwnedServerName>,
     pub(super) counter: Counter,
 }
 
@@ -58,7 +56,7 @@ impl Api {
             Err(refusal) => return Reply::from(refusal).whole(),
         };
         let conduct = match request.claimed_origin() {
-            Some(origin) if self.stand_ins.contains(origin) => Conduct::default(),
+            Some(origin) if self.intake.stand_ins.contains(origin) => Conduct::default(),
             _ => at.conduct.clone(),
         };
         let scope = match request.path()[..] {

@@ -1,9 +1,6 @@
 //! Receiving transactions. EDUs are acknowledged and ignored.
 
-use std::time::Instant;
-
 use http::StatusCode;
-use ruma::state_res::Event as _;
 use serde_json::{Map, json};
 
 use super::{Api, Refusal, Reply, Visit};
@@ -26,10 +23,7 @@ impl Api {
                 Ok(event) => {
                     let id = event.id;
                     delivered.push(id);
-                    let is_real = |server| !self.stand_ins.contains(server);
-                    if is_real(&*visit.parties.from) && is_real(event.sender().server_name()) {
-                        self.intake.arrears.lock().owe_to_all(id, Instant::now());
-                    }
+                    self.intake.owe_if_real(&event, &visit.parties);
                     match self.intake.admit(event, &visit.parties) {
                         Admission::Held(_) | Admission::Waiting(_) => (Some(id), None),
                         Admission::Rejected(why) => (Some(id), Some(why)),
@@ -44,8 +38,9 @@ impl Api {
             let verdict = error.map_or_else(|| json!({}), |error| json!({ "error": error }));
             verdicts.extend(id.map(|id| (id.as_str().to_owned(), verdict)));
         }
-        if !self.stand_ins.contains(&visit.parties.from) {
+        if !self.intake.stand_ins.contains(&visit.parties.from) {
             self.intake.record_delivery(&visit.parties.to, &delivered);
+            self.intake.watch(delivered, &visit.parties);
         }
         Ok(json!({ "pdus": verdicts }).into())
     }
