@@ -31,6 +31,7 @@ We ask six and wait for three, since in a graveyard some never answer.
 
 Going on has a visible price, which we saw by switching the wait off: the user's first new message
 was shallower than their lost ones, so the peer kept it out of its sync timeline as overtaken.
+Peers now go by time as well as depth, and what remains is in 126.
 
 ## What it costs
 

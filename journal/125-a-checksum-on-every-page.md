@@ -11,7 +11,8 @@ and nothing on the way to a client looks at an event's hash again.
   so the lab's disk faults work as before, and a backup is checked and sealed by the same code.
 
 The last four bytes of a page are the CRC-32 of its offset and the rest. SQLite reserves them for us. A page is
-summed when a checkpoint writes it and when a read misses the cache, and never for a commit.
+summed when a checkpoint writes it and when a read misses the cache, and never for a commit. Copying and summing one
+took 0.4 µs in a loop.
 
 The capability bit is the trap: SQLite reads the overflow pages of long values straight from the file, in
 pieces, unless the file system says that it cannot. The test flips a bit in a long message too.

@@ -97,6 +97,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 115 [One sender's order across a gap, for any number of senders](115-order-across-a-gap.md)
 - 116 [A filled gap must leave no trace, and an audit must know what it judges](116-a-filled-gap-leaves-no-trace.md)
 - 125 [A checksum on every page](125-a-checksum-on-every-page.md)
+- 126 [When our own events come back](126-when-our-own-events-come-back.md)
+- 127 [Stand-ins hide a hole as Synapse does](127-stand-ins-hide-a-hole.md)
 
 ## Wrong answers put right
 

@@ -6,9 +6,9 @@ use ruma::{OwnedServerName, ServerName};
 use wade_graph::{
     AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, State,
 };
-use wade_store::rooms::{OutboxIndex, Span};
+use wade_store::rooms::{Judgement, OutboxIndex, Span, Verdict};
 
-use super::Engine;
+use super::{Engine, heads::Author};
 use crate::Result;
 
 impl Engine {
@@ -119,6 +119,23 @@ impl Engine {
             && self.was_expected(event)?
         {
             self.entitle(server, Span { start, end: Some(end) });
+        }
+        Ok(())
+    }
+
+    /// One of our own events that a peer had to give us was lost with a disk, and so was the record
+    /// of who has had it. Everyone gets it again (journal/126). A join that went by way of a
+    /// resident looks the same, and does no harm twice.
+    pub(super) fn push_out_if_lost(&mut self, event: &Event, judgement: Judgement) -> Result<()> {
+        if self.author(event) == Author::Theirs || judgement.verdict != Verdict::Accepted {
+            return Ok(());
+        }
+        // The audience is that of now, and may have servers that were not there for the event.
+        let then = self.ledger.standing(event.index)?.state_before().unwrap_or(self.state());
+        let then = HistoryVisibility::in_state(&self.ledger, then)?;
+        let is_unchanged = [judgement.before, judgement.after].contains(&self.state().known());
+        if then >= HistoryVisibility::Shared || is_unchanged {
+            self.push_out(event)?;
         }
         Ok(())
     }

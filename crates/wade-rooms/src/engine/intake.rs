@@ -164,10 +164,12 @@ impl Engine {
             if self.partial.is_none() {
                 self.forget_told(event.index)?;
             }
-            self.place(event, parents.resolved_to(state), arrival)?;
+            let judgement = self.place(event, parents.resolved_to(state), arrival)?;
+            self.push_out_if_lost(event, judgement)?;
         } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
             self.bridge(event);
-            self.place(event, Basis::firm(state), arrival)?;
+            let judgement = self.place(event, Basis::firm(state), arrival)?;
+            self.push_out_if_lost(event, judgement)?;
         } else if standing.unsound && !self.pending.is_wanted(event.id()) {
             // Anyone can send these, so they are not worth a request until something cites them.
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));

@@ -129,6 +129,7 @@ impl Engine {
         self.pending.clear();
         self.bridges.clear();
         (*self.leaps, self.speakers) = (None, None);
+        self.signed.clear();
         if !first.prev_events().is_empty() {
             self.note_leap(first);
         }

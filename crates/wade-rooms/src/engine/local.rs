@@ -205,6 +205,7 @@ impl Engine {
             self.check_at(world, &event, &auth, self.progress.state)??;
         }
         let event = self.hold(event)?;
+        self.note_signed(&event);
         self.place(&event, basis, Arrival::Pushed)?;
         self.push_out(&event)?;
         self.announce()?;

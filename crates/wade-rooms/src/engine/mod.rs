@@ -52,7 +52,7 @@ use self::{
     pending::Pending,
     redaction::LevelsInForce,
     review::Review,
-    speakers::{Leaps, Speakers},
+    speakers::{Leaps, Signed, Speakers},
 };
 pub use self::{
     forgery::Authenticity,
@@ -98,6 +98,7 @@ pub(crate) struct Engine {
     reviewed_until: Option<LogIndex>,
     resync: Option<Resync>,
     speakers: Option<Speakers>,
+    signed: Signed,
     merges: Merges,
     chase: Chase,
     local_members: u32,
@@ -159,6 +160,7 @@ impl Engine {
             reviewed_until: None,
             resync: None,
             speakers: None,
+            signed: Signed::new(),
             merges: Merges::default(),
             chase: Chase::default(),
             local_members: state.known_on(&archive, &identity.server_name)?.joined,

@@ -119,8 +119,10 @@ impl Engine {
             return Ok(Display::Hidden);
         }
         let is_history = self.progress.horizon.is_after(event) && arrival == Arrival::Fetched;
-        let is_late =
-            is_history || self.behind.contains(&event.hash()) || self.is_overtaken(event)?;
+        let is_late = is_history
+            || self.behind.contains(&event.hash())
+            || self.is_lost_and_overtaken(event)
+            || self.is_overtaken(event)?;
         Ok(if is_late { Display::Quiet } else { Display::Live })
     }
 

@@ -1,6 +1,6 @@
 //! Keeping each sender's events in order when some arrive without their parents.
 //!
-//! An event can be overtaken only by way of a *leap*: one that was placed before its parents. So
+//! A peer's event can be overtaken only by way of a *leap*: one placed before its parents. So
 //! nothing is noted until a room's first leap, and only an event that is shallower than a leap is
 //! looked up. The notes go to disk in sorted batches, and until then the log itself keeps them safe.
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Graph, Pdu};
+use wade_graph::{EventHash, Graph, Membership, Pdu};
 use wade_store::rooms::{Display, LogIndex, Speaker, Utterance};
 
 use super::Engine;
@@ -28,7 +28,27 @@ pub(super) struct Leaps {
 /// Each sender's latest event among the rows that are not yet filed.
 pub(super) type Speakers = BTreeMap<Speaker, Utterance>;
 
+/// The last event signed for each of our users since the room was loaded.
+pub(super) type Signed = BTreeMap<Speaker, EventHash>;
+
 impl Engine {
+    pub(super) fn note_signed(&mut self, event: &Pdu) {
+        if event.sender().server_name() == self.identity.server_name {
+            self.signed.insert(Speaker::of(event.sender()), event.hash());
+        }
+    }
+
+    /// Whether it was lost with a disk, and its sender has spoken here since. It is then the older,
+    /// whatever its depth (journal/126). A join may instead be new, and come by way of a resident.
+    pub(super) fn is_lost_and_overtaken(&self, event: &Pdu) -> bool {
+        event.sender().server_name() == self.identity.server_name
+            && event.membership() != Some(Membership::Join)
+            && self
+                .signed
+                .get(&Speaker::of(event.sender()))
+                .is_some_and(|&last| last != event.hash())
+    }
+
     /// `event` is about to be placed without its parents.
     pub(super) fn note_leap(&mut self, event: &Pdu) {
         let (latest, depth) = (self.progress.log_end, event.depth());

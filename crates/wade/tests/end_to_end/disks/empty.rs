@@ -2,7 +2,10 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::harness::{Server, World};
+use crate::{
+    harness::{Server, World, eventually},
+    joining::converge,
+};
 
 async fn keep_only_the_key(server: &mut Server) {
     server.kill();
@@ -42,4 +45,29 @@ async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() 
     cleo.sync_until("the room is back", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
     ada.sees(&room, &cleo.say(&room, "Still here").await).await;
     stranger.try_say(&room, "And me?").await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_history() {
+    let world = World::new();
+    let ((mut home, gate), hub) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "Before").await).await;
+
+    keep_only_the_key(&mut home).await;
+    // A peer has one transaction in flight, so each shows that the one before was answered.
+    let pushes = || gate.requests().iter().filter(|request| request.contains("/send/")).count();
+    for text in ["One", "Two"] {
+        let before = pushes();
+        ada.say(&room, text).await;
+        eventually("it is pushed", async || (pushes() > before).then_some(())).await;
+    }
+
+    let bob = home.user("bob").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.sees(&room, &ada.say(&room, "After").await).await;
+    assert_eq!(bob.history(&room).await, ["Before", "One", "Two", "After"]);
 }

@@ -1,5 +1,8 @@
 use super::{copy_disk, go_back_to};
-use crate::harness::{Server, User, World, texts};
+use crate::{
+    harness::{Server, Speaks, User, World, texts},
+    joining::converge,
+};
 
 #[tokio::test]
 async fn a_token_from_the_lost_future_is_never_let_into_the_new_stream() {
@@ -90,4 +93,70 @@ async fn a_server_that_no_peer_answers_after_a_restart_says_so_and_serves() {
     assert!(home.log().contains("no peer confirmed our heads"));
     gate.release();
     ada.sees(&room, &event).await;
+}
+
+#[tokio::test]
+async fn events_that_come_back_after_an_old_disk_are_pushed_to_a_plain_peer_that_missed_them() {
+    let world = World::new();
+    let (hub, mut home, (plain, gate)) =
+        tokio::join!(world.wade(), world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob, cleo) =
+        (hub.user("ada").await, home.user("bob").await, plain.user("cleo").await);
+    let room = ada.create_public_room().await;
+    for user in [&cleo, &bob] {
+        user.join(&room, hub.name()).await;
+    }
+    for user in [&cleo, &bob] {
+        converge(user, &ada, &room).await;
+    }
+    // Nobody learns what it lacks, as when it is one of thousands and its turn is hours away.
+    gate.hold("/make_join/");
+    let copy = copy_disk(&world, &mut home).await;
+
+    gate.shut_out(home.name());
+    let lost = bob.say(&room, "Lost").await;
+    ada.sees(&room, &lost).await;
+    go_back_to(&copy, &mut home).await;
+    bob.sees(&room, &lost).await;
+    gate.shut_out_nobody();
+    cleo.sees(&room, &lost).await;
+}
+
+#[tokio::test]
+async fn a_server_that_signed_on_an_old_disk_with_nobody_to_ask_mends_its_fork_afterwards() {
+    let world = World::new();
+    let ((hub, hub_gate), (mut home, home_gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade());
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    let copy = copy_disk(&world, &mut home).await;
+    let before = ada.token_now().await;
+    for text in ["One", "Two"] {
+        ada.sees(&room, &bob.say(&room, text).await).await;
+    }
+    let topic = ada.set_topic(&room, "Later").await;
+    bob.sees(&room, &topic).await;
+
+    [&hub_gate, &home_gate].iter().for_each(|gate| gate.hold("/"));
+    go_back_to(&copy, &mut home).await;
+    let after = bob.token_now().await;
+    let three = bob.say(&room, "Three").await;
+    [&hub_gate, &home_gate].iter().for_each(|gate| gate.release());
+    ada.sees(&room, &three).await;
+    bob.sees(&room, &topic).await;
+    ada.sees(&room, &bob.say(&room, "Four").await).await;
+    converge(&bob, &ada, &room).await;
+
+    let timeline = async |user: &User, since: &str| {
+        let sync = user.sync(Some(since)).await;
+        texts(&sync["rooms"]["join"][&room]["timeline"]["events"], "/content/body").join(" ")
+    };
+    assert_eq!(timeline(&ada, &before).await, "One Two Three Four");
+    // It is too late to show the lost ones in order, so they are only in the history.
+    assert_eq!(timeline(&bob, &after).await, "Three Four");
+    let mut history = bob.history(&room).await;
+    history.sort();
+    assert_eq!(history, ["Four", "One", "Three", "Two"]);
 }

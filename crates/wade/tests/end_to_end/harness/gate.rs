@@ -72,9 +72,13 @@ impl Gate {
         self.proxy.shut_out.send_modify(|servers| servers.push(format!("origin=\"{server}\"")));
     }
 
+    pub(crate) fn shut_out_nobody(&self) {
+        self.proxy.shut_out.send_modify(Vec::clear);
+    }
+
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
-        self.proxy.shut_out.send_modify(Vec::clear);
+        self.shut_out_nobody();
         self.proxy.held.send_modify(Vec::clear);
     }
 
