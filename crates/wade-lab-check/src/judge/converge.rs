@@ -107,10 +107,13 @@ fn judge_server(
     // Otherwise nobody knows which events the state was of, and `coverage` fails the run for that.
     let had_settled = holdings.audit.taken_in_meanwhile == 0;
     if let Some(difference) = difference.as_ref().filter(|_| had_settled) {
-        findings.violation(
-            Converge,
-            format!("the state of {server} is not that of the events it holds: {difference}"),
-        );
+        let complaint = format!("the state of {server} is not that of the events it holds");
+        if stay.join.is_none() && has_gap(case, holdings) {
+            // It serves the events that wait for their parents, but they cannot count yet (ruling 4).
+            findings.doubt(format!("{server} never settled: it has a gap, and {complaint}"));
+        } else {
+            findings.violation(Converge, format!("{complaint}: {difference}"));
+        }
     }
     let rejected: Vec<Ix> =
         holdings.shown.iter().map(Ix).filter(|&ix| oracle.is_rejected(ix)).collect();
@@ -119,6 +122,12 @@ fn judge_server(
         findings.violation(Converge, format!("{server} shows the rejected {events} in /messages"));
     }
     Ok(())
+}
+
+fn has_gap(case: &Case, holdings: &Holdings) -> bool {
+    let graph = &case.oracle.graph;
+    let mut parents = holdings.held.iter().flat_map(|ix| &graph[Ix(ix)].parents);
+    parents.any(|&parent| graph.is_live(parent) && !holdings.held.contains(parent.0))
 }
 
 fn judge_client(case: &Case, stream: &Stream, state: &FinalState, findings: &mut Findings) {

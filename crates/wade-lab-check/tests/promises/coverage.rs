@@ -32,6 +32,16 @@ fn a_server_that_took_events_in_during_its_audit_fails_the_run() {
 }
 
 #[test]
+fn a_wrong_state_beside_a_gap_fails_the_run_as_unsettled() {
+    let mut story = Story::honest();
+    let first = story.id("first");
+    listed(&mut story.audits[FAR].shown).retain(|&id| id != first);
+    story.final_state(FAR).pop();
+    let judgement = format!("{:?}", story.judge());
+    assert!(judgement.contains("far never settled: it has a gap"), "{judgement}");
+}
+
+#[test]
 fn a_server_that_was_never_audited_fails_the_run() {
     let mut story = Story::honest();
     story.audits.remove(FAR);
