@@ -11,9 +11,15 @@ filled later found two faults in the server as well.
 
 A random test now fills gaps in any order, with false states and restarts, and demands the model's heads and states.
 
+Neither is needed to see what the storm saw. Five small founders in a room of 100 servers, given 600 events a second
+for 25 s, were all accused after 5 s of patience, and the same binary kept `converge` when left the 89 s that it needed.
+
 The audit read the state first and the events afterwards. Now it asks for the events that a server never showed,
 then for the state, and then again for those that were missing. A server that gained any has *never settled*, which
 fails the run without accusing its state. A server that showed everything is asked nothing more.
 
-One difference remains while a gap is open: the checker knows that the far side descends from our old heads, and
-the server cannot. Such a run has broken `saved` already.
+In that run all five now say so, having gained 211 to 3,933 events.
+
+A founder with an open gap cannot be judged either. It serves events that still wait for their parents, which
+the checker would count, and it cannot know that the far side of the gap descends from its old heads. If its state
+differs, that too fails the run as unsettled.

@@ -83,7 +83,10 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
             if followers.is_empty() {
                 findings.doubt(format!("no client followed {server} to the end"));
             }
-            followers.iter().for_each(|stream| judge_client(case, stream, &state, findings));
+            // A server that never settled has moved on since its clients left.
+            if holdings.audit.taken_in_meanwhile == 0 {
+                followers.iter().for_each(|stream| judge_client(case, stream, &state, findings));
+            }
         }
     }
     Ok(())
