@@ -19,6 +19,8 @@ pub struct RoomSpec {
     /// Servers that neither die nor rotate their key, such as those that real processes will play.
     /// The founder's server never does.
     pub spared: BTreeSet<OwnedServerName>,
+    /// A server, by its place in `servers`, that is sure to have one of the admins.
+    pub admin_on: Option<usize>,
     /// Exactly this many users end up joined, at least one on every server.
     pub members: usize,
     /// Exactly this many events are in the final state or its auth chain.
@@ -81,6 +83,7 @@ impl RoomSpec {
             version: RoomVersionId::V12,
             servers,
             spared: BTreeSet::new(),
+            admin_on: None,
             members: scaled(180_000),
             state_events: scaled(400_000),
             power_level_edits: scaled(240).max(8),

@@ -1,4 +1,7 @@
 //! Refuses a run that this machine cannot hold, before it has cost any time.
+//!
+//! It counts what a run is sure to need if the servers keep up. One whose servers fall behind, or
+//! whose load waits long for a resync, takes more.
 
 use std::{fs, path::Path};
 
@@ -14,21 +17,18 @@ const GIB: f64 = (1 << 30) as f64;
 /// The kind of file system whose files take memory.
 const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
-// Measured costs, rounded up: the journal has the runs.
-const DISK_PER_SERVER: f64 = 8.0 * MIB;
-const DISK_PER_STORED_EVENT: f64 = 2000.0;
-const BYTES_PER_EXPORTED_EVENT: f64 = 850.0;
+// What the server costs, from `servers` in the reports of `smoke` and `lone-join`.
+const DISK_PER_SERVER: f64 = 6.0 * MIB;
+const DISK_PER_STORED_EVENT: f64 = 1300.0;
+const MEMORY_PER_SERVER: f64 = 30.0 * MIB;
+const SERVER_MEMORY_PER_STATE_EVENT: f64 = 500.0;
+
+// What the lab costs.
+const BYTES_PER_EXPORTED_EVENT: f64 = 700.0;
 const HISTORY_PER_DELIVERY: f64 = 150.0;
-const MEMORY_PER_SERVER: f64 = 50.0 * MIB;
-const SERVER_MEMORY_PER_STATE_EVENT: f64 = 1100.0;
-/// What a server grows by when it falls behind, up to a point.
-const MEMORY_PER_LIVE_EVENT: f64 = 6000.0;
-const MOST_GROWTH: f64 = 350.0 * MIB;
 const LAB_MEMORY_PER_STATE_EVENT: f64 = 4000.0;
-/// The load lasts until the last resync has ended, which at full size may take ten minutes.
-const RESYNC_S_PER_STATE_EVENT: f64 = 600.0 / 400_000.0;
-/// Both ends of a TLS connection, and the relay between them.
-const MEMORY_PER_CONNECTION: f64 = 80_000.0;
+const CHECKER_MEMORY_PER_STATE_EVENT: f64 = 9000.0;
+const CHECKER_MEMORY_PER_DELIVERY: f64 = 60.0;
 
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
 pub(crate) enum Budget {
@@ -89,21 +89,28 @@ impl Needs {
         let spec = room_spec(scenario, cast);
         let servers = cast.real_on(here).count() as f64;
         let state = spec.state_events as f64;
-        let resync = if scenario.joins.is_empty() { 0.0 } else { state * RESYNC_S_PER_STATE_EVENT };
-        let live = scenario.load.events_per_s() * (scenario.duration.as_secs_f64() + resync);
+        let live = scenario.load.events_per_s() * scenario.duration.as_secs_f64();
         let residents =
             cast.real_on(here).filter(|part| part.role == Role::Resident).count() as f64;
         let history = residents * scenario.room.history_messages.unwrap_or(0) as f64;
         let stored = servers * (state + spec.recent_messages as f64 + live) + history;
-        let connections = servers * cast.all().filter(|part| part.role.is_real()).count() as f64;
-        let growth = MOST_GROWTH.min(live * MEMORY_PER_LIVE_EVENT);
-        Self {
+        let running = Self {
             disk: servers * (DISK_PER_SERVER + live * HISTORY_PER_DELIVERY)
-                + stored * DISK_PER_STORED_EVENT
-                + (state + history) * BYTES_PER_EXPORTED_EVENT,
-            memory: servers * (MEMORY_PER_SERVER + state * SERVER_MEMORY_PER_STATE_EVENT + growth)
-                + state * LAB_MEMORY_PER_STATE_EVENT
-                + connections * MEMORY_PER_CONNECTION,
+                + stored * DISK_PER_STORED_EVENT,
+            memory: servers * (MEMORY_PER_SERVER + state * SERVER_MEMORY_PER_STATE_EVENT)
+                + state * LAB_MEMORY_PER_STATE_EVENT,
+        };
+        if here > 0 {
+            return running;
+        }
+        // The servers and their data are gone by the time that the leader judges everybody's history.
+        let deliveries = live * cast.all().filter(|part| part.role.is_real()).count() as f64;
+        let checking =
+            state * CHECKER_MEMORY_PER_STATE_EVENT + deliveries * CHECKER_MEMORY_PER_DELIVERY;
+        Self {
+            disk: running.disk.max(deliveries * HISTORY_PER_DELIVERY)
+                + state * BYTES_PER_EXPORTED_EVENT,
+            memory: running.memory.max(checking),
         }
     }
 }

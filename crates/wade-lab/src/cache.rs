@@ -10,6 +10,7 @@ use std::{
 use wade_lab_faults::{copy_folder, folder_bytes};
 
 /// What is in it besides the newest entry. Beyond that, the entries unused for longest go.
+/// A folder that is larger by itself is not kept.
 const CAPACITY: u64 = 8 << 30;
 const LOCK: &str = "lock";
 
@@ -41,6 +42,9 @@ impl Cache {
             return Ok(copy_folder(&entry, to)?);
         }
         make()?;
+        if folder_bytes(to) > CAPACITY {
+            return Ok(());
+        }
         self.make_room()?;
         let draft = discard(&entry)?;
         copy_folder(to, &draft)?;

@@ -18,7 +18,7 @@ mod scenario;
 mod site;
 
 use std::{
-    env,
+    env, fs,
     net::IpAddr,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -133,7 +133,10 @@ fn run(args: RunArgs) -> Result<u8> {
         run::conduct(&lab, &mut machines).await?;
         // Other machines' servers may still be fetching from ours, and the checker needs the memory.
         machines.exchange(()).await?;
+        let folders: Vec<_> = lab.nodes.values().map(|node| node.data_dir.clone()).collect();
         drop(lab);
+        // To make room for the histories. Whatever is left goes with the rest, at the end.
+        folders.into_iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
 
         machines.merge_histories(&setup.out.join(history::FILE_NAME)).await?;
         let mut code = COULD_NOT_RUN;

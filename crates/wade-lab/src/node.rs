@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use parking_lot::RwLock;
 use ruma::ServerName;
 use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
 use wade_lab_faults::{DiskModel, Limits, Machine, Server, ServerSpec};
 use wade_lab_room::{Authority, Key};
 
@@ -41,6 +42,8 @@ pub(crate) struct Template<'a> {
 pub(crate) struct Node {
     pub(crate) part: Part,
     pub(crate) process: Mutex<Server>,
+    /// Cancelled if it is destroyed.
+    pub(crate) gone: CancellationToken,
     pub(crate) log: PathBuf,
     pub(crate) config: PathBuf,
     pub(crate) data_dir: PathBuf,
@@ -84,6 +87,7 @@ impl Node {
         Ok(Self {
             part: part.clone(),
             process: Mutex::new(Server::new(machine, spec)?),
+            gone: CancellationToken::new(),
             log,
             config,
             data_dir,

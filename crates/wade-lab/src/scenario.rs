@@ -128,7 +128,7 @@ pub(crate) struct Faults {
     pub(crate) at: Duration,
     #[serde(default, with = "humantime_serde")]
     pub(crate) within: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(default, with = "humantime_serde")]
     pub(crate) lasting: Duration,
     /// Events a second, for the kinds that make events.
     #[serde(default)]
@@ -139,6 +139,7 @@ pub(crate) struct Faults {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Kind {
     Kill,
+    Destroy,
     Restart,
     Pause,
     PowerLoss,
@@ -173,6 +174,8 @@ pub(crate) enum Victims {
     StandIns,
     /// Not drawn at random. The first is the one that a wave can join through.
     BusiestStandIns,
+    /// The real servers that have sent the most in the last ten seconds. Each machine takes its own.
+    BusiestUplinks,
 }
 
 impl Size {
@@ -238,6 +241,11 @@ impl Scenario {
         ensure!(
             joins.iter().all(|wave| wave.joiners > 0 && wave.clumps != Some(0)),
             "a wave of joins needs at least one joiner and one clump"
+        );
+
+        ensure!(
+            self.faults.iter().all(|it| it.lasting.is_zero() == (it.kind == Kind::Destroy)),
+            "every fault needs `lasting`, except `destroy`, which is for good"
         );
 
         let joins_through = |way| joins.iter().any(|wave| wave.through == way);

@@ -162,6 +162,8 @@ pub enum FaultKind {
     },
     /// Restarted with nothing but its key. It is out of the room until it joins again.
     EmptyDisk,
+    /// Killed for good, which is as if its disk were gone and it never joined again.
+    Destroy,
     ClockSkew {
         ms: i64,
     },
@@ -202,6 +204,7 @@ impl fmt::Display for FaultKind {
             Self::FullDisk => f.write_str("full disk"),
             Self::OldDisk { .. } => f.write_str("old disk"),
             Self::EmptyDisk => f.write_str("empty disk"),
+            Self::Destroy => f.write_str("destruction"),
             Self::ClockSkew { .. } => f.write_str("clock skew"),
             Self::Partition { .. } => f.write_str("partition"),
             Self::Slow { how } | Self::Misbehave { how } | Self::Mislead { how } => {

@@ -31,7 +31,7 @@ mod time;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::reader::{History, lines};
+pub(crate) use self::reader::{History, for_each_block};
 pub use self::{facts::*, ids::*, observations::*, recorder::Recorder, time::*};
 
 /// The history's name in a run's folder.

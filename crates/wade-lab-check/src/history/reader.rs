@@ -4,14 +4,18 @@ use std::{
     borrow::Cow,
     collections::HashMap,
     fs::File,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
+
+use rayon::prelude::*;
 
 use super::*;
 use crate::Error;
 
-/// Everything in a history but its syncs and deliveries, of which there may be tens of millions.
+const BLOCK: u64 = 16 << 20;
+
+/// Everything in a history but its syncs, pushes and deliveries, of which there may be tens of millions.
 #[derive(Default)]
 pub(crate) struct History {
     pub folder: PathBuf,
@@ -30,7 +34,6 @@ pub(crate) struct History {
     pub joins: Vec<Join>,
     pub probes: Vec<Probe>,
     pub published: Vec<Publish>,
-    pub pushes: Vec<Push>,
     pub audits: Vec<Audit>,
     pub side_sent: Vec<SideSent>,
     pub side_shown: Vec<SideShown>,
@@ -41,33 +44,38 @@ impl History {
     pub(crate) fn read(folder: &Path) -> Result<Self, Error> {
         let mut history = Self { folder: folder.to_owned(), ..Self::default() };
         let (mut runs, mut rooms) = (Vec::new(), Vec::new());
-        for record in records(folder, |line| !is_bulk(line))? {
-            match record? {
-                Record::Run(run) => runs.push(run),
-                Record::Room(room) => rooms.push(room),
-                Record::Machine(machine) => history.machines.push(machine),
-                Record::Server(server) => history.servers.push(server),
-                Record::KnownState(state) => history.known_states.push(state),
-                Record::Client(client) => history.clients.push(client),
-                Record::Phase(phase) => history.phases.push(phase),
-                Record::Fault(fault) => history.faults.push(fault),
-                Record::Usage(usage) => history.usage.push(usage),
-                Record::Upload(upload) => history.uploads.push(upload),
-                Record::StoredSet(set) => history.store(set),
-                Record::Pdu(pdu) => history.pdus.push(pdu),
-                Record::Sent(send) => history.sends.push(send),
-                Record::Join(join) => history.joins.push(join),
-                Record::Probe(probe) => history.probes.push(probe),
-                Record::Publish(publish) => history.published.push(publish),
-                Record::Push(push) => history.pushes.push(push),
-                Record::Audit(audit) => history.audits.push(audit),
-                Record::SideSent(send) => history.side_sent.push(send),
-                Record::SideShown(sync) => history.side_shown.push(sync),
-                Record::Synced(_) | Record::Delivery(_) => {
-                    return Err(Error::Malformed("a line is not as the recorder writes it".into()));
+        let is_kept = |line: &str| !is_sighting(line) && !is_push(line);
+        for_each_batch(folder, is_kept, |batch| {
+            batch.into_iter().try_for_each(|record| {
+                match record {
+                    Record::Run(run) => runs.push(run),
+                    Record::Room(room) => rooms.push(room),
+                    Record::Machine(machine) => history.machines.push(machine),
+                    Record::Server(server) => history.servers.push(server),
+                    Record::KnownState(state) => history.known_states.push(state),
+                    Record::Client(client) => history.clients.push(client),
+                    Record::Phase(phase) => history.phases.push(phase),
+                    Record::Fault(fault) => history.faults.push(fault),
+                    Record::Usage(usage) => history.usage.push(usage),
+                    Record::Upload(upload) => history.uploads.push(upload),
+                    Record::StoredSet(set) => history.store(set),
+                    Record::Pdu(pdu) => history.pdus.push(pdu),
+                    Record::Sent(send) => history.sends.push(send),
+                    Record::Join(join) => history.joins.push(join),
+                    Record::Probe(probe) => history.probes.push(probe),
+                    Record::Publish(publish) => history.published.push(publish),
+                    Record::Audit(audit) => history.audits.push(audit),
+                    Record::SideSent(send) => history.side_sent.push(send),
+                    Record::SideShown(sync) => history.side_shown.push(sync),
+                    Record::Synced(_) | Record::Push(_) | Record::Delivery(_) => {
+                        return Err(Error::Malformed(
+                            "a line is not as the recorder writes it".into(),
+                        ));
+                    }
                 }
-            }
-        }
+                Ok(())
+            })
+        })?;
         let (Ok([run]), Ok([room])) = (<[_; 1]>::try_from(runs), <[_; 1]>::try_from(rooms)) else {
             return Err(Error::Malformed("it needs exactly one run and one room".into()));
         };
@@ -89,9 +97,24 @@ impl History {
         }
     }
 
-    /// The syncs and deliveries, in the order written.
-    pub(crate) fn bulk(&self) -> Result<impl Iterator<Item = Result<Record, Error>>, Error> {
-        records(&self.folder, is_bulk)
+    /// Hands over the syncs and deliveries in the order written, many at a time.
+    pub(crate) fn sightings(
+        &self,
+        take: impl FnMut(Vec<Record>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for_each_batch(&self.folder, is_sighting, take)
+    }
+
+    pub(crate) fn pushes(
+        &self,
+        mut take: impl FnMut(&Push) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        for_each_batch(&self.folder, is_push, |batch| {
+            batch.iter().try_for_each(|record| match record {
+                Record::Push(push) => take(push),
+                _ => Ok(()),
+            })
+        })
     }
 
     pub(crate) fn expand<'a>(&'a self, set: &'a IdSet) -> Result<Cow<'a, [Id]>, Error> {
@@ -112,27 +135,42 @@ impl History {
     }
 }
 
-fn is_bulk(line: &str) -> bool {
+fn is_sighting(line: &str) -> bool {
     line.starts_with(r#"{"synced":"#) || line.starts_with(r#"{"delivery":"#)
 }
 
-fn records(
-    folder: &Path,
-    wanted: fn(&str) -> bool,
-) -> Result<impl Iterator<Item = Result<Record, Error>> + use<>, Error> {
-    let lines = lines(&folder.join(FILE_NAME))?.zip(1_u64..);
-    Ok(lines.filter(move |(line, _)| line.as_deref().map_or(true, wanted)).map(|(line, number)| {
-        serde_json::from_str(&line?)
-            .map_err(|error| Error::Malformed(format!("line {number}: {error}")))
-    }))
+fn is_push(line: &str) -> bool {
+    line.starts_with(r#"{"push":"#)
 }
 
-pub(crate) fn lines(
+/// Parses each batch on every core.
+fn for_each_batch(
+    folder: &Path,
+    wanted: fn(&str) -> bool,
+    mut take: impl FnMut(Vec<Record>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let parse = |line: &str| {
+        serde_json::from_str(line).map_err(|why| Error::Malformed(format!("{why} in {line:.200}")))
+    };
+    for_each_block(&folder.join(FILE_NAME), |block| {
+        take(block.par_lines().filter(|line| wanted(line)).map(parse).collect::<Result<_, _>>()?)
+    })
+}
+
+/// Reads a file in blocks of whole lines.
+pub(crate) fn for_each_block(
     path: &Path,
-) -> Result<impl Iterator<Item = Result<String, Error>> + use<>, Error> {
-    let path = path.to_owned();
-    let file = File::open(&path).map_err(Error::file(&path))?;
-    Ok(BufReader::with_capacity(1 << 20, file)
-        .lines()
-        .map(move |line| line.map_err(Error::file(&path))))
+    mut take: impl FnMut(&str) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut file = BufReader::new(File::open(path).map_err(Error::file(path))?);
+    let mut block = Vec::new();
+    loop {
+        block.clear();
+        let read = file.by_ref().take(BLOCK).read_to_end(&mut block);
+        read.and_then(|_| file.read_until(b'\n', &mut block)).map_err(Error::file(path))?;
+        if block.is_empty() {
+            return Ok(());
+        }
+        take(str::from_utf8(&block).map_err(|why| Error::Malformed(why.to_string()))?)?;
+    }
 }

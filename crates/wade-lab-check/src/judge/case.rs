@@ -1,7 +1,8 @@
 //! The history, arranged for judging: who was in the room when, what was made, and who holds it.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    cmp,
+    collections::{BTreeMap, HashMap, HashSet},
     time::Duration,
 };
 
@@ -11,7 +12,7 @@ use ruma::events::room::member::MembershipState;
 use super::outages::Outages;
 use crate::{
     Error,
-    history::{Audit, History, Id, Join, ServerKind, Stage, Time},
+    history::{Audit, History, Id, Join, Publish, Push, Sent, ServerKind, Stage, Time},
     oracle::{Ix, Oracle, State},
 };
 
@@ -21,16 +22,22 @@ pub(crate) struct Made<'h> {
     pub ix: Option<Ix>,
     pub origin: &'h str,
     pub due: Time,
-    /// The real servers that acknowledged it, with when they were asked and when they answered.
-    /// The earliest comes first.
-    pub receipts: Vec<(&'h str, Time, Time)>,
+    /// The first real server to acknowledge it, and when.
+    pub source: (&'h str, Time),
+    /// Whether any server that acknowledged it kept the disk that it had then.
+    pub is_on_a_lasting_disk: bool,
 }
 
-impl<'h> Made<'h> {
-    /// The first real server to have it, and since when.
-    pub(crate) fn source(&self) -> (&'h str, Time) {
-        let (server, _, done) = self.receipts[0];
-        (server, done)
+/// A real server acknowledged an event: when it was asked, and when it answered.
+pub(super) struct Receipt<'h> {
+    pub server: &'h str,
+    pub sent: Time,
+    pub done: Time,
+}
+
+impl Receipt<'_> {
+    pub(super) fn lasts(&self, outages: &Outages) -> bool {
+        outages.disk_destroyed(self.server, self.sent, self.done).is_none()
     }
 }
 
@@ -96,7 +103,7 @@ impl<'h> Case<'h> {
         let last_send = history.sends.iter().map(|send| send.done).max();
         Ok(Self {
             kinds: history.servers.iter().map(|it| (it.name.as_str(), it.kind)).collect(),
-            made: made(history, oracle),
+            made: made(history, oracle, &outages)?,
             stays: stays(history, oracle, &outages),
             holdings: holdings(history, oracle)?,
             false_bans: false_bans(oracle),
@@ -148,30 +155,49 @@ impl<'h> Case<'h> {
     }
 }
 
-fn made<'h>(history: &'h History, oracle: &Oracle) -> Vec<Made<'h>> {
-    let new =
-        |id, origin, due| Made { id, ix: oracle.graph.find(id), origin, due, receipts: vec![] };
+fn made<'h>(
+    history: &'h History,
+    oracle: &Oracle,
+    outages: &Outages,
+) -> Result<Vec<Made<'h>>, Error> {
+    let published: HashMap<Id, &Publish> =
+        history.published.iter().map(|it| (it.event, it)).collect();
     let mut made: HashMap<Id, Made> = HashMap::new();
-    for publish in &history.published {
-        made.insert(publish.event, new(publish.event, publish.server.as_str(), publish.due));
-    }
-    for send in &history.sends {
-        if let Ok(id) = send.outcome {
-            let made = made.entry(id).or_insert_with(|| new(id, &send.server, send.due));
-            made.receipts.push((&send.server, send.sent, send.done));
+    let mut acknowledge = |id, origin: &'h str, due, receipt: Receipt<'h>| {
+        let source = (receipt.server, receipt.done);
+        let made = made.entry(id).or_insert_with(|| Made {
+            id,
+            ix: oracle.graph.find(id),
+            origin,
+            due,
+            source,
+            is_on_a_lasting_disk: false,
+        });
+        made.source = cmp::min_by_key(made.source, source, |&(_, done)| done);
+        made.is_on_a_lasting_disk = made.is_on_a_lasting_disk || receipt.lasts(outages);
+    };
+    for Sent { server, due, sent, done, outcome, .. } in &history.sends {
+        if let Ok(id) = *outcome {
+            acknowledge(id, server, *due, Receipt { server, sent: *sent, done: *done });
         }
     }
-    for push in &history.pushes {
-        for id in &push.acknowledged {
-            if let Some(made) = made.get_mut(id) {
-                made.receipts.push((&push.to, push.sent, push.done));
-            }
+    let servers: HashSet<&str> = history.servers.iter().map(|it| it.name.as_str()).collect();
+    history.pushes(|&Push { ref to, sent, done, ref acknowledged, .. }| {
+        let server = servers.get(to.as_str());
+        let server = server.ok_or_else(|| Error::Malformed(format!("{to} is not listed")))?;
+        for publish in acknowledged.iter().filter_map(|id| published.get(id)) {
+            acknowledge(
+                publish.event,
+                &publish.server,
+                publish.due,
+                Receipt { server, sent, done },
+            );
         }
-    }
-    let mut made: Vec<Made> = made.into_values().filter(|it| !it.receipts.is_empty()).collect();
-    made.iter_mut().for_each(|made| made.receipts.sort_by_key(|&(_, _, done)| done));
+        Ok(())
+    })?;
+    let mut made = Vec::from_iter(made.into_values());
     made.sort_by_key(|made| (made.due, made.id));
-    made
+    Ok(made)
 }
 
 fn false_bans(oracle: &Oracle) -> HashMap<&str, Vec<Ix>> {

@@ -7,7 +7,7 @@ use super::{
     streams::Stream,
 };
 use crate::{
-    history::{Failure, Id, ServerKind, Stage},
+    history::{Failure, FaultKind, Id, ServerKind, Stage},
     oracle::{Ix, Verdict},
 };
 
@@ -29,7 +29,10 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
 
         if fault.evidence.is_none() {
             findings.doubt(format!("a fault never took effect: {name}"));
-        } else if fault.kind.is_outage() && fault.until.is_none_or(|until| until > case.end) {
+        } else if fault.kind.is_outage()
+            && fault.kind != FaultKind::Destroy
+            && fault.until.is_none_or(|until| until > case.end)
+        {
             findings.doubt(format!("a fault had not ended before the audit: {name}"));
         }
     }

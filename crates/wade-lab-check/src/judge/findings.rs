@@ -94,6 +94,24 @@ impl Findings {
         *self.tally(promise).excused.entry(what).or_default() += 1;
     }
 
+    pub(super) fn absorb(&mut self, other: Self) {
+        let mut listed = other.violations;
+        for (promise, theirs) in other.promises {
+            let room = LISTED.saturating_sub(self.tally(promise).violations) as usize;
+            self.violations.extend(listed.extract_if(.., |it| it.promise == promise).take(room));
+            let ours = self.tally(promise);
+            ours.violations += theirs.violations;
+            for (ours, theirs) in
+                [(&mut ours.judged, theirs.judged), (&mut ours.excused, theirs.excused)]
+            {
+                theirs
+                    .into_iter()
+                    .for_each(|(what, count)| *ours.entry(what).or_default() += count);
+            }
+        }
+        other.doubts.into_iter().for_each(|doubt| self.doubt(doubt));
+    }
+
     pub(super) fn doubt(&mut self, doubt: String) {
         if self.doubts.len() < LISTED as usize && !self.doubts.contains(&doubt) {
             self.doubts.push(doubt);

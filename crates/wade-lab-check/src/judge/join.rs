@@ -168,7 +168,7 @@ impl Judge<'_> {
             if count > 0 && made.due > until {
                 break;
             }
-            let (source, since) = made.source();
+            let (source, since) = made.source;
             let deadline = since + AT_ONCE + case.clock_error;
             let next = shown.get(shown.partition_point(|&at| at + case.clock_error < made.due));
             if next.is_none_or(|&at| at > deadline)

@@ -64,7 +64,7 @@ impl Outages {
     /// When a server lost the disk that it wrote to between `from` and `until`, if it did.
     pub(super) fn disk_destroyed(&self, server: &str, from: Time, until: Time) -> Option<Time> {
         let destroys = |fault: &&Fault| match fault.kind {
-            FaultKind::EmptyDisk => true,
+            FaultKind::EmptyDisk | FaultKind::Destroy => true,
             FaultKind::OldDisk { copied } => copied <= until,
             _ => false,
         };

@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use ruma::events::room::member::MembershipState;
 
 use super::{
-    case::{Case, Made, Stay},
+    case::{Case, Made, Receipt, Stay},
     findings::{Findings, Promise::Saved, some_of},
     sightings::Sightings,
 };
@@ -25,8 +25,15 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         .filter_map(|stay| {
             let (join, ix) = stay.join.zip(stay.join_event)?;
             let id = case.oracle.graph[ix].event.short_id;
-            let receipts = vec![(&*join.server, join.due, join.done)];
-            Some(Made { id, ix: Some(ix), origin: &join.server, due: join.due, receipts })
+            let receipt = Receipt { server: &join.server, sent: join.due, done: join.done };
+            Some(Made {
+                id,
+                ix: Some(ix),
+                origin: &join.server,
+                due: join.due,
+                source: (&join.server, join.done),
+                is_on_a_lasting_disk: receipt.lasts(&case.outages),
+            })
         })
         .collect();
     let owed: Vec<(Ix, &Made)> = (case.made.iter().chain(&joins))
@@ -100,7 +107,7 @@ fn must_spread(
                 format!(
                     "{origin} returned {} at {}, and no server holds it",
                     event(),
-                    made.source().1
+                    made.source.1
                 ),
             );
         }
@@ -134,8 +141,7 @@ fn every_copy_destroyed(case: &Case, sightings: &Sightings, made: &Made) -> bool
             || (case.kinds.keys())
                 .any(|server| sightings.all(server, ix).any(|at| !destroyed(server, at, at)))
     };
-    made.receipts.iter().all(|&(server, sent, done)| destroyed(server, sent, done))
-        && !made.ix.is_some_and(survived)
+    !made.is_on_a_lasting_disk && !made.ix.is_some_and(survived)
 }
 
 /// Ruling 3 lets a server bound what it takes in from a banned user.
@@ -149,7 +155,7 @@ fn is_minted_under_ban(case: &Case, ix: Ix) -> bool {
 /// A joiner is owed what was made after its join returned, even by servers that had not heard of it.
 fn was_in_room(case: &Case, stay: &Stay, ix: Ix, made: &Made) -> bool {
     let Some(join) = stay.join else { return true };
-    let answered: Time = made.source().1;
+    let answered: Time = made.source.1;
     made.due >= stay.from + case.clock_error
         || stay
             .join_event

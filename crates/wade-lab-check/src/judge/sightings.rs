@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use rayon::prelude::*;
+
 use super::case::Case;
 use crate::{
     history::Time,
@@ -9,7 +11,7 @@ use crate::{
 };
 
 #[derive(Default)]
-struct Seen {
+pub(super) struct Seen {
     events: Vec<(Ix, Time)>,
     /// The limited syncs: when each came, and the place of the newest event in it.
     gaps: Vec<(Time, usize)>,
@@ -18,6 +20,14 @@ struct Seen {
 }
 
 impl Seen {
+    pub(super) fn add(&mut self, at: Time, events: impl Iterator<Item = Ix>) {
+        self.events.extend(events.map(|ix| (ix, at)));
+    }
+
+    pub(super) fn add_gap(&mut self, at: Time, newest: usize) {
+        self.gaps.push((at, newest));
+    }
+
     fn all(&self, event: Ix) -> impl Iterator<Item = Time> {
         let from = self.events.partition_point(|&(ix, _)| ix < event);
         self.events[from..].iter().take_while(move |&&(ix, _)| ix == event).map(|&(_, at)| at)
@@ -40,27 +50,26 @@ impl Seen {
 pub(crate) struct Sightings(HashMap<String, Seen>);
 
 impl Sightings {
-    fn seen(&mut self, server: &str) -> &mut Seen {
-        self.0.entry(server.to_owned()).or_default()
+    pub(super) fn of(&mut self, server: String) -> &mut Seen {
+        self.0.entry(server).or_default()
     }
 
-    pub(super) fn add(&mut self, server: &str, at: Time, events: impl Iterator<Item = Ix>) {
-        self.seen(server).events.extend(events.map(|ix| (ix, at)));
-    }
-
-    pub(super) fn add_gap(&mut self, server: &str, at: Time, newest: usize) {
-        self.seen(server).gaps.push((at, newest));
+    /// Adds what one of a server's clients saw.
+    pub(super) fn absorb(&mut self, server: String, Seen { events, gaps, .. }: Seen) {
+        let seen = self.of(server);
+        seen.events.extend(events);
+        seen.gaps.extend(gaps);
     }
 
     /// Must follow the last addition.
     pub(super) fn finish(&mut self, oracle: &Oracle) {
-        for seen in self.0.values_mut() {
+        self.0.par_iter_mut().for_each(|(_, seen)| {
             seen.events.sort_unstable();
             seen.gaps.sort_unstable();
             if !seen.gaps.is_empty() {
                 seen.find_overtaken(oracle);
             }
-        }
+        });
     }
 
     pub(crate) fn first(&self, server: &str, event: Ix) -> Option<Time> {

@@ -1,6 +1,8 @@
-//! One pass over the syncs and deliveries, which are too many to keep.
+//! One pass over the syncs and deliveries, which are too many to keep. Clients are judged side by side.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
+
+use rayon::prelude::*;
 
 use super::{
     case::Case,
@@ -8,7 +10,7 @@ use super::{
     findings::Findings,
     order::{Senders, Timeline},
     partial::Flags,
-    sightings::Sightings,
+    sightings::{Seen, Sightings},
     view::View,
 };
 use crate::{
@@ -22,11 +24,28 @@ pub(crate) struct Stream<'h> {
     pub flags: Flags,
     pub(super) view: View,
     timeline: Timeline,
+    seen: Seen,
+    /// Those of the batch at hand.
+    unjudged: Vec<Synced>,
     /// When it was last answered, if it is following the room: it passed a token, and was not refused.
     pub(super) following: Option<Time>,
 }
 
 impl Stream<'_> {
+    fn catch_up(&mut self, case: &Case, senders: &Senders) -> Result<Findings, Error> {
+        let (oracle, mut findings) = (case.oracle, Findings::default());
+        for sync in mem::take(&mut self.unjudged) {
+            self.take(case, senders, &sync, &mut findings)?;
+            let Some(update) = &sync.room else { continue };
+            let shown = || update.timeline.iter().filter_map(|&id| oracle.graph.find(id));
+            self.seen.add(sync.at, shown());
+            if update.limited {
+                self.seen.add_gap(sync.at, shown().map(|ix| oracle.place(ix)).max().unwrap_or(0));
+            }
+        }
+        Ok(findings)
+    }
+
     fn take(
         &mut self,
         case: &Case,
@@ -80,30 +99,32 @@ pub(super) fn follow<'h>(
     let mut sightings = Sightings::default();
     let mut streams: BTreeMap<_, _> = (case.history.clients.iter())
         .map(|client| {
-            let (flags, view, timeline, following) = Default::default();
-            (client.id, Stream { client, flags, view, timeline, following })
+            let (flags, view, timeline, seen, unjudged, following) = Default::default();
+            (client.id, Stream { client, flags, view, timeline, seen, unjudged, following })
         })
         .collect();
-    for record in case.history.bulk()? {
-        match record? {
-            Record::Delivery(it) => {
-                sightings.add(&it.to, it.at, it.events.iter().filter_map(|&id| graph.find(id)));
-            }
-            Record::Synced(sync) => {
-                let stream = streams.get_mut(&sync.client);
-                let stream =
-                    stream.ok_or_else(|| Error::Malformed(format!("no {:?}", sync.client)))?;
-                stream.take(case, &senders, &sync, findings)?;
-                let Some(update) = &sync.room else { continue };
-                let shown = || update.timeline.iter().filter_map(|&id| graph.find(id));
-                sightings.add(&stream.client.server, sync.at, shown());
-                if update.limited {
-                    let newest = shown().map(|ix| case.oracle.place(ix)).max().unwrap_or(0);
-                    sightings.add_gap(&stream.client.server, sync.at, newest);
+    case.history.sightings(|batch| {
+        for record in batch {
+            match record {
+                Record::Delivery(it) => {
+                    let events = it.events.iter().filter_map(|&id| graph.find(id));
+                    sightings.of(it.to).add(it.at, events);
                 }
+                Record::Synced(sync) => {
+                    let stream = streams.get_mut(&sync.client);
+                    let stream =
+                        stream.ok_or_else(|| Error::Malformed(format!("no {:?}", sync.client)))?;
+                    stream.unjudged.push(sync);
+                }
+                _ => {}
             }
-            _ => {}
         }
+        let each = streams.par_iter_mut().map(|(_, stream)| stream.catch_up(case, &senders));
+        each.collect::<Result<Vec<_>, _>>()?.into_iter().for_each(|found| findings.absorb(found));
+        Ok(())
+    })?;
+    for stream in streams.values_mut() {
+        sightings.absorb(stream.client.server.clone(), mem::take(&mut stream.seen));
     }
     sightings.finish(case.oracle);
     Ok((streams.into_values().collect(), sightings))

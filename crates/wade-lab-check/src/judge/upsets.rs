@@ -92,7 +92,7 @@ fn left_by(fault: &Fault, case: &Case, streams: &[Stream], sightings: &Sightings
     };
     let oracle = case.oracle;
     let tip = |side: &[String]| {
-        let mut made = case.made.iter().filter(|made| made.source().1 < healed);
+        let mut made = case.made.iter().filter(|made| made.source.1 < healed);
         made.rfind(|made| side.iter().any(|server| server == made.origin))?.ix
     };
     let tips = [tip(&fault.servers)?, tip(others)?];

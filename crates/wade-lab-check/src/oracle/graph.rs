@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    mem,
     ops::Index,
 };
 
@@ -11,10 +12,13 @@ use ruma::{
     room_version_rules::RoomVersionRules,
 };
 
-use super::event::{Event, StateKey};
+use super::{
+    event::{Event, StateKey},
+    state::State,
+};
 use crate::{
     Error,
-    history::{History, Id, lines},
+    history::{History, Id, for_each_block},
 };
 
 /// An event's number in the [`Graph`].
@@ -52,25 +56,20 @@ pub(crate) struct Graph {
     nodes: Vec<Node>,
     numbers: HashMap<Id, Ix>,
     keys: HashMap<StateKey, Key>,
+    key_names: Vec<StateKey>,
     /// The generated room's events come first.
     first_live: Ix,
 }
 
 impl Graph {
     pub(super) fn read(history: &History) -> Result<Self, Error> {
-        const BATCH: usize = 20_000;
-
         let version = &history.room.version;
         let rules = RoomVersionId::try_from(version.as_str()).ok().and_then(|id| id.rules());
         let rules = rules.ok_or_else(|| Error::Malformed(format!("no room version {version}")))?;
-        let (nodes, numbers, keys) = Default::default();
-        let mut graph = Self { rules, nodes, numbers, keys, first_live: Ix(0) };
+        let (nodes, numbers, keys, key_names) = Default::default();
+        let mut graph = Self { rules, nodes, numbers, keys, key_names, first_live: Ix(0) };
         if let Some(file) = &history.room.file {
-            let mut lines = lines(&history.folder.join(file))?.peekable();
-            while lines.peek().is_some() {
-                let batch: Vec<String> = lines.by_ref().take(BATCH).collect::<Result<_, _>>()?;
-                graph.add(batch.par_iter().map(String::as_str))?;
-            }
+            for_each_block(&history.folder.join(file), |block| graph.add(block.par_lines()))?;
         }
         graph.first_live = graph.end();
         graph.add(history.pdus.par_iter().map(|pdu| pdu.0.get()))?;
@@ -84,8 +83,12 @@ impl Graph {
         for event in events {
             let next = self.end();
             if *self.numbers.entry(event.short_id).or_insert(next) == next {
-                let next_key = Key(self.keys.len() as u32);
-                let key = event.key().map(|key| *self.keys.entry(key).or_insert(next_key));
+                let key = event.key().map(|key| {
+                    *self.keys.entry(key).or_insert_with_key(|key| {
+                        self.key_names.push(key.clone());
+                        Key(self.key_names.len() as u32 - 1)
+                    })
+                });
                 let (parents, auth, authorizes) = Default::default();
                 self.nodes.push(Node { event, key, parents, auth, authorizes });
             }
@@ -94,12 +97,12 @@ impl Graph {
     }
 
     fn link(&mut self) {
-        for ix in self.all() {
-            let find = |ids: &[OwnedEventId]| -> Vec<Ix> {
-                ids.iter().filter_map(|id| self.find(Id::of(id.as_str()))).collect()
-            };
-            let pdu = &self[ix].event.pdu;
-            let (parents, auth) = (find(&pdu.prev_events), find(&pdu.auth_events));
+        let find = |ids: &[OwnedEventId]| -> Vec<Ix> {
+            ids.iter().filter_map(|id| self.find(Id::of(id.as_str()))).collect()
+        };
+        let pdus = self.nodes.par_iter().map(|node| &node.event.pdu);
+        let edges: Vec<_> = pdus.map(|it| (find(&it.prev_events), find(&it.auth_events))).collect();
+        for (ix, (parents, auth)) in self.all().zip(edges) {
             if self[ix].key.is_some() {
                 auth.iter().for_each(|cited| self.nodes[cited.at()].authorizes.push(ix));
             }
@@ -139,6 +142,22 @@ impl Graph {
 
     pub(crate) fn key(&self, kind: &StateEventType, state_key: &str) -> Option<Key> {
         self.keys.get(&(kind.clone(), state_key.to_owned())).copied()
+    }
+
+    pub(super) fn named(&self, key: Key) -> &StateKey {
+        &self.key_names[key.0 as usize]
+    }
+
+    /// For each event, whether it is in a state or in its auth chain.
+    pub(super) fn whole_auth_chain(&self, state: &State) -> Vec<bool> {
+        let mut chain = vec![false; self.len()];
+        let mut stack = Vec::from_iter(state.events());
+        while let Some(ix) = stack.pop() {
+            if !mem::replace(&mut chain[ix.at()], true) {
+                stack.extend(&self[ix].auth);
+            }
+        }
+        chain
     }
 
     /// The auth chain of some events, themselves included (ruling 2).

@@ -4,8 +4,13 @@
 //! first worked out from its differences, and [`Resolver::confirm`] repeats on whole states those
 //! that decide a server's final state and a seeded sample of the rest: in a small room, all of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    iter,
+};
 
+use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rayon::prelude::*;
 use ruma::{
@@ -24,12 +29,21 @@ use crate::{Error, history::Id};
 /// How many state entries the sample of whole merges may read in all.
 const SAMPLE_ENTRIES: usize = 8_000_000;
 /// Whole merges at once. At full size each takes hundreds of megabytes.
-const THREADS: usize = 4;
+const THREADS: usize = 6;
 
 struct Merge {
     inputs: Vec<State>,
     result: State,
     role: Role,
+}
+
+impl Merge {
+    fn confirm(&self, graph: &Graph) -> Result<(), Error> {
+        let whole = on_whole_states(graph, &self.inputs)?;
+        let same = whole.len() == self.result.len()
+            && whole.iter().all(|&(key, ix)| self.result.get(key) == Some(ix));
+        same.then_some(()).ok_or(Error::Oracle("whole states resolve differently".into()))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,12 +99,12 @@ impl Resolver {
             entries += merge.inputs.iter().map(State::len).sum::<usize>();
             within_budget || merge.role == Role::Final
         });
-        sample.par_iter().with_min_len(sample.len() / THREADS + 1).try_for_each(|merge| {
-            let whole = on_whole_states(graph, &merge.inputs)?;
-            let same = whole.len() == merge.result.len()
-                && whole.iter().all(|&(key, ix)| merge.result.get(key) == Some(ix));
-            same.then_some(()).ok_or(Error::Oracle("whole states resolve differently".into()))
-        })?;
+        // The widest first, so that no thread is left with one of those when the others are done.
+        sample.sort_by_key(|merge| Reverse(merge.inputs.len()));
+        let queue = Mutex::new(sample.iter());
+        let next = || queue.lock().next();
+        let work = |_| iter::from_fn(next).try_for_each(|merge| merge.confirm(graph));
+        (0..THREADS).into_par_iter().try_for_each(work)?;
         Ok(Confirmation { merges: self.merges.len(), on_whole_states: sample.len() })
     }
 
@@ -133,9 +147,15 @@ impl Resolver {
     }
 }
 
+/// The auth chains are walked whole. What is in all of them is then left out, as the first thing
+/// that ruma does with them is the same, at the cost of a string for each event of each.
 fn on_whole_states(graph: &Graph, inputs: &[State]) -> Result<Vec<(Key, Ix)>, Error> {
+    let chains: Vec<_> = inputs.iter().map(|state| graph.whole_auth_chain(state)).collect();
+    let is_common = |ix: Ix| chains.iter().all(|chain| chain[ix.at()]);
+    let uncommon: Vec<Ix> = graph.all().filter(|&ix| !is_common(ix)).collect();
+    let rest = |chain: &Vec<bool>| uncommon.iter().copied().filter(|ix| chain[ix.at()]).collect();
     let maps = inputs.iter().map(|state| state_map(graph, state.events())).collect();
-    ruma_resolve(graph, maps, inputs.iter().map(|state| graph.auth_chain(state.events())).collect())
+    ruma_resolve(graph, maps, chains.iter().map(rest).collect())
 }
 
 fn ruma_resolve(
@@ -166,8 +186,9 @@ fn ruma_resolve(
 }
 
 fn state_map(graph: &Graph, events: impl Iterator<Item = Ix>) -> StateMap<OwnedEventId> {
-    let events = events.map(|ix| &graph[ix].event);
-    events.filter_map(|event| Some((event.key()?, event.id.clone()))).collect()
+    let entry = |ix| Some((graph.named(graph[ix].key?).clone(), graph[ix].event.id.clone()));
+    // Collected first, so that the map knows its size and never has to grow.
+    events.filter_map(entry).collect::<Vec<_>>().into_iter().collect()
 }
 
 /// The keys that the authorization of an event reads.

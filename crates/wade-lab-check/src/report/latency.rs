@@ -42,7 +42,7 @@ fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Jo
         .take_while(|_| case.is_real(made.origin))
         .filter_map(|server| Some((server, sightings.first(server, ix)?)));
 
-    let (source, since) = made.source();
+    let (source, since) = made.source;
     let waits = real.chain(stand_ins).map(|(server, shown)| {
         let wait = |from| case.outages.connectivity(server, &[source], from, shown);
         (wait(made.due), wait(since))

@@ -269,7 +269,7 @@ impl Report {
 /// Only what was acknowledged while the load ran counts, so a backlog lowers the rate.
 fn messages_per_s(case: &Case) -> Option<f64> {
     let load = case.history.start_of(Stage::Load)?..case.history.start_of(Stage::Settle)?;
-    let count = case.messages().filter(|(_, made)| load.contains(&made.source().1)).count();
+    let count = case.messages().filter(|(_, made)| load.contains(&made.source.1)).count();
     (count > 0).then(|| count as f64 / load.end.since(load.start).as_secs_f64())
 }
 

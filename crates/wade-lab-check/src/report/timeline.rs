@@ -97,7 +97,7 @@ fn traffic(axis: &Axis, case: &Case) -> Option<Markup> {
     const HEIGHT: f64 = 56.0;
 
     let mut rates: BTreeMap<Time, f64> = BTreeMap::new();
-    for at in case.messages().map(|(_, made)| made.source().1).filter(|&at| at >= axis.start) {
+    for at in case.messages().map(|(_, made)| made.source.1).filter(|&at| at >= axis.start) {
         *rates.entry(axis.column_of(at)).or_default() += axis.column.as_secs_f64().recip();
     }
     let peak = rates.values().copied().reduce(f64::max)?;

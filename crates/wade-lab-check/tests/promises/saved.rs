@@ -90,6 +90,44 @@ fn a_destroyed_disk_does_not_excuse_an_event_that_had_left_it() {
     story.assert_breaks(Saved, "hub lacks 1 of");
 }
 
+/// As [`vanished`], and `far` dies for good.
+fn bereaved() -> Story {
+    let mut story = vanished();
+    let (servers, evidence) = (vec!["far".into()], Some("seen".into()));
+    let death =
+        Fault { kind: FaultKind::Destroy, servers, from: ms(10_100), until: None, evidence };
+    story.more.push(death.into());
+    story.audits.remove(FAR);
+    story
+}
+
+#[test]
+fn a_server_that_died_for_good_is_excused_only_what_had_not_left_it() {
+    let report = bereaved().assert_kept();
+    let excused = &report.findings.promises[&Saved].excused;
+    assert_eq!(excused["events whose every copy was on a destroyed disk"], 1);
+
+    let mut story = bereaved();
+    story.show("doomed", story.id("doomed"), 10_060, &[HUB]);
+    story.assert_breaks(Saved, "hub lacks 1 of");
+}
+
+#[test]
+fn a_stand_ins_event_is_owed_to_all_if_any_server_that_acknowledged_it_kept_its_disk() {
+    let pushed_to = |servers: &[&str]| {
+        let mut story = bereaved();
+        let event = story.events.message(&mut story.room.clone(), "@alice:hub");
+        story.more.push(Publish { server: "crowd".into(), due: ms(9000), event }.into());
+        for (&to, done) in servers.iter().zip([9010, 9020].map(ms)) {
+            let (from, to, acknowledged) = ("crowd".into(), to.into(), vec![event]);
+            story.more.push(Push { from, to, sent: ms(9000), done, acknowledged }.into());
+        }
+        story
+    };
+    pushed_to(&["far"]).assert_kept();
+    pushed_to(&["far", "hub"]).assert_breaks(Saved, "hub lacks 1 of");
+}
+
 #[test]
 fn a_message_lost_to_its_servers_choice_of_auth_events_is_caught() {
     let mut story = Story::honest();

@@ -66,22 +66,33 @@ pub struct Plan {
     pub machines: Vec<SocketAddr>,
 }
 
-/// A relay may have 20,000 open files, and a connection takes two. This leaves room for each caller
-/// to hold five to each peer, since a server that falls behind opens more.
-const CONNECTIONS_PER_RELAY: usize = 2_000;
+/// A relay may have 20,000 open files, and a connection takes two.
+const CONNECTIONS_PER_RELAY: usize = 10_000;
+/// What a real server may hold to each peer, on average. One that falls behind opens more than one.
+const TO_A_REAL_SERVER: usize = 5;
+const TO_A_STAND_IN: usize = 3;
+/// The stand-ins of a machine share one process, and so this many connections at most.
+const FROM_ALL_STAND_INS: usize = 10_000;
 
 /// Everybody who falls behind turns to the same few busy servers, whose callers alone would take
 /// all of one relay's files.
 const RELAYS_PER_HOST: usize = 16;
 
 impl Plan {
-    /// How many relay processes each machine needs if every server calls every other.
+    /// How many relay processes each machine needs if every server calls every other. Fewer are
+    /// cheaper, since each then wakes for more at a time.
     pub fn relays(&self) -> usize {
-        let real = self.hosts.iter().filter(|host| host.kind == HostKind::Real).count();
-        let peers = |host: &Host| if host.kind == HostKind::Real { self.hosts.len() } else { real };
-        let ends_on =
-            |machine| self.hosts.iter().filter(|host| host.machine == machine).map(peers).sum();
-        let busiest: usize = (0..self.machines.len().max(1)).map(ends_on).max().unwrap_or(0);
+        let count = |kind| self.hosts.iter().filter(|host| host.kind == kind).count();
+        let (real, stand_ins) = (count(HostKind::Real), count(HostKind::StandIn));
+        let real_on = |machine| {
+            self.hosts
+                .iter()
+                .filter(|it| it.machine == machine && it.kind == HostKind::Real)
+                .count()
+        };
+        let callers = (0..self.machines.len().max(1)).map(real_on).max().unwrap_or(0);
+        let busiest = callers * (real * TO_A_REAL_SERVER + stand_ins * TO_A_STAND_IN)
+            + FROM_ALL_STAND_INS.min(stand_ins * real * TO_A_REAL_SERVER);
         // Between machines, a connection passes a relay at each end.
         let connections = if self.machines.len() > 1 { 2 * busiest } else { busiest };
         connections.div_ceil(CONNECTIONS_PER_RELAY).max(1)

@@ -63,6 +63,7 @@ pub fn run_relay() -> io::Result<()> {
         plan: orders.plan,
         machine: orders.machine,
         number,
+        held: Notify::new(),
         healed: Notify::new(),
     });
     // On a thread of its own, so that it may be called from inside another runtime.
@@ -78,6 +79,8 @@ pub(super) struct Relay {
     callers: HashMap<IpAddr, HostId>,
     machine: usize,
     number: u16,
+    /// A flow has begun to wait for `healed`. Until one does, the relay need not wake to look.
+    held: Notify,
     healed: Notify,
 }
 
@@ -112,11 +115,12 @@ impl Relay {
 
         let mut heals = 0;
         loop {
-            sleep(HEAL_CHECK).await;
-            let now = self.table.get(Global::Heals);
-            if std::mem::replace(&mut heals, now) != now {
-                self.healed.notify_waiters();
+            self.held.notified().await;
+            while self.table.get(Global::Heals) == heals {
+                sleep(HEAL_CHECK).await;
             }
+            heals = self.table.get(Global::Heals);
+            self.healed.notify_waiters();
         }
     }
 
@@ -142,7 +146,6 @@ impl Relay {
     }
 
     async fn carry(&self, caller: &mut TcpStream, from: IpAddr, door: Door) -> io::Result<()> {
-        caller.set_nodelay(true)?;
         let (from, to) = match door {
             Door::Host(to) => (self.callers.get(&from).copied(), to),
             Door::Trunk => {
@@ -242,6 +245,7 @@ impl Relay {
             let cuts = self.table.cuts(flow);
             self.table.blame(cuts & !blamed);
             blamed = cuts;
+            self.held.notify_one();
             self.healed.notified().await;
         }
     }
@@ -264,6 +268,8 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_reuseport(true)?;
+    // Its connections inherit this.
+    socket.set_nodelay(true)?;
     socket.bind(address)?;
     socket.listen(4096)
 }

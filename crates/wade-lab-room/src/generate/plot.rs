@@ -16,6 +16,7 @@ const MAX_MODERATORS: usize = 50;
 pub(super) type Who = usize;
 
 pub(super) const FOUNDER: Who = 0;
+const FIRST_MODERATOR: Who = 1;
 
 pub(super) struct Person {
     pub(super) id: OwnedUserId,
@@ -82,6 +83,10 @@ impl Plot {
         lives[FOUNDER].shuffle(rng);
 
         let mut calm: VecDeque<_> = (0..FOUNDING_EVENTS).map(Step::Found).collect();
+        if spec.admin_on.is_some() && moderators > 0 {
+            // The first to be promoted are the admins.
+            calm.extend(lives[FIRST_MODERATOR].drain(..2));
+        }
         let mut peak = VecDeque::new();
         let mut earlier = Vec::new();
         for (who, step) in interleave(lives, rng).into_iter().rev() {
@@ -104,6 +109,10 @@ fn people(spec: &RoomSpec, departed: usize, rng: &mut impl Rng) -> Vec<Person> {
     let mut homes: Vec<_> = ranks.collect();
     homes.resize_with(spec.members + departed, || Rank(rng.sample(&zipf)));
     homes[1..spec.members].shuffle(rng);
+    let is_the_seat = |&who: &Who| Some(homes[who].0) == spec.admin_on;
+    if let Some(who) = (1..spec.members).find(is_the_seat) {
+        homes.swap(FIRST_MODERATOR, who);
+    }
 
     let person = |(who, server): (Who, Rank)| Person {
         id: draft::user(who, &spec.servers[server.0], rng),

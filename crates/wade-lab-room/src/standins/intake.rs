@@ -83,12 +83,18 @@ impl Intake {
                 let wanted = key_ids(&pdu, signer.as_str()).ok_or("a signature is missing")?;
                 keys.insert(signer.to_string(), self.keyring.keys(to, &signer, &wanted).await?);
             }
-            match signatures::verify_event(&keys, &pdu, &rules).map_err(|why| why.to_string())? {
-                Verified::All => {}
-                Verified::Signatures => return Err("its content does not match its hash".into()),
-            }
-
             let json = to_raw_value(&pdu).map_err(|why| why.to_string())?;
+            // Thousands of neighbours are sent the same bytes, and need not all check them.
+            if !self.replica.read().holds_verbatim(id, json.get()) {
+                match signatures::verify_event(&keys, &pdu, &rules)
+                    .map_err(|why| why.to_string())?
+                {
+                    Verified::All => {}
+                    Verified::Signatures => {
+                        return Err("its content does not match its hash".into());
+                    }
+                }
+            }
             let event = Received::parse(id, json.get().to_owned().into())?;
             if event.room_id() != Some(self.replica.read().graph.room_id()) {
                 return Err("it belongs to another room".into());

@@ -45,6 +45,16 @@ fn every_event_is_valid_and_finds_the_state_that_resolution_gives() {
 }
 
 #[test]
+fn the_least_busy_server_can_be_given_an_admin() {
+    for seed in 1..5 {
+        let spec = small_room(seed, RoomVersionId::V12, names(12));
+        let room = Room::generate(RoomSpec { admin_on: Some(11), ..spec }).unwrap();
+        assert!(!room.servers()[11].admins.is_empty());
+        assert_eq!(import(&room, Form::Whole).current_state(), room.state());
+    }
+}
+
+#[test]
 fn the_short_form_ends_in_the_same_heads_and_state_without_the_old_messages() {
     for (seed, version) in (4..).zip(VERSIONS) {
         let room = graveyard(seed, version);

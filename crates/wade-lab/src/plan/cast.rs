@@ -92,6 +92,10 @@ impl Cast {
         self.all().filter(move |part| part.role.is_real() && part.machine == machine)
     }
 
+    pub(crate) fn machines(&self) -> usize {
+        self.all().map(|part| part.machine + 1).max().unwrap_or(1)
+    }
+
     pub(crate) fn names(&self, ids: &[HostId]) -> Vec<String> {
         ids.iter().map(|&id| self[id].name.to_string()).collect()
     }

@@ -24,6 +24,8 @@ pub(crate) struct PlannedFault {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Blow {
     Server(HostId, Mishap),
+    /// On this many of the real servers, chosen when the time comes.
+    BusiestUplinks(usize, Mishap),
     Partition {
         cut: Cut,
         side: Vec<HostId>,
@@ -46,6 +48,7 @@ pub(crate) enum Blow {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Mishap {
     Kill,
+    Destroy,
     Restart,
     Pause,
     PowerLoss,
@@ -81,6 +84,11 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
         Victims::Founders => Role::Founder,
         Victims::Residents => Role::Resident,
         Victims::Joiners => Role::Joiner,
+        Victims::BusiestUplinks => {
+            ensure!(kind == Kind::Kill, "the busiest uplinks can only be killed");
+            ensure!(servers <= cast.founders().count(), "there are not {servers} uplinks to kill");
+            return Ok(vec![Blow::BusiestUplinks(servers, Mishap::Kill)]);
+        }
         Victims::StandIns | Victims::BusiestStandIns => Role::StandIn,
     };
     let mut victims: Vec<_> = cast.playing(role).map(|part| part.id).collect();
@@ -106,6 +114,7 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
     };
     match kind {
         Kind::Kill => each(&mut |_| Mishap::Kill),
+        Kind::Destroy => each(&mut |_| Mishap::Destroy),
         Kind::Restart => each(&mut |_| Mishap::Restart),
         Kind::Pause => each(&mut |_| Mishap::Pause),
         Kind::PowerLoss => each(&mut |_| Mishap::PowerLoss),

@@ -21,7 +21,7 @@ pub(crate) use self::{
     joins::PlannedJoin,
     traffic::{Act, DRIFTER, accounts, founder_traffic, silent_members},
 };
-use crate::scenario::Scenario;
+use crate::scenario::{Kind, Scenario};
 
 pub(crate) struct Plan {
     pub(crate) scenario: Scenario,
@@ -58,6 +58,13 @@ pub(crate) fn room_spec(scenario: &Scenario, cast: &Cast) -> RoomSpec {
         spec = spec.graveyard();
     }
     spec.spared = cast.founders().map(|part| part.name.clone()).collect();
+    // A forger is a stand-in with an admin, which the least busy servers rarely have by chance.
+    let has_forgery = scenario.faults.iter().any(|faults| faults.kind == Kind::Forgery);
+    if let Some(forger) = cast.playing(Role::StandIn).next().filter(|it| has_forgery && it.id.0 > 0)
+    {
+        spec.admin_on = Some(forger.id.0);
+        spec.spared.insert(forger.name.clone());
+    }
     spec.version = scenario.room.version.clone().unwrap_or(spec.version);
     spec.history_messages = scenario.room.history_messages.unwrap_or(spec.history_messages);
     spec

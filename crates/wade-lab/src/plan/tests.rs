@@ -30,9 +30,9 @@ fn the_seed_alone_decides_what_happens() {
         let traffic: Vec<_> = founder_traffic(plan).take(500).collect();
         (plan.room.heads(), plan.joins.clone(), plan.faults.clone(), traffic)
     };
-    let alone = plan(scenario("every-fault"), 1);
-    let spread = plan(scenario("every-fault"), 4);
-    let reseeded = plan(Scenario { seed: 2, ..scenario("every-fault") }, 1);
+    let alone = plan(scenario("chaos-short"), 1);
+    let spread = plan(scenario("chaos-short"), 4);
+    let reseeded = plan(Scenario { seed: 2, ..scenario("chaos-short") }, 1);
 
     assert_eq!(story(&alone), story(&spread));
     assert_ne!(alone.faults, reseeded.faults);
@@ -57,7 +57,7 @@ fn a_storm_comes_in_clumps_within_a_minute_through_both_residents() {
 
 #[test]
 fn traffic_keeps_its_rate_and_never_bans_a_speaker() {
-    let plan = plan(scenario("every-fault"), 1);
+    let plan = plan(scenario("chaos-short"), 1);
     let hour = founder_traffic(&plan).take_while(|&(at, ..)| at < Duration::from_secs(3600));
     let (mut speakers, mut victims, mut messages) = (HashSet::new(), HashSet::new(), 0);
     for (_, _, act) in hour {
@@ -73,6 +73,19 @@ fn traffic_keeps_its_rate_and_never_bans_a_speaker() {
 
     assert!((35_000..37_000).contains(&messages), "{messages} in an hour at 10 a second");
     assert!(!victims.is_empty() && victims.is_disjoint(&speakers));
+}
+
+#[test]
+fn chaos_has_every_kind_of_fault() {
+    // The complaint about an unknown kind lists the known ones, each between backticks.
+    let complaint = serde_json::from_str::<Kind>(r#""?""#).unwrap_err().to_string();
+    let known = complaint.split('`').skip(3).step_by(2).count();
+    for (name, least) in [("chaos", 200), ("chaos-short", known)] {
+        let faults = scenario(name).faults;
+        let kinds: HashSet<_> = faults.iter().map(|faults| faults.kind as usize).collect();
+        assert_eq!(kinds.len(), known, "{name}");
+        assert!(faults.iter().map(|faults| faults.times).sum::<usize>() >= least, "{name}");
+    }
 }
 
 #[test]

@@ -36,13 +36,13 @@ pub(super) async fn audit(lab: &Lab, machines: &mut Machines, unseen: &Unseen) -
     }
     drop(task);
 
-    let task = lab.progress.task("Auditing servers", Some(lab.nodes.len()));
+    let task = lab.progress.task("Auditing servers", Some(lab.survivors().count()));
     let each = async |node: &Arc<Node>| {
         let unseen = unseen.get(&node.part.id).cloned().unwrap_or_default();
         lab.recorder.record(audit_server(lab, node, &events, unseen).await);
         task.advance();
     };
-    stream::iter(lab.nodes.values()).for_each_concurrent(SERVERS_AT_ONCE, each).await;
+    stream::iter(lab.survivors()).for_each_concurrent(SERVERS_AT_ONCE, each).await;
     Ok(())
 }
 
@@ -74,7 +74,7 @@ async fn fetch(lab: &Lab, event_id: &str) -> Option<Vec<String>> {
         prev_events: Vec<String>,
     }
 
-    for node in lab.nodes.values() {
+    for node in lab.survivors() {
         if let Some(pdu) = lab.peer.event(&node.part, event_id).await {
             lab.recorder.pdu(Id::of(event_id), &pdu);
             return serde_json::from_str(pdu.get()).ok().map(|Links { prev_events }| prev_events);
@@ -107,7 +107,11 @@ async fn audit_server(
 }
 
 /// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the words.
-async fn served(lab: &Lab, node: &Node, events: impl Iterator<Item = &String>) -> HashSet<Id> {
+pub(super) async fn served(
+    lab: &Lab,
+    node: &Node,
+    events: impl Iterator<Item = &String>,
+) -> HashSet<Id> {
     let whole = async |id: &String| {
         let pdu = lab.peer.event(&node.part, id).await?;
         let pdu: CanonicalJsonObject = serde_json::from_str(pdu.get()).ok()?;

@@ -1,6 +1,11 @@
 //! Carries out the timeline of faults, and notes what shows that each took effect.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    iter,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -9,7 +14,7 @@ use wade_lab_check::history::{Fault, FaultKind, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
-use super::{Lab, joiner, upsets};
+use super::{Lab, joiner, meter, upsets};
 use crate::{
     node::{KEY_FILE, Node},
     plan::{Blow, Mishap, PlannedFault},
@@ -22,43 +27,55 @@ const SLOW_LINK: Link = Link {
     down_bit_s: Some(2_000_000),
 };
 
-/// Returns, for each planned fault, what this machine saw of it.
-pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Vec<Option<Fault>> {
+/// What one machine saw of the faults, each with its place in the plan.
+pub(super) type Account = Vec<(usize, Fault)>;
+
+pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Account {
     // A server suffers one mishap at a time, and the next waits its turn.
     let turns: HashMap<_, _> = lab.nodes.keys().map(|&host| (host, Mutex::new(()))).collect();
     let strike = async |PlannedFault { at, lasting, blow }: &PlannedFault| {
-        // What a forgery denies must be in the past before it begins.
-        let is_prepared = matches!(blow, Blow::Forgery { .. });
-        lab.sleep_until(if is_prepared { start } else { start + *at }).await;
-        let fault = match blow {
-            Blow::Server(host, mishap) => {
-                let _turn = turns.get(host)?.lock().await;
-                befall(&lab, lab.nodes.get(host)?, mishap, *lasting).await
+        let (at, lasting) = (start + *at, *lasting);
+        let in_turn = async |host: HostId, mishap| {
+            let _turn = turns.get(&host)?.lock().await;
+            Some(befall(&lab, lab.nodes.get(&host)?, mishap, lasting).await)
+        };
+        // What a forgery denies must be in the past before it begins, and uplinks must be watched.
+        let is_prepared = matches!(blow, Blow::Forgery { .. } | Blow::BusiestUplinks(..));
+        lab.sleep_until(if is_prepared { start } else { at }).await;
+        vec![match blow {
+            Blow::Server(host, mishap) => return Vec::from_iter(in_turn(*host, mishap).await),
+            Blow::BusiestUplinks(count, mishap) => {
+                let share = (lab.machine..*count).step_by(lab.plan.cast.machines()).len();
+                let victims = meter::by_uplink(&lab, at).await.into_iter().take(share);
+                let faults = join_all(victims.map(|host| in_turn(host, mishap))).await;
+                return faults.into_iter().flatten().collect();
             }
             Blow::Partition { cut, side, others } => {
-                partition(&lab, *cut, side, others, *lasting).await
+                partition(&lab, *cut, side, others, lasting).await
             }
             Blow::Fork { side, others, per_s } => {
-                let apart = partition(&lab, Cut::BothWays, side, others, *lasting);
-                tokio::join!(apart, upsets::dispute(&lab, [side, others], *per_s, *lasting)).0
+                let apart = partition(&lab, Cut::BothWays, side, others, lasting);
+                tokio::join!(apart, upsets::dispute(&lab, [side, others], *per_s, lasting)).0
             }
-            Blow::Forgery { per_s } => upsets::forge(&lab, start + *at, *per_s, *lasting).await,
-            Blow::SlowLink(host) => slow_link(&lab, *host, *lasting).await,
-            Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, *lasting).await,
-        };
-        Some(fault)
+            Blow::Forgery { per_s } => upsets::forge(&lab, at, *per_s, lasting).await,
+            Blow::SlowLink(host) => slow_link(&lab, *host, lasting).await,
+            Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, lasting).await,
+        }]
     };
-    join_all(lab.plan.faults.iter().map(strike)).await
+    let struck = join_all(lab.plan.faults.iter().map(strike)).await.into_iter().enumerate();
+    struck.flat_map(|(number, faults)| iter::repeat(number).zip(faults)).collect()
 }
 
-/// Joins two machines' accounts of one fault.
-pub(super) fn merge(one: Fault, other: Fault) -> Fault {
-    Fault {
-        from: one.from.min(other.from),
-        until: one.until.zip(other.until).map(|(one, other)| one.max(other)),
-        evidence: one.evidence.or(other.evidence),
-        ..one
+/// Joins the machines' accounts of each fault.
+pub(super) fn merge(accounts: Vec<Account>) -> Vec<Fault> {
+    let mut faults: BTreeMap<_, Fault> = BTreeMap::new();
+    for (number, other) in accounts.into_iter().flatten() {
+        let one = faults.entry((number, other.servers.clone())).or_insert_with(|| other.clone());
+        one.from = one.from.min(other.from);
+        one.until = one.until.zip(other.until).map(|(one, other)| one.max(other));
+        one.evidence = one.evidence.take().or(other.evidence);
     }
+    faults.into_values().collect()
 }
 
 pub(super) fn begin(lab: &Lab, kind: FaultKind, hosts: &[HostId]) -> Fault {
@@ -128,6 +145,7 @@ async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Dur
 async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> Fault {
     let kind = match *mishap {
         Mishap::Kill => FaultKind::Kill,
+        Mishap::Destroy => FaultKind::Destroy,
         Mishap::Restart => FaultKind::Restart,
         Mishap::Pause => FaultKind::Pause,
         Mishap::PowerLoss => FaultKind::PowerLoss,
@@ -138,6 +156,7 @@ async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> F
     };
     let mut fault = begin(lab, kind, &[node.part.id]);
     match suffer(lab, node, mishap, lasting, &mut fault).await {
+        Ok(()) if *mishap == Mishap::Destroy => {}
         Ok(()) => fault.until = Some(lab.recorder.now()),
         Err(error) => lab.progress.warn(format!("{} of {}: {error:#}", fault.kind, node.name())),
     }
@@ -148,7 +167,7 @@ async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> F
     fault
 }
 
-/// Returns once the server is up again. The process is not kept locked, so it is still sampled.
+/// Returns once the server is up again, if it is to be. The process is not kept locked, so it is still sampled.
 async fn suffer(
     lab: &Lab,
     node: &Node,
@@ -162,6 +181,13 @@ async fn suffer(
             process().await.kill().await?;
             fault.evidence = Some("ended by SIGKILL".into());
             sleep(lasting).await;
+        }
+        Mishap::Destroy => {
+            process().await.kill().await?;
+            node.gone.cancel();
+            lab.observers.dismiss(node.part.id);
+            fault.evidence = Some("ended by SIGKILL, and never started again".into());
+            return Ok(());
         }
         Mishap::Restart => {
             let exit = process().await.terminate(GRACE).await?;

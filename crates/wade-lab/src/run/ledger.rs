@@ -44,7 +44,10 @@ struct Book {
     /// A history has only short names, and a server must be asked by the whole ID.
     event_ids: HashMap<Id, String>,
     made: Vec<Made>,
+    sent_by: HashMap<HostId, Vec<Id>>,
     had: HashMap<HostId, RoaringBitmap>,
+    /// The servers whose timelines have skipped something.
+    gapped: HashSet<HostId>,
 }
 
 impl Ledger {
@@ -54,10 +57,22 @@ impl Ledger {
     }
 
     /// A real server returned this ID to its user.
-    pub(crate) fn sent(&self, event_id: &str, due: Time) {
+    pub(crate) fn sent(&self, server: HostId, event_id: &str, due: Time) {
         let mut book = self.book.lock();
         let id = book.learn(event_id);
         book.made.push(Made { id, due, by: Maker::RealServer });
+        book.sent_by.entry(server).or_default().push(id);
+    }
+
+    /// Stops awaiting those events of a destroyed server that no other has had.
+    pub(crate) fn write_off(&self, server: HostId) {
+        let mut book = self.book.lock();
+        book.had.remove(&server);
+        let mut lost = book.sent_by.remove(&server).unwrap_or_default();
+        let is_had = |&number: &u32| book.had.values().any(|had| had.contains(number));
+        lost.retain(|id| !book.numbers.get(id).is_some_and(is_had));
+        drop(book);
+        self.stop_awaiting(&lost);
     }
 
     /// A join is for its resident to pass on.
@@ -71,11 +86,23 @@ impl Ledger {
         self.book.lock().made.retain(|made| !events.contains(&made.id));
     }
 
-    /// A real server showed these to a client.
+    /// A real server showed these to a client, or served them to a peer.
     pub(crate) fn shown<'a>(&self, server: HostId, event_ids: impl IntoIterator<Item = &'a str>) {
         let mut book = self.book.lock();
         let ids: Vec<_> = event_ids.into_iter().map(|event_id| book.learn(event_id)).collect();
         book.credit(server, &ids);
+    }
+
+    pub(crate) fn note_gap(&self, server: HostId) {
+        self.book.lock().gapped.insert(server);
+    }
+
+    /// The events that a server has not shown, if it may have left them in a gap.
+    pub(crate) fn maybe_skipped(&self, server: HostId, owed: &RoaringBitmap) -> Vec<String> {
+        let unseen = self.unseen(server, owed);
+        let book = self.book.lock();
+        let unseen = unseen.iter().filter(|_| book.gapped.contains(&server));
+        unseen.filter_map(|id| book.event_ids.get(id).cloned()).collect()
     }
 
     /// Follows the stand-ins, which write to the history by themselves.

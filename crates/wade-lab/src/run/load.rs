@@ -37,10 +37,10 @@ impl Sender {
         Self { recorder, ledger, places: Semaphore::new(REQUESTS_IN_FLIGHT) }
     }
 
-    /// Tries until the server gives an ID or a refusal that is final.
+    /// Tries until the server gives an ID or a refusal that is final, or is gone.
     pub(super) async fn send(&self, node: &Node, user: &User, draft: &Draft, due: Time) {
         let mut backoff = Backoff::default();
-        loop {
+        while !node.gone.is_cancelled() {
             let place = self.places.acquire().await;
             let sent = self.recorder.now();
             let answer = user.send(draft).await;
@@ -54,7 +54,7 @@ impl Sender {
                 outcome: answer.as_deref().map(Id::of).map_err(Clone::clone),
             });
             match answer {
-                Ok(event_id) => return self.ledger.sent(&event_id, due),
+                Ok(event_id) => return self.ledger.sent(node.part.id, &event_id, due),
                 Err(failure) if is_passing(&failure) => backoff.wait().await,
                 Err(_) => return,
             }

@@ -1,13 +1,15 @@
 //! Samples what the servers use, and notices those that die by themselves.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashSet},
     fs,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use wade_lab_check::history::{Upload, Usage};
+use tokio::time::sleep;
+use wade_lab_check::history::{Time, Upload, Usage};
 use wade_lab_faults::{HostId, Status, folder_bytes};
 
 use super::{
@@ -46,6 +48,18 @@ pub(super) async fn sample(lab: Arc<Lab>) {
             }
         }
     }
+}
+
+/// Waits until `at`, and ranks the real servers here by what they have just sent, the most first.
+pub(super) async fn by_uplink(lab: &Lab, at: Time) -> Vec<HostId> {
+    const WINDOW: Duration = Duration::from_secs(10);
+
+    let sent = |host| lab.network.traffic(host).sent_bytes;
+    sleep(at.since(lab.recorder.now() + WINDOW)).await;
+    let mut before: Vec<_> = lab.nodes.keys().map(|&host| (host, sent(host))).collect();
+    lab.sleep_until(at).await;
+    before.sort_by_cached_key(|&(host, before)| Reverse(sent(host) - before));
+    before.into_iter().map(|(host, _)| host).collect()
 }
 
 /// What each resident here sends from a wave's first join until its last joiner has full state.

@@ -101,6 +101,11 @@ impl Lab {
         self.plan.room.spec().members <= 5_000
     }
 
+    /// The real servers here that have not been destroyed.
+    fn survivors(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.nodes.values().filter(|node| !node.gone.is_cancelled())
+    }
+
     fn enter(&self, stage: Stage) {
         if self.leads() {
             self.recorder.record(Phase { at: self.recorder.now(), stage });

@@ -1,18 +1,20 @@
 //! The load, and the settling after it. The machines compare notes four times a second, and all
 //! decide alike since each decides from everybody's notes.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures_util::{FutureExt, future::join_all};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
-use wade_lab_check::history::{Fault, Members, Stage, Time};
+use wade_lab_check::history::{Id, Members, Stage, Time};
 use wade_lab_faults::HostId;
 use wade_lab_room::Traffic;
 
 use super::{
-    Lab, faults,
+    Lab, audit, faults,
     joiner::{self, Arrival, Step},
     ledger::{Made, Maker, Unseen},
     load,
@@ -26,6 +28,9 @@ const TICK: Duration = Duration::from_millis(250);
 const NOTICE: Duration = Duration::from_millis(500);
 /// For what follows the last event, such as a client's correction of the state.
 const AFTERMATH: Duration = Duration::from_secs(1);
+/// A server that has shown nothing that it owes for this long has probably shown all that it will.
+const AT_REST: Duration = Duration::from_secs(5);
+const ASKED_AT_A_TIME: usize = 100;
 const FIRST_SYNC: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
@@ -81,7 +86,8 @@ pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<Abor
     lab.load_over.cancel();
     lab.stand_ins.set_traffic(Traffic::SILENCE);
     lab.enter(Stage::Settle);
-    record_faults(lab, machines.exchange(faults.await?).await?);
+    let faults = faults::merge(machines.exchange(faults.await?).await?);
+    faults.into_iter().filter(|_| lab.leads()).for_each(|fault| lab.recorder.record(fault));
     Ok(senders)
 }
 
@@ -94,6 +100,8 @@ pub(super) async fn settle(
 ) -> Result<Unseen> {
     let task = lab.progress.task("Settling", None);
     let deadline = lab.recorder.now() + lab.plan.scenario.patience;
+    let gone = lab.nodes.values().filter(|node| node.gone.is_cancelled());
+    gone.for_each(|node| lab.ledger.write_off(node.part.id));
     let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
         let notes = machines.exchange((left(), lab.recorder.now() >= deadline)).await?;
         let left: u64 = notes.iter().map(|&(left, _)| left).sum();
@@ -114,9 +122,32 @@ pub(super) async fn settle(
 
     let owed = owed(lab, &made.concat());
     let lacking = || owed.iter().map(|(host, owed)| lab.ledger.lacks(*host, owed)).sum();
-    wait_for("deliveries outstanding", &lacking).await?;
+    let enquiries = join_all(owed.iter().map(|(host, owed)| look_into_gaps(lab, *host, owed)));
+    tokio::select! {
+        settled = wait_for("deliveries outstanding", &lacking) => drop(settled?),
+        _ = enquiries.then(|_| pending::<()>()) => {}
+    }
     sleep(AFTERMATH).await;
     Ok(owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
+}
+
+/// What a timeline skipped it will never show, so a server that has come to rest is asked for it.
+async fn look_into_gaps(lab: &Lab, host: HostId, owed: &RoaringBitmap) {
+    while let before @ 1.. = lab.ledger.lacks(host, owed) {
+        sleep(AT_REST).await;
+        if lab.ledger.lacks(host, owed) < before {
+            continue;
+        }
+        let Some(node) = lab.nodes.get(&host) else { return };
+        for some in lab.ledger.maybe_skipped(host, owed).chunks(ASKED_AT_A_TIME) {
+            let served = audit::served(lab, node, some.iter()).await;
+            let held = some.iter().map(String::as_str).filter(|id| served.contains(&Id::of(id)));
+            lab.ledger.shown(host, held);
+            if served.is_empty() {
+                break;
+            }
+        }
+    }
 }
 
 /// No event may be made before every founder's client is watching.
@@ -138,32 +169,25 @@ async fn follow_founders(lab: &Lab) -> Result<()> {
 }
 
 /// What each server on this machine should come to have.
-fn owed(lab: &Lab, made: &[Made]) -> Vec<(HostId, roaring::RoaringBitmap)> {
+fn owed(lab: &Lab, made: &[Made]) -> Vec<(HostId, RoaringBitmap)> {
     let arrivals: BTreeMap<_, _> = lab.arrivals.all().into_iter().collect();
     let all = lab.ledger.set(made);
     // Stand-ins share their own events without delivering them.
     let from_real_servers = lab.ledger.set(made.iter().filter(|it| it.by == Maker::RealServer));
-    let here = lab.plan.cast.all().filter(|part| part.machine == lab.machine);
+    let stand_ins = lab.plan.cast.playing(Role::StandIn).filter(|part| part.machine == lab.machine);
+    let here = lab.survivors().map(|node| &node.part).chain(stand_ins);
     here.filter_map(|part| {
         let owed = match (arrivals.get(&part.id), part.role) {
             (Some(arrival), _) => {
                 let joined = arrival.joined?;
                 lab.ledger.set(made.iter().filter(|it| it.due >= joined))
             }
-            (None, Role::Dead) => return None,
             (None, Role::StandIn) => from_real_servers.clone(),
             (None, _) => all.clone(),
         };
         Some((part.id, owed))
     })
     .collect()
-}
-
-fn record_faults(lab: &Lab, accounts: Vec<Vec<Option<Fault>>>) {
-    for number in (0..lab.plan.faults.len()).filter(|_| lab.leads()) {
-        let views = accounts.iter().filter_map(|account| account[number].clone());
-        views.reduce(faults::merge).into_iter().for_each(|fault| lab.recorder.record(fault));
-    }
 }
 
 /// What a server that is resyncing alone has to say about it.
