@@ -19,6 +19,8 @@ pub(crate) enum Extension {
     StateDigests,
     /// The endpoints [`heads`] and [`missed`]. See [`crate::repair`].
     Heads,
+    /// It passes on the events of large rooms. See [`crate::roster`].
+    Relay,
 }
 
 pub(crate) type Extensions = BTreeSet<Extension>;
@@ -35,7 +37,7 @@ pub enum Dialect {
 impl Dialect {
     pub(crate) fn extensions(self) -> Extensions {
         match self {
-            Self::Extended => [Extension::StateDigests, Extension::Heads].into(),
+            Self::Extended => [Extension::StateDigests, Extension::Heads, Extension::Relay].into(),
             Self::Plain => [].into(),
         }
     }

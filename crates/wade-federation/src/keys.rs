@@ -23,7 +23,7 @@ use std::{cell::RefCell, sync::Arc};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
 use wade_net::Transport;
 use wade_store::Store;
@@ -43,6 +43,9 @@ const MAX_FRUITLESS_SEARCHES: usize = 4096;
 
 /// An event may claim any number of signatures, and an honest one has a few at most.
 const MAX_KEY_IDS: usize = 16;
+
+/// The extensions of each server whose key document we have from itself.
+pub(crate) type Announced = imbl::OrdMap<OwnedServerName, Extensions>;
 
 /// Any one of a server's keys, as valid at some moment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -186,6 +189,10 @@ impl KeyRing {
     pub(crate) fn shares(&self, server: &ServerName, extension: Extension) -> bool {
         let is_theirs = self.0.ring.read(server, |held| Some(held.extensions.contains(&extension)));
         is_theirs == Some(true) && self.0.extensions.contains(&extension)
+    }
+
+    pub(crate) fn announced(&self) -> watch::Receiver<Announced> {
+        self.0.ring.announced.subscribe()
     }
 
     /// The key at hand that may authenticate a request now.

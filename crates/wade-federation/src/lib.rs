@@ -21,6 +21,7 @@ mod outside;
 mod peer;
 mod remote;
 mod repair;
+mod roster;
 mod second_opinion;
 mod serve;
 mod source;
@@ -38,8 +39,8 @@ use wade_store::Store;
 
 use self::{
     about::Delegation, api::Api, checks::Checks, delivery::Delivery, digests::Digests,
-    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, repair::Repair, serve::Streams,
-    source::Retrieval,
+    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, repair::Repair, roster::Rosters,
+    serve::Streams, source::Retrieval,
 };
 pub use self::{
     extension::{Dialect, heads, missed},
@@ -59,6 +60,8 @@ pub struct Settings {
     pub dialect: Dialect,
     /// How long, after a start, the first request for a room waits for peers to name their heads.
     pub catch_up_wait: Duration,
+    /// In a room with more other servers than this, Wade servers pass events on for each other.
+    pub relay_above: usize,
 }
 
 /// This server's part in the federation.
@@ -79,7 +82,7 @@ impl Federation {
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let Settings { notaries, well_known, dialect, catch_up_wait } = settings;
+        let Settings { notaries, well_known, dialect, catch_up_wait, relay_above } = settings;
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
                 .await?;
@@ -92,10 +95,12 @@ impl Federation {
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
+        let rosters = Rosters::new(keys.clone(), dialect, relay_above);
         let (repair, repairing) =
             Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
         if dialect == Dialect::Extended {
             tokio::spawn(repairing);
+            tokio::spawn(rosters.survey(rooms.clone()));
         }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         remote.resume_joins().await?;

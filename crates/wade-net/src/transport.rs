@@ -85,7 +85,14 @@ impl Scheme for ServerSignatures {
 
 /// The way to every other server. Clones share their connections and caches.
 #[derive(Clone)]
-pub struct Transport(Arc<Shared>);
+pub struct Transport(Arc<Shared>, Afterwards);
+
+/// What becomes of a request's connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Afterwards {
+    Keep,
+    Close,
+}
 
 struct Shared {
     identity: Arc<Identity>,
@@ -114,7 +121,7 @@ impl Begun {
     pub async fn spool(self, file: File) -> Result<File, Error> {
         let Self { transport, exchange: Exchange { response, connection, turn }, limits } = self;
         let file = body::spool(response, file, limits.max_bytes, limits.stall).await?;
-        transport.0.pool.keep(turn, connection);
+        transport.keep(turn, connection);
         Ok(file)
     }
 }
@@ -132,7 +139,15 @@ impl Transport {
         let connector = Arc::new(Connector::new(&settings)?);
         let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
         let (network, pool) = (settings.network, Pool::new());
-        Ok(Self(Arc::new(Shared { identity, connector, discovery, network, pool })))
+        Ok(Self(
+            Arc::new(Shared { identity, connector, discovery, network, pool }),
+            Afterwards::Keep,
+        ))
+    }
+
+    /// For one request each to very many servers: it leaves no connection open.
+    pub fn in_passing(&self) -> Self {
+        Self(self.0.clone(), Afterwards::Close)
     }
 
     /// Sends `request` under the default [`Limits`].
@@ -170,7 +185,7 @@ impl Transport {
         let answer = async {
             let Exchange { response, connection, turn } = self.exchange(server, request).await?;
             let response = body::read(response, limits.max_bytes).await?;
-            self.0.pool.keep(turn, connection);
+            self.keep(turn, connection);
             Ok(response)
         };
         time::timeout(limits.timeout, answer).await.unwrap_or(Err(Error::TimedOut))
@@ -213,7 +228,7 @@ impl Transport {
         let turn = self.0.pool.turn(server).await;
         // A server may close an idle connection just as we use it. Every request of this API can
         // be repeated safely, so that deserves a new connection rather than an error.
-        let (response, connection) = if let Some(mut connection) = turn.idle_connection()
+        let (response, connection) = if let Some(mut connection) = self.idle_connection(&turn)
             && let Ok(response) = connection.send(request.clone()).await
         {
             (response, connection)
@@ -230,10 +245,20 @@ impl Transport {
         // The status is worth having even if the body cannot be read.
         let answer = body::read(response, MAX_REFUSAL_BYTES).await;
         if answer.is_ok() {
-            self.0.pool.keep(turn, connection);
+            self.keep(turn, connection);
         }
         let (head, body) = answer.unwrap_or_default().into_parts();
         Err(Error::Refused(Refusal::new(status, &head.headers, body)))
+    }
+
+    fn idle_connection(&self, turn: &Turn) -> Option<Connection> {
+        (self.1 == Afterwards::Keep).then(|| turn.idle_connection()).flatten()
+    }
+
+    fn keep(&self, turn: Turn, connection: Connection) {
+        if self.1 == Afterwards::Keep {
+            self.0.pool.keep(turn, connection);
+        }
     }
 
     async fn connect(&self, server: &ServerName) -> Result<Connection, Error> {

@@ -20,6 +20,7 @@ pub(crate) struct News {
     pub(crate) fetches: Attention,
     pub(crate) repairs: Attention,
     pub(crate) checks: Attention,
+    pub(crate) audiences: Attention,
 }
 
 impl News {
@@ -35,6 +36,9 @@ impl News {
         // A change of state may have changed the audience or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
             self.deliveries.draw(room);
+        }
+        if before.is_none_or(|before| before.state != now.state) {
+            self.audiences.draw(room);
         }
         if now.audience.has_any() && before.is_none_or(|before| !before.audience.has_any()) {
             self.repairs.draw(room);

@@ -192,6 +192,12 @@ impl Rooms {
         self.attend(&self.0.news.repairs).await
     }
 
+    /// Waits for rooms whose audience may have changed. For one caller only. Every room is
+    /// reported once at the start.
+    pub async fn awaiting_roll_call(&self) -> Vec<Room> {
+        self.attend(&self.0.news.audiences).await
+    }
+
     async fn attend(&self, attention: &Attention) -> Vec<Room> {
         attention.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

@@ -123,14 +123,28 @@ impl KeyRing {
         slow.filter_map(std::future::ready).collect().await
     }
 
+    /// Starts asking a server with which we have no other business, so the connection is not kept.
+    pub(crate) fn ask_ahead(&self, owner: &ServerName) {
+        self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST);
+    }
+
     fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {
+        self.ask_owner_over(self.0.transport.clone(), owner, longest_rest)
+    }
+
+    fn ask_owner_over(
+        &self,
+        transport: Transport,
+        owner: &ServerName,
+        longest_rest: Duration,
+    ) -> Option<Question> {
         if owner == self.0.identity.server_name {
             return None;
         }
         let (ring, server) = (self.clone(), owner.to_owned());
         self.0.owners.ask(owner, longest_rest, async move {
             let request = get_server_keys::v2::Request::new();
-            let answer = ring.0.transport.send_within(&server, request, OWNER_LIMITS).await;
+            let answer = transport.send_within(&server, request, OWNER_LIMITS).await;
             match answer.map(|answer| Document::check(answer.server_key.json(), Timestamp::now())) {
                 Ok(Some(document)) if document.server == server => {
                     ring.0.ring.update(&server, |held| held.learn_from_owner(document));

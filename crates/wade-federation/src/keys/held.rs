@@ -103,6 +103,11 @@ impl HeldKeys {
         is_in_use.then_some(key)
     }
 
+    /// `None` until the owner itself has answered.
+    pub(super) fn announced(&self) -> Option<&Extensions> {
+        (!self.documents.is_empty()).then_some(&self.extensions)
+    }
+
     pub(super) fn documents(&self) -> impl Iterator<Item = &Arc<RawValue>> {
         self.documents.iter().map(|(_, json)| json)
     }

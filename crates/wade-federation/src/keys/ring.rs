@@ -8,15 +8,16 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use ruma::{OwnedServerName, ServerName};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use wade_store::{Batch, Error, Result, Store};
 
-use super::held::HeldKeys;
+use super::{Announced, held::HeldKeys};
 
 pub(super) struct Ring {
     servers: RwLock<HashMap<OwnedServerName, HeldKeys>>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
     pub(super) contradicted: Notify,
+    pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
     store: tokio::sync::Mutex<Store>,
 }
@@ -29,9 +30,14 @@ impl Ring {
         let load = move |store: &Store| -> Result<HashMap<_, _>> {
             store.server_keys()?.into_iter().map(parse).collect()
         };
-        let servers = store.read(load).await?.into();
+        let servers = store.read(load).await?;
+        let announced =
+            servers.iter().filter_map(|(server, held): (&OwnedServerName, &HeldKeys)| {
+                Some((server.clone(), held.announced()?.clone()))
+            });
+        let (announced, servers) = (watch::Sender::new(announced.collect()), servers.into());
         let (unsaved, contradicted) = Default::default();
-        Ok(Arc::new(Self { servers, unsaved, contradicted, store: store.into() }))
+        Ok(Arc::new(Self { servers, unsaved, contradicted, announced, store: store.into() }))
     }
 
     pub(super) fn read<T>(
@@ -60,6 +66,11 @@ impl Ring {
         change(held);
         if !held.disputed.is_empty() {
             self.contradicted.notify_one();
+        }
+        if let Some(new) =
+            held.announced().filter(|&new| self.announced.borrow().get(server) != Some(new))
+        {
+            self.announced.send_modify(|all| drop(all.insert(server.to_owned(), new.clone())));
         }
         drop(servers);
         let mut unsaved = self.unsaved.lock();

@@ -1,0 +1,83 @@
+//! Which of a room's servers speak Wade, and which are known not to.
+//!
+//! A server says so in its key document. A roster is a function of the room's audience and of the
+//! documents that we hold, and both can be diffed, so keeping it fresh costs what has changed.
+
+mod survey;
+
+use std::{collections::HashMap, sync::Arc};
+
+use imbl::{OrdSet, ordmap::DiffItem};
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName};
+use tokio::sync::watch;
+use wade_rooms::{Audience, Room};
+
+use crate::{Dialect, KeyRing, extension::Extension, keys::Announced};
+
+pub(crate) type Servers = OrdSet<OwnedServerName>;
+
+/// The other servers in a room, whatever its ACL says. Cloning it costs nothing, and
+/// [`OrdSet::diff`] gives what has changed since an earlier one.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Roster {
+    pub(crate) wade: Servers,
+    pub(crate) plain: Servers,
+    /// We have not asked yet, or they have not answered.
+    pub(crate) unknown: Servers,
+    /// Whether the room has too many servers for each to push to all. Never without extensions.
+    pub(crate) is_large: bool,
+}
+
+/// Clones share their rosters.
+#[derive(Clone)]
+pub(crate) struct Rosters {
+    keys: KeyRing,
+    announced: watch::Receiver<Announced>,
+    largest_small: usize,
+    rooms: Arc<Mutex<HashMap<OwnedRoomId, Kept>>>,
+}
+
+/// A roster, and what it was made from.
+#[derive(Default)]
+struct Kept {
+    roster: Roster,
+    audience: Audience,
+    announced: Announced,
+}
+
+impl Rosters {
+    pub(crate) fn new(keys: KeyRing, dialect: Dialect, relay_above: usize) -> Self {
+        let largest_small = if dialect == Dialect::Extended { relay_above } else { usize::MAX };
+        Self { announced: keys.announced(), keys, largest_small, rooms: Arc::default() }
+    }
+
+    /// The roster as of now.
+    pub(crate) fn of(&self, room: &Room) -> Roster {
+        let mut rooms = self.rooms.lock();
+        let (audience, announced) = (room.status().audience, self.announced.borrow().clone());
+        let kept = rooms
+            .entry(room.id().to_owned())
+            .or_insert_with(|| Kept { announced: announced.clone(), ..Kept::default() });
+        let heard = kept.announced.diff(&announced).map(|change| match change {
+            DiffItem::Add(server, _)
+            | DiffItem::Update { new: (server, _), .. }
+            | DiffItem::Remove(server, _) => server,
+        });
+        let Roster { wade, plain, unknown, is_large } = &mut kept.roster;
+        for server in audience.changed_since(&kept.audience).chain(heard) {
+            let mut lists = [&mut *wade, &mut *plain, &mut *unknown];
+            lists.iter_mut().for_each(|list| drop(list.remove(server)));
+            if audience.contains(server) {
+                let [wade, plain, unknown] = lists;
+                let speaks_wade = announced.get(server).map(|all| all.contains(&Extension::Relay));
+                speaks_wade
+                    .map_or(unknown, |yes| if yes { wade } else { plain })
+                    .insert(server.clone());
+            }
+        }
+        *is_large = wade.len() + plain.len() + unknown.len() > self.largest_small;
+        (kept.audience, kept.announced) = (audience, announced);
+        kept.roster.clone()
+    }
+}
