@@ -107,7 +107,9 @@ impl Api {
             .serve(state::state_ids)
             .serve(state::event_auth);
         match dialect {
-            Dialect::Extended => routes.serve(heads::heads).serve(heads::missed),
+            Dialect::Extended => {
+                routes.serve(heads::heads).serve(heads::missed).serve(state::states)
+            }
             Dialect::Plain => routes,
         }
     }

@@ -24,7 +24,8 @@ use wade_graph::Event;
 use wade_http::Json;
 use wade_rooms::{Result, Room, Rooms, View};
 
-pub(crate) use self::landmark::{Difference, Encoded, Landmark, PeerAt};
+pub use self::landmark::{Difference, Landmark};
+pub(crate) use self::landmark::{Encoded, MAX_CHANGES, PeerAt};
 use crate::{
     KeyRing,
     checks::Checks,

@@ -5,6 +5,7 @@
 
 pub mod heads;
 pub mod missed;
+pub mod states;
 
 use std::collections::BTreeSet;
 
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Extension {
-    /// See [`crate::digests`].
+    /// See [`crate::digests`], and the endpoint [`states`].
     StateDigests,
     /// The endpoints [`heads`] and [`missed`]. See [`crate::repair`].
     Heads,

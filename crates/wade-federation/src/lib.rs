@@ -43,7 +43,7 @@ use self::{
     serve::Streams, source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, heads, missed},
+    extension::{Dialect, heads, missed, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,

@@ -4,6 +4,8 @@
 //! and clients have taken its state for complete. Only Wade witnesses are asked here, since
 //! agreeing costs them one short answer and plain peers may not be asked so soon (ruling 10).
 
+mod unanimous;
+
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
@@ -38,11 +40,13 @@ pub(crate) struct SecondOpinions {
     retrieval: Retrieval,
     room: Room,
     spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
+    /// Held while all the edges are being asked about, since once is enough.
+    settling: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl SecondOpinions {
     pub(crate) fn new(retrieval: Retrieval, room: Room) -> Self {
-        Self { retrieval, room, spent: Arc::default() }
+        Self { retrieval, room, spent: Arc::default(), settling: Arc::default() }
     }
 
     /// `teller`'s word on the state before `event`, with whatever the witnesses prove it to lack.
@@ -55,7 +59,7 @@ impl SecondOpinions {
     ) -> Result<FullState> {
         let witnesses = Witnesses::of(&self.room).await?;
         let mut witnesses = witnesses.with_digests(&self.retrieval.keys, teller);
-        witnesses.retain(|witness| self.charge(witness, Duration::ZERO) < ALLOWANCE);
+        witnesses.retain(|witness| self.has_time_left(witness));
         for some in witnesses.chunks(AT_ONCE) {
             let (shown, source) =
                 (state, |w: &ServerName| self.retrieval.source(&self.room, w.into()));
@@ -97,6 +101,10 @@ impl SecondOpinions {
                 Ok(None)
             }
         }
+    }
+
+    fn has_time_left(&self, witness: &ServerName) -> bool {
+        self.charge(witness, Duration::ZERO) < ALLOWANCE
     }
 
     fn pass_over(&self, witness: &ServerName) {

@@ -16,6 +16,7 @@ use wade_rooms::Room;
 
 pub(crate) use self::{
     heads::MAX_HEADS,
+    ids::Accounts,
     question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
     sighting::Sighting,
     state::Heard,

@@ -46,7 +46,7 @@ pub use self::{
     engine::{Arrival, Authenticity, Backfilled, Gap, Horizon, Members},
     error::{Error, Result},
     import::{Import, Imported},
-    room::{Comparison, JoinAnswer, Room},
+    room::{Comparison, JoinAnswer, Room, Told},
     rooms::Rooms,
     status::{Need, Resync, Status, Unchecked, Want},
     view::{Acquaintance, Confluence, Lacking, LogEntry, Missed, Pupil, Shown, StateIds, View},

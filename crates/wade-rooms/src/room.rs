@@ -44,6 +44,13 @@ pub struct JoinAnswer {
     pub members: Members,
 }
 
+/// A peer's word that one state is that before each of some events.
+pub struct Told {
+    pub before: Vec<OwnedEventId>,
+    pub state: FullState,
+    pub teller: OwnedServerName,
+}
+
 /// What came of comparing a witness's state with the one that we were told.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
@@ -238,8 +245,17 @@ impl Room {
         state: FullState,
         teller: OwnedServerName,
     ) -> Result<()> {
-        let event = event.to_owned();
-        self.writer.call(move |engine| engine.tell(&event, state.0, &teller)).await
+        self.tell_all(vec![Told { before: vec![event.to_owned()], state, teller }]).await
+    }
+
+    /// [`Self::tell`] for many events, in one commit.
+    pub async fn tell_all(&self, told: Vec<Told>) -> Result<()> {
+        let tell = move |engine: &mut Engine| {
+            told.iter().try_for_each(|Told { before, state, teller }| {
+                before.iter().try_for_each(|event| engine.tell(event, state.0, teller))
+            })
+        };
+        self.writer.call(tell).await
     }
 
     /// Takes `anchors` off [`Status::unchecked`].

@@ -15,7 +15,7 @@ use crate::{Dialect, Peer, api::Api};
 const PARAMETER: &str = "org.riverbendcommons.state=";
 
 /// About 1 MB. States that are further apart are listed whole.
-const MAX_CHANGES: usize = 10_000;
+pub(crate) const MAX_CHANGES: usize = 10_000;
 
 /// A state's digest, in URL-safe Base64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +43,8 @@ impl TryFrom<Base64<UrlSafe>> for Encoded {
 }
 
 /// "The full state before this event has this digest here."
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Landmark {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark {
     pub(crate) event: OwnedEventId,
     pub(crate) digest: Encoded,
 }
@@ -78,13 +78,17 @@ impl Caller<Api> for PeerAt {
 }
 
 /// What `/state_ids` answers in place of its lists, under `org.riverbendcommons.difference`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Difference<Id = OwnedEventId> {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Difference<Id = OwnedEventId> {
     pub(crate) removed: Vec<Id>,
     pub(crate) added: Vec<Id>,
 }
 
 impl Difference {
+    pub(crate) fn changes(&self) -> usize {
+        self.removed.len().max(self.added.len())
+    }
+
     /// From the state at `landmark` to `state`, if we share the first and they are close.
     pub(crate) fn since(
         view: &View,

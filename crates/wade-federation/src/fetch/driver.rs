@@ -249,6 +249,9 @@ async fn inquire(
     request: edges::Request,
 ) -> Done {
     let learn = async {
+        if opinions.settle_undisputed(&request.event).await? {
+            return Ok(edges::Outcome::Told);
+        }
         if source.offer_parents(&request.event).await? {
             return Ok(edges::Outcome::GaveParents);
         }

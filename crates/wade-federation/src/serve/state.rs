@@ -1,6 +1,6 @@
 //! Whole states and auth chains.
 
-use std::{io::Write, sync::Arc};
+use std::{collections::BTreeMap, io::Write, sync::Arc};
 
 use ruma::{
     EventId, OwnedEventId, RoomId, ServerName,
@@ -21,7 +21,8 @@ use super::{
 };
 use crate::{
     Peer,
-    digests::{Difference, PeerAt},
+    digests::{Difference, MAX_CHANGES, PeerAt},
+    extension::states::{self, SharedState},
 };
 
 pub(crate) async fn state(
@@ -65,6 +66,35 @@ pub(crate) async fn state_ids(
         Ok(write!(out, "]}}")?)
     };
     streams.answer(&origin, Length::WholeState, write).await
+}
+
+pub(crate) async fn states(
+    rooms: Rooms,
+    Peer(origin): Peer,
+    states::Request { room_id, landmark, events, .. }: states::Request,
+) -> wade_http::Result<states::Response> {
+    let read = move |view: &View, _: &_| {
+        view.status().state.full().ok_or(Error::PartialState)?;
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for id in events.into_iter().take(states::MAX_EVENTS) {
+            let standing = view.find(&id)?.map(|event| view.standing(event.index)).transpose()?;
+            if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
+                alike.entry(state.0).or_default().push(id);
+            }
+        }
+        // The whole answer may cost about what one difference may.
+        let (mut states, mut changes) = (Vec::new(), 0);
+        for (state, before) in alike {
+            let mut difference = None;
+            if changes < MAX_CHANGES {
+                difference = Difference::since(view, &landmark, FullState(state))?;
+                changes += difference.as_ref().map_or(MAX_CHANGES, Difference::changes);
+            }
+            states.push(SharedState { before, difference });
+        }
+        Ok(states::Response { states })
+    };
+    Ok(read_as_member(&rooms, &room_id, &origin, read).await?)
 }
 
 pub(crate) async fn event_auth(

@@ -1,18 +1,33 @@
 //! Asking which events make up the state before an event.
 
-use std::{collections::BTreeSet, fs::File, io::BufReader, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs::File,
+    io::BufReader,
+    sync::Arc,
+    time::Duration,
+};
 
-use ruma::{EventId, api::federation::event::get_room_state_ids};
+use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
 use serde::{Deserialize, de::Error as _};
 use wade_graph::{Event, EventHash, FullState, Graph};
+use wade_net::Limits;
 use wade_rooms::{Error, StateIds, View};
 
 use super::Source;
 use crate::{
     digests::{Difference, Encoded, Landmark},
-    extension::{Extended, Extension},
+    extension::{
+        Extended, Extension,
+        states::{self, SharedState},
+    },
     failure::Result,
 };
+
+const BRIEF: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 4 << 20 };
+
+/// The events whose states a server knows. `None` for a state that it could not put briefly.
+pub(crate) type Accounts = HashMap<OwnedEventId, Option<Arc<StateIds>>>;
 
 impl Source {
     /// The server's word on the state before `event`, which must be held.
@@ -41,11 +56,7 @@ impl Source {
             // Hearsay comes last, since a lie in it makes the answer a long one.
             let near =
                 full_state_near(view, event.clone())?.or(hearsay.map(|state| (event, state)));
-            near.map(|(event, state)| -> Result<_, Error> {
-                let (event, digest) = (event.id().to_owned(), Encoded::of(view, state)?);
-                Ok((Landmark { event, digest }, state))
-            })
-            .transpose()
+            near.map(|near| landmark(view, near)).transpose()
         };
         let (landmark, base) = self.room.read(near).await?.unzip();
 
@@ -55,9 +66,37 @@ impl Source {
         self.means.bulk.spool(source, request, patience, move |file| read(file, base)).await
     }
 
+    /// A Wade server's word on the states before `events`, which must be held. `None` while the
+    /// room has no full state for them to differ from.
+    pub(crate) async fn states_before(&self, events: &[OwnedEventId]) -> Result<Option<Accounts>> {
+        let Some(id) = events.first().cloned() else { return Ok(None) };
+        let near = move |view: &View| {
+            let near = full_state_near(view, view.find(&id)?.ok_or(Error::Lacks(id))?)?;
+            near.map(|near| landmark(view, near)).transpose()
+        };
+        let Some((landmark, base)) = self.room.read(near).await? else { return Ok(None) };
+        let request = states::Request::new(self.room.id().to_owned(), landmark, events.to_vec());
+        let set = |ids: Vec<OwnedEventId>| ids.iter().filter_map(|id| EventHash::of(id)).collect();
+        let mut accounts = Accounts::new();
+        for SharedState { before, difference } in self.send_within(request, BRIEF).await?.states {
+            let state = difference.map(|Difference { removed, added }| {
+                Arc::new(StateIds::Relative { base, removed: set(removed), added: set(added) })
+            });
+            accounts.extend(before.into_iter().map(|event| (event, state.clone())));
+        }
+        Ok(Some(accounts))
+    }
+
     pub(crate) fn has_digests(&self) -> bool {
         self.means.keys.shares(&self.server, Extension::StateDigests)
     }
+}
+
+fn landmark(
+    view: &View,
+    (event, state): (Arc<Event>, FullState),
+) -> Result<(Landmark, FullState), Error> {
+    Ok((Landmark { event: event.id().to_owned(), digest: Encoded::of(view, state)? }, state))
 }
 
 /// Of the full states that we have, the one likeliest to be close to that before `event`.

@@ -51,8 +51,17 @@ impl Source {
         event: &EventId,
         patience: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let state = self.state_ids(event, patience).await?;
-        self.supply(event, &state, patience, || self.room.assemble(state.clone())).await
+        self.assemble(event, &self.state_ids(event, patience).await?, patience).await
+    }
+
+    /// The `state` that this server has listed before `event`, all of whose events the room then holds.
+    pub(crate) async fn assemble(
+        &self,
+        event: &EventId,
+        state: &Arc<StateIds>,
+        patience: Duration,
+    ) -> Result<Result<FullState, Lacking>> {
+        self.supply(event, state, patience, || self.room.assemble(state.clone())).await
     }
 
     /// `hearsay` on the state before `event`, with what this server's word proves it to lack. The

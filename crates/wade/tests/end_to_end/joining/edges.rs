@@ -25,8 +25,10 @@ async fn a_ban_in_flight_beside_the_join(hub_speaks: Speaks) -> Vec<Value> {
     converge(&cleo, &ada, &room).await;
     let answers = Arc::new(Mutex::new(Vec::new()));
     for gate in [&gate, &others_gate] {
-        let record = answers.clone();
-        gate.falsify("/state_ids/", move |answer| record.lock().unwrap().push(answer.clone()));
+        for route in ["/state_ids/", ".states/"] {
+            let record = answers.clone();
+            gate.falsify(route, move |answer| record.lock().unwrap().push(answer.clone()));
+        }
     }
 
     // Each side goes on alone, and the hub's further, so that the ban lies below the join's depth.
@@ -67,10 +69,9 @@ async fn a_ban_in_flight_beside_the_join_is_learned_from_plain_peers() {
 #[tokio::test]
 async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_servers() {
     let answers = a_ban_in_flight_beside_the_join(Speaks::Wade).await;
-    let added = |answer: &Value| {
-        answer["org.riverbendcommons.difference"]["added"].as_array().map(Vec::len)
-    };
-    assert!(answers.iter().any(|answer| added(answer) == Some(1)), "{answers:?}");
+    let mut states = answers.iter().filter_map(|answer| answer["states"].as_array()).flatten();
+    let added = |state: &Value| state["difference"]["added"].as_array().map(Vec::len);
+    assert!(states.any(|state| added(state) == Some(1)), "{answers:?}");
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{heads, missed};
+use wade_federation::{heads, missed, states};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -193,6 +193,11 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "POST /org.riverbendcommons.missed" => {
             (Acts, peer.ask(us, missed::Request::new(room, vec![id], Default::default())).await)
+        }
+        "POST /org.riverbendcommons.states" => {
+            let landmark = json!({ "event": id, "digest": "A".repeat(43) });
+            let landmark = serde_json::from_value(landmark).unwrap();
+            (Refused, peer.ask(us, states::Request::new(room, landmark, vec![id])).await)
         }
         "GET /query/directory" => {
             let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());
