@@ -56,6 +56,11 @@ impl News {
         self.of(user).send_modify(|last| *last = position.max(*last));
     }
 
+    pub(crate) fn any_membership_may_have_changed(&self, position: StreamPosition) {
+        let users = Vec::from_iter(self.users.lock().keys().cloned());
+        users.iter().for_each(|user| self.membership_changed(user, position));
+    }
+
     pub(crate) fn of(&self, user: &UserId) -> watch::Sender<StreamPosition> {
         self.users.lock().entry(user.to_owned()).or_default().clone()
     }

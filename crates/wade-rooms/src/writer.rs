@@ -7,6 +7,7 @@ use std::{
 
 use tokio::sync::{mpsc, oneshot, watch};
 use wade_graph::Identity;
+use wade_store::Batch;
 
 use crate::{
     Error, Result, Status,
@@ -120,8 +121,7 @@ impl Writer {
     }
 
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Engine> {
-        let load = || Engine::load(self.archive.clone(), self.identity.clone());
-        let mut engine = engine.map_or_else(load, Ok)?;
+        let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
         engine.review_while(slice())?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
@@ -130,6 +130,18 @@ impl Writer {
         let before = self.status.send_replace(engine.status());
         self.news.report(&self.archive.id, Some(&before), &self.status.borrow(), &concerned);
         engine.merges_to_start().into_iter().for_each(|merge| self.start(merge));
+        Ok(engine)
+    }
+
+    /// A commit that failed may be on the disk all the same. It counts as durable only once a later
+    /// one has succeeded, and nobody knows any more whose memberships it changed.
+    fn reload(&self) -> Result<Engine> {
+        let engine = Engine::load(self.archive.clone(), self.identity.clone())?;
+        let (store, position) = (&self.archive.store, engine.status().position);
+        if position > self.status.borrow().position {
+            store.commit_blocking(Batch::default())?;
+            self.news.any_membership_may_have_changed(position);
+        }
         Ok(engine)
     }
 
