@@ -49,5 +49,7 @@ pub use self::{
     room::{Comparison, JoinAnswer, Room, Told},
     rooms::Rooms,
     status::{Need, Resync, Status, Unchecked, Want},
-    view::{Acquaintance, Confluence, Lacking, LogEntry, Missed, Pupil, Shown, StateIds, View},
+    view::{
+        Acquaintance, Confluence, Farewell, Lacking, LogEntry, Missed, Pupil, Shown, StateIds, View,
+    },
 };

@@ -4,7 +4,7 @@ use http::StatusCode;
 use ruma::{RoomId, ServerName};
 use wade_graph::ServerAcl;
 use wade_http::MatrixError;
-use wade_rooms::{Error, Room, Rooms, View};
+use wade_rooms::{Error, Farewell, Room, Rooms, View};
 
 /// Unstable, but the only one that Synapse sends and expects.
 const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
@@ -51,17 +51,47 @@ pub(super) async fn read_as_member<T: Send + 'static>(
     server: &ServerName,
     read: impl FnOnce(&View, &ServerName) -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    let read = move |view: &View, server: &ServerName| {
+        if !view.status().audience.contains(server) {
+            return Err(outsider(view));
+        }
+        check_acl(view, server)?;
+        read(view, server)
+    };
+    read_as_anyone(rooms, room, server, read).await
+}
+
+/// Runs `read` for a server that is in the room, or with its farewell for one that was.
+pub(super) async fn read_up_to_farewell<T: Send + 'static>(
+    rooms: &Rooms,
+    room: &RoomId,
+    server: &ServerName,
+    read: impl FnOnce(&View, &ServerName, Option<Farewell>) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let read = move |view: &View, server: &ServerName| {
+        let is_gone = !view.status().audience.contains(server);
+        let farewell = is_gone.then(|| view.farewell(server)?.ok_or_else(|| outsider(view)));
+        let farewell = farewell.transpose()?;
+        check_acl(view, server)?;
+        read(view, server, farewell)
+    };
+    read_as_anyone(rooms, room, server, read).await
+}
+
+async fn read_as_anyone<T: Send + 'static>(
+    rooms: &Rooms,
+    room: &RoomId,
+    server: &ServerName,
+    read: impl FnOnce(&View, &ServerName) -> Result<T> + Send + 'static,
+) -> Result<T> {
     // The same answer as for a room that we do have, so that strangers cannot probe for rooms.
     let (room, server) = (rooms.get(room).ok_or_else(not_a_member)?, server.to_owned());
-    room.read(move |view| {
-        if !view.status().audience.contains(&server) {
-            let is_unsure = view.status().state.is_partial();
-            return Err(if is_unsure { Error::PartialState.into() } else { not_a_member() });
-        }
-        check_acl(view, &server)?;
-        read(view, &server)
-    })
-    .await
+    room.read(move |view| read(view, &server)).await
+}
+
+fn outsider(view: &View) -> Denial {
+    let is_unsure = view.status().state.is_partial();
+    if is_unsure { Error::PartialState.into() } else { not_a_member() }
 }
 
 fn not_a_member() -> Denial {

@@ -1,8 +1,13 @@
 //! Our side of another Wade server's [repair](crate::repair).
+//!
+//! The push of a kick or a ban can be missed like any other. So a server that was in the room can
+//! still catch up as far as the event that took it out (journal/131).
 
-use wade_rooms::{Acquaintance, LogIndex, Missed, Pupil, Rooms, View};
+use ruma::{OwnedEventId, ServerName};
+use wade_graph::ServerAcl;
+use wade_rooms::{Acquaintance, Farewell, LogIndex, Missed, Pupil, Rooms, View};
 
-use super::gate::{Result, read_as_member};
+use super::gate::{Result, read_up_to_farewell};
 use crate::{
     Peer,
     extension::{heads, missed},
@@ -20,19 +25,31 @@ pub(crate) async fn heads(
     heads::Request { room_id, heads: mut theirs, .. }: heads::Request,
 ) -> wade_http::Result<heads::Response> {
     theirs.truncate(MAX_HEADS);
-    let compare = move |view: &View, _: &_| -> Result<_> {
-        let mut has_news = false;
-        for head in &theirs {
-            has_news |= !matches!(view.acquaintance(head)?, Acquaintance::Known);
+    if let Some(room) = rooms.get(&room_id).filter(|room| room.status().is_live()) {
+        let server = origin.clone();
+        if let Some(theirs) = room.read(move |view| news(view, &server, theirs)).await? {
+            repair.hint(room, origin.clone(), theirs);
         }
-        Ok((view.head_ids(MAX_HEADS)?, has_news.then_some(theirs)))
-    };
-    let (ours, news) = read_as_member(&rooms, &room_id, &origin, compare).await?;
-    let room = rooms.get(&room_id).filter(|room| room.status().is_live());
-    if let Some((room, theirs)) = room.zip(news) {
-        repair.hint(room, origin, theirs);
     }
-    Ok(heads::Response { heads: ours })
+    let list = |view: &View, _: &_, farewell: Option<Farewell>| match farewell {
+        Some(farewell) => Ok(vec![farewell.event]),
+        None => Ok(view.head_ids(MAX_HEADS)?),
+    };
+    Ok(heads::Response { heads: read_up_to_farewell(&rooms, &room_id, &origin, list).await? })
+}
+
+/// A server's heads, if we lack any. Even an outsider's count, since they may lead to its join.
+fn news(
+    view: &View,
+    server: &ServerName,
+    heads: Vec<OwnedEventId>,
+) -> Result<Option<Vec<OwnedEventId>>> {
+    let mut has_news = false;
+    for head in &heads {
+        has_news |= !matches!(view.acquaintance(head)?, Acquaintance::Known);
+    }
+    let is_heard = has_news && ServerAcl::in_state(view, view.status().state)?.allows(server);
+    Ok(is_heard.then_some(heads))
 }
 
 pub(crate) async fn missed(
@@ -41,9 +58,9 @@ pub(crate) async fn missed(
     missed::Request { room_id, mut known, horizon, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
-    let read = move |view: &View, server: &_| {
+    let read = move |view: &View, server: &_, farewell: Option<Farewell>| {
         let pupil = Pupil { server, known: &known, horizon };
-        let log = LogIndex::MIN..view.status().log_end;
+        let log = LogIndex::MIN..farewell.map_or(view.status().log_end, |last| last.log_end);
         let Missed { events, has_more, .. } = view.missed_by(&pupil, log, missed::MAX_EVENTS)?;
         let mut size = 0;
         let fitting = events.iter().map(|event| event.json()).take_while(|json| {
@@ -53,5 +70,5 @@ pub(crate) async fn missed(
         let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
         Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
     };
-    Ok(read_as_member(&rooms, &room_id, &origin, read).await?)
+    Ok(read_up_to_farewell(&rooms, &room_id, &origin, read).await?)
 }

@@ -2,6 +2,7 @@
 
 mod anchors;
 mod chains;
+mod farewell;
 mod heads;
 mod moderators;
 mod redaction;
@@ -24,6 +25,7 @@ pub use self::heads::{Acquaintance, Missed, Pupil};
 pub(crate) use self::told::Reconciled;
 pub use self::{
     anchors::Confluence,
+    farewell::Farewell,
     redaction::Shown,
     told::{Lacking, StateIds},
 };

@@ -6,6 +6,7 @@
 mod absence;
 mod gaps;
 mod limits;
+mod outsiders;
 
 use serde_json::json;
 

@@ -1,0 +1,38 @@
+//! Servers that a peer does not count as being in the room.
+
+use ruma::OwnedRoomId;
+use serde_json::{Value, json};
+use wade_federation::{heads, missed};
+
+use super::Scene;
+use crate::harness::{Puppet, texts};
+
+#[tokio::test]
+async fn a_server_that_missed_the_push_of_its_ban_learns_of_it() {
+    let Scene { room, hub, wade, .. } = &Scene::new().await;
+    wade.gate.hold("/send/");
+    hub.user.say(room, "Last warning").await;
+    hub.user.act(room, "ban", &wade.user).await.ok();
+
+    let ban = |sync: &Value| sync["rooms"]["leave"].get(room).cloned();
+    wade.user.sync_until("the ban is shown", ban).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_out_gets_nothing_from_after_its_farewell() {
+    let Scene { world, room, hub, .. } = &Scene::new().await;
+    let peer = Puppet::new(world).await;
+    let known = vec![hub.user.say(room, "Hello").await.parse().unwrap()];
+    peer.join(room, hub.name()).await;
+    let member = format!("m.room.member/{}", peer.user());
+    let kick = hub.user.set_state(room, &member, json!({ "membership": "leave" })).await;
+    hub.user.say(room, "Now that they are gone").await;
+    hub.user.set_state(room, &member, json!({ "membership": "ban" })).await;
+
+    let room: OwnedRoomId = room.parse().unwrap();
+    let heads = peer.ask(hub.name(), heads::Request::new(room.clone(), vec![])).await.ok();
+    assert_eq!(heads["heads"], json!([kick]));
+    let page = peer.ask(hub.name(), missed::Request::new(room, known, Default::default())).await;
+    let memberships = texts(&page.ok()["pdus"], "/content/membership");
+    assert_eq!(memberships, ["join", "leave"]);
+}
