@@ -104,3 +104,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 
 - 110 [A redaction is held to the levels that were in force when it came](110-a-redaction-is-weighed-when-it-came.md)
 - 111 [Nobody's word makes an old event news, and nothing behind an edge is lost](111-what-lies-behind-an-edge.md)
+
+## The simulator
+
+- 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)
+- 131 [A server that is out may still learn why](131-a-server-that-is-out-may-learn-why.md)

@@ -1,0 +1,144 @@
+//! A disk that outlives its server: SQLite in memory, slow, and at times full or erratic.
+
+use std::{sync::Arc, thread::sleep, time::Duration};
+
+use parking_lot::Mutex;
+use rand::{random_bool, random_range};
+use tokio::sync::oneshot;
+use wade_store::{Database, Error, Result, Sqlite, Transaction, Value};
+
+use crate::kernel::{Process, now};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Ailment {
+    Full,
+    /// Some reads and commits fail, and a commit that failed may be on the disk all the same.
+    Erratic,
+}
+
+enum Statement {
+    Execute(&'static str, Vec<Value>),
+    Define(&'static str),
+}
+
+pub(crate) struct Disk {
+    database: Sqlite,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Every commit and its time, from which a copy of any age can be made.
+    commits: Vec<(Duration, Arc<[Statement]>)>,
+    /// With its end.
+    ailment: Option<(Ailment, Duration)>,
+    trap: Option<oneshot::Sender<()>>,
+}
+
+impl Disk {
+    pub(crate) fn empty() -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { database: Sqlite::in_memory()?, state: Mutex::default() }))
+    }
+
+    pub(crate) fn as_it_was(&self, at: Duration) -> Result<Arc<Self>> {
+        let (copy, mut commits) = (Self::empty()?, self.state.lock().commits.clone());
+        commits.retain(|&(time, _)| time <= at);
+        copy.database.transaction(&mut |transaction| {
+            commits.iter().flat_map(|(_, all)| &**all).try_for_each(|statement| match statement {
+                Statement::Execute(sql, params) => transaction.execute(sql, params),
+                Statement::Define(script) => transaction.define(script),
+            })
+        })?;
+        copy.state.lock().commits = commits;
+        Ok(copy)
+    }
+
+    pub(crate) fn afflict(&self, ailment: Ailment, length: Duration) {
+        self.state.lock().ailment = Some((ailment, now() + length));
+    }
+
+    /// Kills the process at one of its next few commits, just before or just after it is on disk.
+    /// Dropping the receiver takes the trap away.
+    pub(crate) fn trap(&self) -> oneshot::Receiver<()> {
+        let (sprung, receiver) = oneshot::channel();
+        self.state.lock().trap = Some(sprung);
+        receiver
+    }
+
+    pub(crate) fn mount(self: &Arc<Self>, process: &'static Process) -> impl Database {
+        Mounted { disk: self.clone(), process }
+    }
+}
+
+struct Mounted {
+    disk: Arc<Disk>,
+    process: &'static Process,
+}
+
+impl Mounted {
+    fn ailment(&self) -> Option<Ailment> {
+        self.disk.state.lock().ailment.filter(|&(_, end)| now() < end).map(|(ailment, _)| ailment)
+    }
+
+    /// Fails once the process is dead, and by `chance` while the disk is erratic.
+    fn risk(&self, chance: f64) -> Result<()> {
+        let is_unlucky = matches!(self.ailment(), Some(Ailment::Erratic)) && random_bool(chance);
+        if is_unlucky || self.process.is_dead() {
+            return Err(Error::Failed("input/output error".to_owned()));
+        }
+        Ok(())
+    }
+
+    /// The wait on either side of the instant at which a commit takes effect.
+    fn sync(&self) -> Result<()> {
+        sleep(Duration::from_micros(random_range(100..4000)));
+        let trap = self.disk.state.lock().trap.take_if(|_| random_bool(0.2));
+        if trap.is_some_and(|sprung| sprung.send(()).is_ok()) {
+            self.process.kill();
+        }
+        self.risk(0.15)
+    }
+}
+
+impl Database for Mounted {
+    fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        // A page that is not cached, which lets a commit come between two reads.
+        if random_bool(0.02) {
+            sleep(Duration::from_micros(random_range(100..10_000)));
+        }
+        self.risk(0.01)?;
+        self.disk.database.query(sql, params)
+    }
+
+    fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        self.sync()?;
+        let is_full = matches!(self.ailment(), Some(Ailment::Full));
+        let mut statements = Vec::new();
+        self.disk.database.transaction(&mut |transaction| {
+            work(&mut Recorder { transaction, statements: &mut statements })?;
+            let writes = statements.iter().any(|s| matches!(s, Statement::Execute(..)));
+            if is_full && writes { Err(Error::Full) } else { Ok(()) }
+        })?;
+        self.disk.state.lock().commits.push((now(), statements.into()));
+        self.sync()
+    }
+}
+
+struct Recorder<'a> {
+    transaction: &'a mut dyn Transaction,
+    statements: &'a mut Vec<Statement>,
+}
+
+impl Transaction for Recorder<'_> {
+    fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()> {
+        self.transaction.execute(sql, params)?;
+        self.statements.push(Statement::Execute(sql, params.to_vec()));
+        Ok(())
+    }
+
+    fn define(&mut self, script: &'static str) -> Result<()> {
+        self.transaction.define(script)?;
+        self.statements.push(Statement::Define(script));
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! The links between servers, and what goes wrong on them.
+//!
+//! It carries the bytes of real HTTP. Discovery, TLS and bandwidth are left out.
+
+mod wire;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    hash::{DefaultHasher, Hash, Hasher},
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use ruma::ServerName;
+use tokio::{sync::mpsc, time::sleep};
+use wade_net::Stream;
+
+pub(crate) use self::wire::Socket;
+use crate::kernel::{Process, now};
+
+const LONGEST_STALL: Duration = Duration::from_secs(20);
+
+/// A server's number.
+pub(crate) type Host = usize;
+
+pub(crate) type Listener = mpsc::UnboundedReceiver<(Api, Socket)>;
+type Doorbell = mpsc::UnboundedSender<(Api, Socket)>;
+
+pub(crate) fn name_of(host: Host) -> String {
+    format!("s{host}")
+}
+
+pub(crate) fn host_of(name: &str) -> Option<Host> {
+    name.strip_prefix('s')?.parse().ok()
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Route {
+    Link {
+        from: Host,
+        to: Host,
+    },
+    /// Between a server and its client, or an auditor. Nothing goes wrong here.
+    Local,
+}
+
+impl Route {
+    fn reversed(self) -> Self {
+        match self {
+            Self::Link { from, to } => Self::Link { from: to, to: from },
+            Self::Local => self,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Api {
+    Client,
+    Federation,
+}
+
+/// What can be wrong with a link in one direction.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Trouble {
+    /// Nothing gets through, and what was sent arrives afterwards, as with TCP.
+    Blocked,
+    /// Each write has this chance of a mishap.
+    Flaky(f64),
+    /// Every request to a third of the endpoints has a mishap. The number picks which.
+    Picky(u64),
+}
+
+enum Fate {
+    Arrives(Duration),
+    /// The connection is reset after some of the bytes.
+    Cut {
+        at: Duration,
+        after: usize,
+    },
+    /// So does all that follows on the connection, and nobody is told.
+    Vanishes,
+}
+
+#[derive(Clone)]
+pub(crate) struct Network(Arc<Mutex<Links>>);
+
+struct Links {
+    rng: StdRng,
+    delays: BTreeMap<Route, Duration>,
+    /// Each with its end.
+    troubles: Vec<(Route, Trouble, Duration)>,
+    listeners: BTreeMap<Host, (&'static Process, Doorbell)>,
+    trace: DefaultHasher,
+}
+
+impl Network {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(Links {
+            rng: StdRng::seed_from_u64(seed),
+            delays: [(Route::Local, Duration::ZERO)].into(),
+            troubles: Vec::new(),
+            listeners: BTreeMap::new(),
+            trace: DefaultHasher::new(),
+        })))
+    }
+
+    /// A digest of every byte that anyone has sent, and when.
+    pub(crate) fn trace(&self) -> u64 {
+        self.0.lock().trace.finish()
+    }
+
+    pub(crate) fn afflict(&self, from: Host, to: Host, trouble: Trouble, length: Duration) {
+        self.0.lock().troubles.push((Route::Link { from, to }, trouble, now() + length));
+    }
+
+    pub(crate) fn listen(&self, host: Host, process: &'static Process) -> Listener {
+        let (sender, connections) = mpsc::unbounded_channel();
+        self.0.lock().listeners.insert(host, (process, sender));
+        connections
+    }
+
+    /// How `process` reaches servers' federation APIs: from a host, or from nowhere as an auditor.
+    pub(crate) fn access(
+        &self,
+        from: Option<Host>,
+        process: &'static Process,
+    ) -> Arc<dyn wade_net::Network> {
+        Arc::new(Access { network: self.clone(), from, process })
+    }
+
+    pub(crate) fn open(
+        &self,
+        caller: &'static Process,
+        route: Route,
+        (to, api): (Host, Api),
+    ) -> io::Result<Socket> {
+        let listener = self.0.lock().listeners.get(&to).cloned();
+        let (callee, accept) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
+        let [ours, theirs] = Socket::pair(self, route, [caller, callee]);
+        accept.send((api, theirs)).or(Err(io::ErrorKind::ConnectionRefused))?;
+        Ok(ours)
+    }
+
+    fn arrival(&self, route: Route) -> Duration {
+        self.0.lock().arrival(route)
+    }
+
+    fn carry(&self, route: Route, bytes: &[u8]) -> Fate {
+        let mut links = self.0.lock();
+        (now(), route, bytes).hash(&mut links.trace);
+        let at = links.arrival(route);
+        if !links.has_mishap(route, bytes) {
+            return Fate::Arrives(at);
+        }
+        match links.rng.random_range(0..8) {
+            0 => Fate::Vanishes,
+            1..=3 => Fate::Cut { at, after: links.rng.random_range(0..=bytes.len()) },
+            _ => Fate::Arrives(at + LONGEST_STALL.mul_f64(links.rng.random::<f64>().powi(2))),
+        }
+    }
+}
+
+impl Links {
+    fn arrival(&mut self, route: Route) -> Duration {
+        let (now, rng) = (now(), &mut self.rng);
+        self.troubles.retain(|&(.., end)| now < end);
+        let blocks = self.troubles.iter().filter_map(|&(on, trouble, end)| {
+            (on == route && matches!(trouble, Trouble::Blocked)).then_some(end)
+        });
+        let usual = || Duration::from_millis(rng.random_range(1..=80));
+        let delay = *self.delays.entry(route).or_insert_with(usual);
+        blocks.max().unwrap_or(now) + delay.mul_f64(rng.random_range(1.0..1.5))
+    }
+
+    fn has_mishap(&mut self, route: Route, bytes: &[u8]) -> bool {
+        self.troubles.iter().filter(|(on, ..)| *on == route).any(|(_, trouble, _)| match *trouble {
+            Trouble::Blocked => false,
+            Trouble::Flaky(chance) => self.rng.random_bool(chance),
+            Trouble::Picky(taste) => endpoint(bytes).is_some_and(|endpoint| {
+                let mut hasher = DefaultHasher::new();
+                (taste, endpoint).hash(&mut hasher);
+                hasher.finish().is_multiple_of(3)
+            }),
+        })
+    }
+}
+
+/// The plain words in the path, if `bytes` begin a request.
+fn endpoint(bytes: &[u8]) -> Option<Vec<&[u8]>> {
+    let path = bytes.split(|byte| b" ?".contains(byte)).nth(1)?.strip_prefix(b"/_matrix/")?;
+    let is_word = |part: &&[u8]| part.iter().all(|byte| byte.is_ascii_lowercase() || *byte == b'_');
+    Some(path.split(|&byte| byte == b'/').filter(is_word).collect())
+}
+
+#[derive(Clone)]
+struct Access {
+    network: Network,
+    from: Option<Host>,
+    process: &'static Process,
+}
+
+impl fmt::Debug for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the simulated network, from {}", self.process.name)
+    }
+}
+
+impl wade_net::Network for Access {
+    fn connect(&self, server: &ServerName) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+        let (Self { network, from, process }, to) = (self.clone(), host_of(server.as_str()));
+        Box::pin(async move {
+            let to = to.ok_or(io::ErrorKind::HostUnreachable)?;
+            let route = from.map_or(Route::Local, |from| Route::Link { from, to });
+            for leg in [route, route.reversed()] {
+                sleep(network.arrival(leg).saturating_sub(now())).await;
+            }
+            Ok(Box::new(network.open(process, route, (to, Api::Federation))?) as Box<dyn Stream>)
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! A machine with a name, a key and a disk, and the real server that runs on it.
+
+use std::{
+    cell::{Cell, RefCell},
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Result;
+use ruma::serde::{Base64, base64::Standard};
+use tokio::{
+    runtime::{self, Runtime},
+    time::sleep,
+};
+use wade::Embedded;
+use wade_graph::Identity;
+
+use crate::{
+    disk::Disk,
+    kernel::{Process, now},
+    network::{Api, Host, Listener, Network, name_of},
+};
+
+const KEY_VERSION: &str = "1";
+const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(500);
+const START_ATTEMPTS: usize = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Extensions {
+    On,
+    Off,
+}
+
+/// A stretch of time of which a server's disk keeps nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Loss {
+    pub from: Duration,
+    pub until: Duration,
+}
+
+pub(crate) struct Server {
+    pub host: Host,
+    pub name: String,
+    pub extensions: Extensions,
+    pub losses: RefCell<Vec<Loss>>,
+    network: Network,
+    key: [u8; 32],
+    settings: PathBuf,
+    disk: RefCell<Arc<Disk>>,
+    skew_ms: Cell<i64>,
+    running: RefCell<Option<(&'static Process, Runtime)>>,
+}
+
+impl Server {
+    pub(crate) fn new(
+        host: Host,
+        extensions: Extensions,
+        network: &Network,
+        folder: &Path,
+    ) -> Result<Self> {
+        let (name, key) = (name_of(host), rand::random());
+        let (data, settings) = (folder.join(&name), folder.join(&name).with_extension("toml"));
+        fs::create_dir(&data)?;
+        let seed = Base64::<Standard, _>::new(key);
+        fs::write(data.join("signing.key"), format!("ed25519 {KEY_VERSION} {seed}"))?;
+        let text = format!(
+            "server_name = '{name}'
+            data_dir = '{name}'
+            registration.mode = 'open'
+            limits.rate_limits = false
+            federation.extensions = {}",
+            extensions == Extensions::On
+        );
+        fs::write(&settings, text)?;
+        Ok(Self {
+            host,
+            name,
+            extensions,
+            losses: RefCell::default(),
+            network: network.clone(),
+            key,
+            settings,
+            disk: Disk::empty()?.into(),
+            skew_ms: Cell::new(0),
+            running: RefCell::default(),
+        })
+    }
+
+    pub(crate) fn identity(&self) -> Result<Identity> {
+        Ok(Identity::from_seed(self.name.as_str().try_into()?, KEY_VERSION.to_owned(), &self.key))
+    }
+
+    pub(crate) fn disk(&self) -> Arc<Disk> {
+        self.disk.borrow().clone()
+    }
+
+    pub(crate) fn process(&self) -> Option<&'static Process> {
+        self.running.borrow().as_ref().map(|&(process, _)| process)
+    }
+
+    pub(crate) fn set_clock(&self, skew_ms: i64) {
+        self.skew_ms.set(skew_ms);
+        self.process().inspect(|process| process.set_skew_ms(skew_ms));
+    }
+
+    /// Keeps trying, as a supervisor would, since the disk may be failing.
+    pub(crate) async fn start(&self) -> Result<()> {
+        for _ in 1..START_ATTEMPTS {
+            let Err(error) = self.try_to_start().await else { return Ok(()) };
+            tracing::info!("{} did not start: {error:#}", self.name);
+            self.crash();
+            sleep(PAUSE_BEFORE_RETRY).await;
+        }
+        self.try_to_start().await
+    }
+
+    async fn try_to_start(&self) -> Result<()> {
+        let process = Process::new(&self.name);
+        process.set_skew_ms(self.skew_ms.get());
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_keep_alive(Duration::from_hours(24))
+            .on_thread_start(|| process.adopt())
+            .enable_time()
+            .build()?;
+
+        let (host, network, settings) = (self.host, self.network.clone(), self.settings.clone());
+        let disk = self.disk();
+        let starting = runtime.spawn(async move {
+            let access = network.access(Some(host), process);
+            let server = Embedded::start(&settings, disk.mount(process), access).await?;
+            tokio::spawn(accept(Arc::new(server), network.listen(host, process)));
+            Ok(())
+        });
+        self.running.replace(Some((process, runtime)));
+        starting.await?
+    }
+
+    pub(crate) fn crash(&self) {
+        if let Some((process, runtime)) = self.running.take() {
+            process.kill();
+            runtime.shutdown_background();
+        }
+    }
+
+    /// Swaps the disk for a copy made `at` that time, and says what that loses.
+    pub(crate) fn rewind_disk(&self, at: Duration) -> Result<Loss> {
+        self.disk.replace(self.disk().as_it_was(at)?);
+        Ok(Loss { from: at, until: now() })
+    }
+
+    /// Whether the disk has since forgotten what it held at some time from `from` to `until`.
+    pub(crate) fn has_lost(&self, from: Duration, until: Duration) -> bool {
+        self.losses.borrow().iter().any(|loss| loss.from <= until && from <= loss.until)
+    }
+}
+
+async fn accept(server: Arc<Embedded>, mut connections: Listener) {
+    let remote = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
+    while let Some((api, socket)) = connections.recv().await {
+        let server = server.clone();
+        tokio::spawn(async move {
+            match api {
+                Api::Client => server.serve_client(socket, remote).await,
+                Api::Federation => server.serve_peer(socket, remote).await,
+            }
+        });
+    }
+}

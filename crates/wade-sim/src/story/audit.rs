@@ -1,0 +1,187 @@
+//! What must be so once the faults have passed, as seen from outside.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
+use serde_json::json;
+use tokio::time::sleep;
+use wade_net::Transport;
+
+use super::{
+    SILENCE,
+    follower::{State, state_of},
+    people::Person,
+    world::{FOUNDER, Receipt, World},
+};
+use crate::{
+    client::{Client, items, text},
+    kernel::{Process, now},
+    network::{Host, name_of},
+    server::Extensions,
+};
+
+const JOIN_LIMIT: Duration = Duration::from_secs(3);
+
+pub(super) fn rooms_are_full(world: &World) -> Result<()> {
+    for person in &world.people {
+        let (picture, id) = (person.picture.borrow(), &person.client.id);
+        if person.settled_since(world).is_some() {
+            ensure!(picture.is_joined, "join: {id} joined, and is not shown the room");
+            ensure!(!picture.is_partial, "join: {id} still has partial state");
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn all(world: &World) -> Result<()> {
+    let creator = &world.people[0].client;
+    let state = state_for(world, creator).await?;
+    let joined = creator.get(&world.path("joined_members")).await?;
+    let mut members = Vec::new();
+    for person in &world.people {
+        let is_member = joined["joined"].get(&person.client.id).is_some();
+        if is_known_member(world, person, is_member).await? {
+            members.push(person);
+        }
+    }
+    let (wade, plain): (Vec<&Person>, Vec<&Person>) =
+        members.iter().partition(|person| world.home_of(person).extensions == Extensions::On);
+    try_join_all(wade.into_iter().map(|person| converges(world, person, &state))).await?;
+    all_is_saved(world, &members).await?;
+
+    // A server that compares heads with nobody learns of one from before its join when it is cited.
+    if !plain.is_empty() {
+        creator.put(&world.path("send/m.room.message/last"), json!({ "body": "Well" })).await?;
+        sleep(SILENCE).await;
+        try_join_all(plain.into_iter().map(|person| converges(world, person, &state))).await?;
+    }
+    a_latecomer_joins(world, state).await
+}
+
+async fn state_for(world: &World, client: &Client) -> Result<State> {
+    let events = client.get(&world.path("state")).await;
+    let events = events.with_context(|| format!("join: {} cannot get the state", client.id))?;
+    Ok(state_of(items(&events)))
+}
+
+/// Whether both the room and their own server count `person` as joined.
+async fn is_known_member(world: &World, person: &Person, is_member: bool) -> Result<bool> {
+    let (client, id) = (&person.client, &person.client.id);
+    let is_at_home = match client.get("/joined_rooms").await {
+        Err(failure) if failure.is("M_UNKNOWN_TOKEN") => false,
+        rooms => !items(&rooms?["joined_rooms"]).is_empty(),
+    };
+    let home = world.home_of(person);
+    match (is_member, is_at_home) {
+        (true, true) => return Ok(true),
+        _ if person.settled_since(world).is_some() => {
+            bail!("saved: {id} joined, and is in: {is_member} by the room, {is_at_home} at home")
+        }
+        (false, false) => {}
+        // Nothing is promised to a server outside the room: see docs/simulator.md.
+        _ if !home.losses.borrow().is_empty() => world.count("strays: forgotten with a disk"),
+        (true, false) if person.has_failed_to_join.get() => world.count("strays: by a failed join"),
+        (true, false) => world.count("strays: unaware that their removal was undone"),
+        (false, true) => world.count("strays: unaware of their removal"),
+    }
+    Ok(false)
+}
+
+async fn converges(world: &World, person: &Person, expected: &State) -> Result<()> {
+    let (id, state) = (&person.client.id, state_for(world, &person.client).await?);
+    agree(&state, expected).with_context(|| format!("converge: {id} and the founder differ"))?;
+
+    // A lazy client may lack members, but none that it has may be wrong.
+    let (picture, mut owed) = (person.picture.borrow(), state);
+    let mut added_up = picture.state.clone();
+    if picture.is_lazy {
+        // It is told nothing of what became of them while it was away.
+        added_up.retain(|key, _| key.0 != "m.room.member" || !person.was_unsettled.get());
+        owed.retain(|key, _| key.0 != "m.room.member" || added_up.contains_key(key));
+    }
+    world.count("states compared");
+    agree(&added_up, &owed)
+        .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
+}
+
+fn agree(these: &State, those: &State) -> Result<()> {
+    match these.keys().chain(those.keys()).find(|&key| these.get(key) != those.get(key)) {
+        Some(key) => bail!("{key:?} is {:?} and {:?}", these.get(key), those.get(key)),
+        None => Ok(()),
+    }
+}
+
+async fn all_is_saved(world: &World, members: &[&Person]) -> Result<()> {
+    let receipts = world.receipts.take();
+    // Only another member can ask a server for what it hides.
+    let Some(other) = members.iter().find(|person| person.client.host != FOUNDER) else {
+        return Ok(());
+    };
+    let asker = |host| if host == FOUNDER { other.client.host } else { FOUNDER };
+    let founder = Holdings::of(world, &world.people[0].client, asker(FOUNDER)).await?;
+    let mut gone = BTreeSet::new();
+    for Receipt { event, origin, asked, answered } in &receipts {
+        if world.servers[*origin].has_lost(*asked, *answered) && !founder.has(event).await? {
+            world.count("events lost with a disk");
+            gone.insert(event);
+        }
+    }
+    for person in members {
+        let Some(since) = person.settled_since(world) else { continue };
+        let host = person.client.host;
+        let holdings = Holdings::of(world, &person.client, asker(host)).await?;
+        for Receipt { event, origin, asked, .. } in &receipts {
+            if *asked >= since && !gone.contains(event) {
+                ensure!(holdings.has(event).await?, "saved: s{host} lacks {event} of s{origin}");
+                world.count("events found where they are owed");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The events on one server. Those that it hides from clients, it still shows to a peer.
+struct Holdings {
+    host: Host,
+    shown: BTreeSet<String>,
+    as_peer: Transport,
+}
+
+impl Holdings {
+    async fn of(world: &World, client: &Client, asker: Host) -> Result<Self> {
+        // Forwards, since going back would make the server fetch what it lacks.
+        let page = client.get(&world.path("messages?dir=f&limit=1000")).await?;
+        let shown = items(&page["chunk"]).iter().map(|event| text(&event["event_id"])).collect();
+        let network = Some(world.network.access(None, Process::new("auditor")));
+        let identity = Arc::new(world.servers[asker].identity()?);
+        let settings = wade_net::Settings { network, ..Default::default() };
+        Ok(Self { host: client.host, shown, as_peer: Transport::new(identity, settings)? })
+    }
+
+    async fn has(&self, event: &str) -> Result<bool> {
+        if self.shown.contains(event) {
+            return Ok(true);
+        }
+        let server = ServerName::parse(name_of(self.host))?;
+        match self.as_peer.send(&server, get_event::Request::new(event.try_into()?)).await {
+            Ok(_) => Ok(true),
+            Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(false),
+            Err(error) => Err(error).with_context(|| format!("asking {server} for {event}")),
+        }
+    }
+}
+
+async fn a_latecomer_joins(world: &World, expected: State) -> Result<()> {
+    world.latecomer.start().await?;
+    let client = Client::new("zoe", world.latecomer.host, &world.network);
+    client.register().await?;
+    let (path, asked) = (format!("/join/{}?via=s{FOUNDER}", world.room), now());
+    client.post(&path, json!({})).await.context("join: a latecomer is refused")?;
+    ensure!(now() - asked <= JOIN_LIMIT, "join: a latecomer waited {:?}", now() - asked);
+
+    let mut state = state_for(world, &client).await?;
+    state.remove(&("m.room.member".to_owned(), client.id));
+    agree(&state, &expected).context("converge: a latecomer and the founder differ")
+}

@@ -1,0 +1,132 @@
+//! A client that follows `/sync` throughout, and checks each answer as it comes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use rand::{RngExt, rngs::StdRng};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use super::{a_while, people::Person, world::World};
+use crate::{
+    client::{escape, items, text},
+    kernel::now,
+    network::host_of,
+};
+
+const PARTIAL: &str = "org.riverbendcommons.partial_state";
+const WITHDRAWN: &str = "org.riverbendcommons.withdrawn";
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
+
+/// The event for each type and state key.
+pub(super) type State = BTreeMap<(String, String), String>;
+
+pub(super) fn state_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> State {
+    let entry = |event: &Value| {
+        let key = (text(&event["type"]), text(event.get("state_key")?));
+        Some((key, text(&event["event_id"])))
+    };
+    events.into_iter().filter_map(entry).collect()
+}
+
+/// What a client has made of its syncs.
+#[derive(Default)]
+pub(super) struct Picture {
+    pub is_lazy: bool,
+    pub is_joined: bool,
+    pub is_partial: bool,
+    pub state: State,
+    since: String,
+    shown: BTreeSet<String>,
+    /// The number of each sender's latest message.
+    latest: BTreeMap<String, u64>,
+}
+
+/// Ends only at a broken promise.
+pub(super) async fn follow(world: &World, me: &Person, mut rng: StdRng) -> Result<()> {
+    let (is_lazy, limit) = (rng.random_bool(0.7), [2, 10, 100][rng.random_range(..3_usize)]);
+    let field = if rng.random() { "state_after" } else { "state" };
+    let filter =
+        json!({ "state": { "lazy_load_members": is_lazy }, "timeline": { "limit": limit } });
+    let query = format!(
+        "timeout=600000&use_state_after={}&filter={}",
+        field == "state_after",
+        escape(&json!({ "room": filter }).to_string())
+    );
+    me.picture.borrow_mut().is_lazy = is_lazy;
+    let server = world.home_of(me);
+    let mut last_answered = now();
+    loop {
+        let path = format!("/sync?{query}&since={}", me.picture.borrow().since);
+        let asked = now();
+        match me.client.get(&path).await {
+            // Lost on the way, so the same token is used again.
+            Ok(_) if rng.random_ratio(1, 20) => {}
+            Ok(sync) => {
+                last_answered = asked;
+                me.picture.borrow_mut().add(world, me, &sync, field)?;
+            }
+            Err(failure) if failure.is("M_UNKNOWN_POS") || failure.is("M_UNKNOWN_TOKEN") => {
+                let is_excused = server.has_lost(Duration::ZERO, now())
+                    && (failure.is("M_UNKNOWN_TOKEN") || server.has_lost(last_answered, now()));
+                ensure!(is_excused, "order: {} cannot go on: {failure}", me.client.id);
+                me.picture.replace(Picture { is_lazy, ..Picture::default() });
+                let is_over = now() > world.founded + super::STORM;
+                sleep(if is_over { super::RESYNC / 4 } else { PAUSE_AFTER_FAILURE }).await;
+            }
+            Err(_) => sleep(PAUSE_AFTER_FAILURE).await,
+        }
+        sleep(a_while(Duration::from_secs(4), &mut rng)).await;
+    }
+}
+
+impl Picture {
+    fn add(&mut self, world: &World, me: &Person, sync: &Value, field: &str) -> Result<()> {
+        self.since = text(&sync["next_batch"]);
+        let [joined, left] =
+            ["join", "leave"].map(|section| sync["rooms"][section].get(&world.room));
+        let Some(entry) = joined.or(left) else { return Ok(()) };
+        tracing::debug!("{} syncs {}", me.client.id, sync["rooms"]);
+        (self.is_joined, self.is_partial) = (joined.is_some(), entry[PARTIAL] == true);
+        if self.is_partial {
+            world.count("syncs with partial state");
+        }
+        items(&entry[WITHDRAWN]["events"]).iter().for_each(|_| world.count("withdrawals shown"));
+        for key in items(&entry[WITHDRAWN]["state"]) {
+            self.state.remove(&(text(&key[0]), text(&key[1])));
+        }
+
+        let timeline = items(&entry["timeline"]["events"]);
+        timeline.iter().try_for_each(|event| self.show(world, me, event))?;
+        self.state.extend(state_of(items(&entry[field]["events"])));
+        if field == "state" {
+            self.state.extend(state_of(timeline));
+        }
+        if self.is_joined && !self.is_lazy {
+            world.check_complete(&me.client, self.state.keys().map(|(_, key)| key.clone()))?;
+        }
+        let is_counted = entry["summary"].get("m.joined_member_count").is_some();
+        ensure!(!(self.is_partial && is_counted), "partial: {} was given a count", me.client.id);
+        Ok(())
+    }
+
+    fn show(&mut self, world: &World, me: &Person, event: &Value) -> Result<()> {
+        let (me, id, sender) = (&me.client.id, text(&event["event_id"]), text(&event["sender"]));
+        ensure!(self.shown.insert(id.clone()), "order: {me} was shown {id} twice");
+        world.count("events shown in syncs");
+
+        let Some(number) = event["content"]["number"].as_u64() else { return Ok(()) };
+        let home = sender.split_once(':').and_then(|(_, name)| host_of(name));
+        // Its later events need not descend from the ones that it lost (journal/101).
+        let is_excused = home.is_some_and(|home| !world.servers[home].losses.borrow().is_empty());
+        let before = self.latest.insert(sender.clone(), number);
+        ensure!(
+            is_excused || before < Some(number),
+            "order: {me} was shown message {number} of {sender}, {id}, after {before:?}"
+        );
+        Ok(())
+    }
+}

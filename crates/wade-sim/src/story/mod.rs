@@ -1,0 +1,69 @@
+//! What happens in one seed.
+//!
+//! A room is founded. For a minute [`people`] come, speak, quarrel and go while [`faults`] strike,
+//! and a [`follower`] watches each one's sync. Then all is healed, nobody says another word, and an
+//! hour later comes the [`audit`].
+
+mod audit;
+mod faults;
+mod follower;
+mod people;
+mod world;
+
+use std::{path::Path, time::Duration};
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tokio::time::sleep;
+
+pub(crate) use self::faults::Sabotage;
+use self::world::World;
+use crate::{kernel, outcome::Outcome};
+
+/// For how long people act and faults begin.
+const STORM: Duration = Duration::from_mins(1);
+/// What `join` allows for full state.
+const RESYNC: Duration = Duration::from_mins(10);
+/// `saved` and `converge` name no time.
+const SILENCE: Duration = Duration::from_hours(1);
+
+pub(crate) async fn play<T>(
+    seed: u64,
+    sabotage: Option<Sabotage>,
+    folder: &Path,
+    finish: fn(&Outcome) -> !,
+) -> Result<T> {
+    // Each part draws from a generator of its own, so a change to the server leaves the plot alone.
+    let mut rng = StdRng::seed_from_u64(seed);
+    let world = World::found(&mut rng, folder).await?;
+    let followers = world.people.iter().map(|person| follower::follow(&world, person, rng.fork()));
+    let followers = try_join_all(followers.collect::<Vec<_>>());
+    let verdict = tokio::select! {
+        verdict = followers => verdict.map(drop),
+        verdict = plot(&world, sabotage, rng) => verdict,
+    };
+    let failure = verdict.err().map(|error| format!("{error:#}"));
+    finish(&Outcome { failure, trace: world.network.trace(), tally: world.tally.take() })
+}
+
+async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Result<()> {
+    kernel::set_hiccups(*[0.0, 0.002, 0.02].choose(&mut rng).expect("there are three"));
+    let pace = Duration::from_secs(rng.random_range(5..15));
+    let lives = world.people.iter().map(|person| people::live(world, person, pace, rng.fork()));
+    let lives = try_join_all(lives.collect::<Vec<_>>());
+    tokio::try_join!(lives, faults::strike(world, sabotage, rng.fork()))?;
+    kernel::set_hiccups(0.0);
+    tracing::info!("all is healed");
+
+    sleep(RESYNC).await;
+    audit::rooms_are_full(world)?;
+    sleep(SILENCE - RESYNC).await;
+    tracing::info!("the audit begins");
+    audit::all(world).await
+}
+
+/// A time up to `longest`, and often far shorter: races need things to happen close together.
+fn a_while(longest: Duration, rng: &mut StdRng) -> Duration {
+    longest.mul_f64(rng.random::<f64>().powi(3))
+}
