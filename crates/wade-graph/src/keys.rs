@@ -1,9 +1,14 @@
-//! Signing keys, and the one rule by which every signature is checked.
+//! Our signing key, and the signatures on a JSON object.
 
 use ruma::{
-    CanonicalJsonObject, CanonicalJsonValue, OwnedServerName, ServerName,
+    CanonicalJsonObject, OwnedServerName, ServerName,
     serde::{Base64, base64::Standard},
-    signatures::{Ed25519KeyPair, to_canonical_json_string_for_signing},
+    signatures::Ed25519KeyPair,
+};
+
+use crate::{
+    VerifyKey,
+    canonical::{self, Object},
 };
 
 /// This server's name and the key that it signs with.
@@ -32,27 +37,6 @@ impl Identity {
     }
 }
 
-/// A server's public key, already decompressed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VerifyKey(ed25519_dalek::VerifyingKey);
-
-impl VerifyKey {
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        ed25519_dalek::VerifyingKey::try_from(bytes).ok().map(Self)
-    }
-
-    pub fn as_bytes(&self) -> &[u8; 32] {
-        self.0.as_bytes()
-    }
-
-    /// Checks as libsodium does. ruma's own check also accepts points of small order, which
-    /// would let a key's owner show one event to Wade and not to Synapse (ruling 2).
-    pub fn verifies(&self, message: &[u8], signature: &[u8]) -> bool {
-        ed25519_dalek::Signature::from_slice(signature)
-            .is_ok_and(|signature| self.0.verify_strict(message, &signature).is_ok())
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
     /// Not a verdict: the same bytes may pass once one of these keys is known.
@@ -69,9 +53,10 @@ pub fn verify_json(
     server: &ServerName,
     key: impl Fn(&str) -> Option<VerifyKey>,
 ) -> Result<(), SignatureError> {
-    let message = to_canonical_json_string_for_signing(object)
-        .map_err(|_| SignatureError::Bad(server.to_owned()))?;
-    Signatures::of(server, object).verify(message.as_bytes(), key)
+    let text = serde_json::to_string(object).unwrap_or_default();
+    let object = Object::parse(&text).ok_or_else(|| SignatureError::Bad(server.to_owned()))?;
+    let message = object.without(&["signatures", "unsigned"]);
+    Signatures::of(server, &object).verify(message.as_bytes(), key)
 }
 
 /// The Ed25519 signatures that one server put on an object.
@@ -82,17 +67,14 @@ pub struct Signatures {
 }
 
 impl Signatures {
-    pub(crate) fn of(server: &ServerName, object: &CanonicalJsonObject) -> Self {
-        let decode = |signature: &CanonicalJsonValue| {
-            Some(Base64::<Standard>::parse(signature.as_str()?).ok()?.into_inner())
+    pub(crate) fn of(server: &ServerName, object: &Object) -> Self {
+        let decode = |signature| {
+            Some(Base64::<Standard>::parse(&*canonical::string(signature)?).ok()?.into_inner())
         };
-        let by_key_id = object
-            .get("signatures")
-            .and_then(|signatures| signatures.as_object()?.get(server.as_str())?.as_object())
-            .into_iter()
-            .flatten()
-            .filter(|(key_id, _)| key_id.starts_with("ed25519:"))
-            .map(|(key_id, signature)| (key_id.clone(), decode(signature).unwrap_or_default()))
+        let signatures = object.object("signatures").and_then(|all| all.object(server.as_str()));
+        let by_key_id = (signatures.iter().flat_map(Object::members))
+            .filter(|member| member.key.starts_with("ed25519:"))
+            .map(|member| (member.key.to_string(), decode(member.value).unwrap_or_default()))
             .collect();
         Self { server: server.to_owned(), by_key_id }
     }

@@ -8,7 +8,9 @@
 
 mod access;
 mod auth;
+mod canonical;
 mod draft;
+mod ed25519;
 mod graph;
 mod hash;
 mod keys;
@@ -25,9 +27,10 @@ pub use self::{
     access::{HistoryVisibility, ServerAcl},
     auth::{AuthEvents, Unauthorized},
     draft::{Citations, Draft},
+    ed25519::VerifyKey,
     graph::{Event, EventIndex, Graph, GraphMut, NodeId},
     hash::EventHash,
-    keys::{Identity, SignatureError, Signatures, VerifyKey, verify_json},
+    keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,
     pdu::Pdu,
     receipt::{Body, MAX_PDU_BYTES, Malformed, Unverified, Verified},

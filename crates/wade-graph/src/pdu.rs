@@ -12,6 +12,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
     auth::{Levels, Restated, server_of, stand_in_for},
+    canonical::Object,
     redaction,
 };
 
@@ -70,14 +71,7 @@ impl Pdu {
         Self::new(hash, RawValue::from_string(json)?)
     }
 
-    pub(crate) fn from_object(
-        hash: EventHash,
-        object: &CanonicalJsonObject,
-    ) -> Result<Self, Malformed> {
-        Self::new(hash, to_raw_value(object)?)
-    }
-
-    fn new(hash: EventHash, json: Box<RawValue>) -> Result<Self, Malformed> {
+    pub(crate) fn new(hash: EventHash, json: Box<RawValue>) -> Result<Self, Malformed> {
         let fields: Fields = serde_json::from_str(json.get())?;
         let id = hash.event_id();
         // From version 12, the create event names the room by its own ID.
@@ -169,7 +163,8 @@ impl Pdu {
     }
 
     pub fn to_object(&self) -> CanonicalJsonObject {
-        serde_json::from_str(self.json.get()).expect("it was canonical when it was checked")
+        let object = Object::parse(self.json.get()).and_then(|object| object.to_tree());
+        object.expect("it was canonical when it was checked")
     }
 
     /// The content as `T`, if it has that shape.
@@ -246,7 +241,8 @@ impl Pdu {
     fn edited(&self, edit: impl FnOnce(&mut CanonicalJsonObject) -> bool) -> Self {
         let mut object = self.to_object();
         assert!(edit(&mut object), "a checked event has the fields that ruma asks for");
-        Self::from_object(self.hash, &object).expect("the edit keeps the required fields")
+        let json = to_raw_value(&object).expect("an object is JSON");
+        Self::new(self.hash, json).expect("the edit keeps the required fields")
     }
 
     /// The `room_id` field, which a version 12 create event must not have.

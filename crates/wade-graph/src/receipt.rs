@@ -1,17 +1,16 @@
 //! The checks on a received event that need no room: format, signatures and content hash.
 
 use ruma::{
-    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId, ServerName,
+    CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName,
+    RoomId, ServerName,
     serde::{Base64, base64::Standard},
-    signatures::content_hash,
-    state_res::check_pdu_format,
 };
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
 use crate::{
     EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
-    auth::AUTHORIZER, redaction,
+    auth::AUTHORIZER, canonical::Object, redaction,
 };
 
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).
@@ -19,6 +18,9 @@ pub const MAX_PDU_BYTES: usize = 65_536;
 
 /// The limit on an event's type, state key and sender.
 pub(crate) const MAX_NAME: usize = 255;
+
+const MAX_PREV_EVENTS: usize = 20;
+const MAX_AUTH_EVENTS: usize = 10;
 
 /// Why some JSON is not an event. It is dropped, not rejected: it never had an ID to reject.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,33 +63,45 @@ pub struct Unverified {
 impl Unverified {
     /// Checks the format, derives the ID, and redacts the event if its content hash is wrong.
     pub fn parse(version: RoomVersion, json: &RawValue) -> Result<Self, Malformed> {
-        Self::from_object(version, serde_json::from_str(json.get())?)
+        match Object::parse(json.get()) {
+            Some(object) => Self::from_canonical(version, json, &object),
+            None => Self::from_object(version, serde_json::from_str(json.get())?),
+        }
     }
 
     pub fn from_object(
         version: RoomVersion,
-        mut object: CanonicalJsonObject,
+        object: CanonicalJsonObject,
     ) -> Result<Self, Malformed> {
-        // Nobody signed it, so nobody may rely on it.
-        object.remove("unsigned");
-        let signed_bytes = redaction::signed_bytes(version, &mut object)?;
-        let pdu = Pdu::from_object(EventHash(Sha256::digest(&signed_bytes).into()), &object)?;
-        if pdu.json().get().len() > MAX_PDU_BYTES {
+        let json = to_raw_value(&object)?;
+        Self::from_canonical(version, &json, &members_of(&json)?)
+    }
+
+    fn from_canonical(
+        version: RoomVersion,
+        json: &RawValue,
+        object: &Object,
+    ) -> Result<Self, Malformed> {
+        let json = match object.get("unsigned") {
+            // Nobody signed it, so nobody may rely on it.
+            Some(_) => RawValue::from_string(object.without(&["unsigned"]))?,
+            None => json.to_owned(),
+        };
+        if json.get().len() > MAX_PDU_BYTES {
             return Err(Malformed::TooLarge);
         }
-        check_format(version, &mut object)?;
-        let body = body_of(&object)?;
+        let signed_bytes = redaction::signed_bytes(version, object)
+            .ok_or_else(|| Malformed::because("it has no `type` or no `content`"))?;
+        let pdu = Pdu::new(EventHash(Sha256::digest(&signed_bytes).into()), json)?;
+        check_format(version, &pdu, object).map_err(Malformed::because)?;
+        let body = body_of(object)?;
         // Who must sign depends on the content, so it is the copy we keep that decides.
-        let (pdu, object) = match body {
-            Body::Intact => (pdu, object),
-            Body::Stripped => {
-                let redacted = pdu.redacted(version);
-                let object = redacted.to_object();
-                (redacted, object)
-            }
+        let pdu = match body {
+            Body::Intact => pdu,
+            Body::Stripped => pdu.redacted(version),
         };
-        let signers = required_signers(&pdu, &object)?;
-        let required = signers.iter().map(|server| Signatures::of(server, &object)).collect();
+        let signers = required_signers(&pdu)?;
+        let required = signers.iter().map(|server| Signatures::of(server, object)).collect();
         Ok(Self { pdu, body, signed_bytes, required })
     }
 
@@ -184,58 +198,65 @@ impl std::ops::Deref for Verified {
     }
 }
 
-fn check_format(version: RoomVersion, object: &mut CanonicalJsonObject) -> Result<(), Malformed> {
-    if ["signatures", "content"].iter().any(|&f| object.get(f).is_none_or(|v| !v.is_object())) {
-        return Err(Malformed::because("`signatures` and `content` must be objects"));
-    }
-    if object.get("state_key").is_some_and(|key| key.as_str().is_none()) {
-        return Err(Malformed::because("`state_key` must be a string"));
-    }
-    if object.contains_key("event_id") {
-        return Err(Malformed::because("the event ID is derived, and must not be stated"));
-    }
-    // Without its signatures, an event that is within our size limit is within ruma's too.
-    let signatures = object.remove_entry("signatures");
-    // Synapse once counted characters, so in version 10 it keeps such an event, as rejected.
-    let mut overlong = Vec::new();
-    for field in ["type", "state_key", "sender"].into_iter().filter(|_| version == RoomVersion::V10)
-    {
-        let name = object.get(field).and_then(|name| name.as_str()).unwrap_or_default();
-        if name.len() > MAX_NAME && name.chars().count() <= MAX_NAME {
-            overlong.extend(
-                object.insert(field.to_owned(), "".into()).map(|name| (field.to_owned(), name)),
-            );
-        }
-    }
-    let checked = check_pdu_format(object, &version.rules().event_format);
-    object.extend(signatures.into_iter().chain(overlong));
-    checked.map_err(Malformed::Invalid)
+fn members_of(canonical: &RawValue) -> Result<Object<'_>, Malformed> {
+    Object::parse(canonical.get()).ok_or_else(|| Malformed::because("it is nested too deeply"))
 }
 
-fn body_of(object: &CanonicalJsonObject) -> Result<Body, Malformed> {
+fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), &'static str> {
+    let rules = &version.rules().event_format;
+    let require = |holds: bool, complaint| holds.then_some(()).ok_or(complaint);
+    let is_object = |field| object.get(field).is_some_and(|value| value.starts_with('{'));
+    require(is_object("signatures"), "`signatures` must be an object")?;
+    require(is_object("content"), "`content` must be an object")?;
+    require(object.get("state_key") != Some("null"), "`state_key` must be a string")?;
+    require(object.get("event_id").is_none(), "the event ID is derived, and must not be stated")?;
+    require(pdu.prev_events().len() <= MAX_PREV_EVENTS, "it has too many `prev_events`")?;
+    require(pdu.auth_events().len() <= MAX_AUTH_EVENTS, "it has too many `auth_events`")?;
+
+    // Synapse once counted characters, so in version 10 it keeps such an event, as rejected.
+    let length = |name: &str| match version {
+        RoomVersion::V10 => name.chars().count(),
+        _ => name.len(),
+    };
+    require(pdu.names().all(|name| length(name) <= MAX_NAME), "a name in it is too long")?;
+
+    if pdu.type_name() == "m.room.create" && !rules.require_room_create_room_id {
+        return Ok(());
+    }
+    let room_id = pdu.stated_room_id().ok_or("it has no `room_id`")?;
+    require(room_id.as_str().len() <= MAX_NAME, "its `room_id` is too long")?;
+    let is_create = |id: &OwnedEventId| id.as_str()[1..] == *room_id.strip_sigil();
+    require(
+        rules.allow_room_create_in_auth_events || !pdu.auth_events().iter().any(is_create),
+        "the create event is implied, and must not be among the `auth_events`",
+    )
+}
+
+fn body_of(object: &Object) -> Result<Body, Malformed> {
     let claimed = object
-        .get("hashes")
-        .and_then(|hashes| hashes.as_object()?.get("sha256")?.as_str())
-        .and_then(|hash| Base64::<Standard>::parse(hash).ok())
+        .object("hashes")
+        .and_then(|hashes| Base64::<Standard>::parse(&*hashes.string("sha256")?).ok())
         .ok_or_else(|| Malformed::because("`hashes.sha256` is missing"))?;
-    let actual = content_hash(object).map_err(Malformed::because)?;
-    Ok(if claimed.as_bytes() == actual.as_bytes() { Body::Intact } else { Body::Stripped })
+    let actual = Sha256::digest(object.without(&["hashes", "signatures", "unsigned"]));
+    Ok(if claimed.as_bytes() == &actual[..] { Body::Intact } else { Body::Stripped })
 }
 
 /// The servers that must have signed. ruma asks for the authorizing server's signature on
 /// any event that names one; Synapse asks on joins only (ruling 2).
-fn required_signers(
-    pdu: &Pdu,
-    object: &CanonicalJsonObject,
-) -> Result<Vec<OwnedServerName>, Malformed> {
-    let content = |field| object.get("content")?.as_object()?.get(field);
+fn required_signers(pdu: &Pdu) -> Result<Vec<OwnedServerName>, Malformed> {
     let sender = pdu.sender().server_name().to_owned();
-    Ok(match (pdu.membership(), content(AUTHORIZER)) {
-        (Some(Membership::Invite), _) if content("third_party_invite").is_some() => vec![],
-        (Some(Membership::Join), Some(authorizer)) => {
-            let (_, server) = authorizer.as_str().and_then(|user| user.split_once(':')).unzip();
-            vec![sender, server.unwrap_or_default().try_into().map_err(Malformed::because)?]
-        }
-        _ => vec![sender],
-    })
+    if pdu.type_name() != "m.room.member" || pdu.state_key().is_none() {
+        return Ok(vec![sender]);
+    }
+    let content = members_of(pdu.content())?;
+    let is = |membership| pdu.membership() == Some(membership);
+    if content.get("third_party_invite").is_some() && is(Membership::Invite) {
+        Ok(vec![])
+    } else if content.get(AUTHORIZER).is_some() && is(Membership::Join) {
+        let authorizer = content.string(AUTHORIZER).unwrap_or_default();
+        let (_, server) = authorizer.split_once(':').unwrap_or_default();
+        Ok(vec![sender, server.try_into().map_err(Malformed::because)?])
+    } else {
+        Ok(vec![sender])
+    }
 }

@@ -1,12 +1,14 @@
 //! Redaction, and the signatures and event ID that rest on it.
 
+use std::borrow::Cow;
+
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue,
-    canonical_json::{RedactingSerializer, redact_in_place},
+    canonical_json::{redact_content_in_place, redact_in_place},
     signatures::sign_event,
 };
 
-use crate::{Identity, Malformed, RoomVersion};
+use crate::{Identity, Malformed, RoomVersion, auth::AUTHORIZER, canonical::Object};
 
 const INVITE: &str = "third_party_invite";
 
@@ -19,14 +21,34 @@ pub(crate) fn redact(
 }
 
 /// What the signatures cover, and what the event ID is the hash of.
-pub(crate) fn signed_bytes(
-    version: RoomVersion,
-    event: &mut CanonicalJsonObject,
-) -> Result<String, Malformed> {
-    let serializer = RedactingSerializer::new()
-        .rules(&version.rules().redaction)
-        .custom_redacted_root_fields(&["signatures"]);
-    Ok(without_odd_invite(event, |event| serializer.serialize(event))?)
+pub(crate) fn signed_bytes(version: RoomVersion, event: &Object) -> Option<String> {
+    let keeps_old_fields = version.rules().redaction.keep_origin_membership_prev_state;
+    let content = redacted_content(version, &event.string("type")?, event.get("content")?)?;
+    let content = [r#""content":"#, &content].concat();
+    Some(event.rewritten(|member| match &*member.key {
+        "content" => Some(&content),
+        "auth_events" | "depth" | "hashes" | "origin_server_ts" | "prev_events" | "room_id"
+        | "sender" | "state_key" | "type" => Some(member.text),
+        "membership" | "origin" | "prev_state" if keeps_old_fields => Some(member.text),
+        _ => None,
+    }))
+}
+
+/// Messages and ordinary memberships are cut from the text. The rest are rare, and left to ruma.
+fn redacted_content(version: RoomVersion, kind: &str, content: &str) -> Option<Cow<'static, str>> {
+    if !kind.starts_with("m.room.") || ["m.room.message", "m.room.encrypted"].contains(&kind) {
+        return Some("{}".into());
+    }
+    let (content, is_member) = (Object::parse(content)?, kind == "m.room.member");
+    if is_member && content.get(INVITE).is_none_or(|invite| !invite.starts_with('{')) {
+        let is_kept = |key: &str| key == "membership" || key == AUTHORIZER;
+        return Some(
+            content.rewritten(|member| is_kept(&member.key).then_some(member.text)).into(),
+        );
+    }
+    let mut content = content.to_tree()?;
+    redact_content_in_place(&mut content, &version.rules().redaction, kind);
+    serde_json::to_string(&content).ok().map(Cow::from)
 }
 
 pub(crate) fn sign(
@@ -35,20 +57,12 @@ pub(crate) fn sign(
     identity: &Identity,
 ) -> Result<(), Malformed> {
     let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
-    without_odd_invite(event, |event| sign_event(name, &identity.key_pair, event, rules))
-        .map_err(Malformed::because)
-}
-
-fn without_odd_invite<T>(
-    event: &mut CanonicalJsonObject,
-    action: impl FnOnce(&mut CanonicalJsonObject) -> T,
-) -> T {
     let odd = take_odd_invite(event);
-    let outcome = action(event);
+    let outcome = sign_event(name, &identity.key_pair, event, rules);
     if let (Some(odd), Some(content)) = (odd, member_content(event)) {
         content.insert(INVITE.to_owned(), odd);
     }
-    outcome
+    outcome.map_err(Malformed::because)
 }
 
 /// ruma's redaction keeps a `third_party_invite` that is not an object, and Synapse's does not

@@ -3,7 +3,10 @@
 #![allow(clippy::unwrap_used)]
 
 use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name, owned_user_id, room_id, uint};
-use serde_json::{Value, json, value::to_raw_value};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 use wade_graph::*;
 
 fn identity(seed: u8) -> Identity {
@@ -133,4 +136,38 @@ fn a_null_state_key_does_not_make_a_message() {
     let mut event = message("hello");
     event["state_key"] = json!(null);
     assert!(matches!(parse(&event), Err(Malformed::Invalid(_))));
+}
+
+/// We cut these from the text, where ruma builds and writes trees.
+#[test]
+fn ruma_agrees_on_the_id_and_content_hash_of_every_kind_of_event() {
+    let content = json!({
+        "aliases": [], "allow": [], "ban": 1, "body": "\u{1}é", "creator": "@ada:hub", "deny": [],
+        "history_visibility": "shared", "invite": 2, "join_rule": "public", "membership": "leave",
+        "join_authorised_via_users_server": "@ada:hub", "redacts": "$gone", "users": {"\"": 3},
+    });
+    let mut with_invite = content.clone();
+    with_invite["third_party_invite"] = json!({"signed": {"token": "t"}, "display_name": "Bo"});
+    let kinds = "aliases create encrypted history_visibility join_rules member message \
+        power_levels redaction server_acl topic";
+    let kinds = kinds.split(' ').map(|kind| format!("m.room.{kind}")).chain(["m.reaction".into()]);
+    for (kind, version) in kinds.flat_map(|kind| RoomVersion::ALL.map(|v| (kind.clone(), v))) {
+        for content in [&content, &with_invite, &json!({})] {
+            let mut event = signed(version, &kind, Some(""), content.clone()).unwrap();
+            for extra in ["membership", "origin", "prev_state", "redacts", "unsigned", "zebra"] {
+                event[extra] = json!({"age": 1});
+            }
+            let mut object = serde_json::from_value(event).unwrap();
+            ruma::signatures::add_content_hash_to_event(&mut object).unwrap();
+            let hash = ruma::signatures::reference_hash(&object, version.rules()).unwrap();
+            let spellings = [serde_json::to_string(&object), serde_json::to_string_pretty(&object)];
+            object.remove("unsigned");
+            for text in spellings {
+                let json = RawValue::from_string(text.unwrap()).unwrap();
+                let ours = Unverified::parse(version, &json).unwrap();
+                assert_eq!((&ours.id().as_str()[1..], ours.body()), (&*hash, Body::Intact));
+                assert_eq!(ours.json().get(), serde_json::to_string(&object).unwrap());
+            }
+        }
+    }
 }

@@ -1,0 +1,136 @@
+//! Every way of checking must agree with `verify_strict`, above all on what a key's owner crafts.
+
+use curve25519_dalek::constants::EIGHT_TORSION;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+/// The owner of a key, which has a component of small order unless `torsion` is 0.
+pub(super) struct Signer {
+    secret: Scalar,
+    public: [u8; 32],
+}
+
+impl Signer {
+    pub(super) fn new(seed: u64, torsion: usize) -> Self {
+        Self::with_secret(scalar(&mut StdRng::seed_from_u64(seed)), torsion)
+    }
+
+    fn with_secret(secret: Scalar, torsion: usize) -> Self {
+        Self { secret, public: encode(secret, torsion) }
+    }
+
+    pub(super) fn key(&self) -> VerifyKey {
+        VerifyKey::from_bytes(&self.public).unwrap()
+    }
+
+    fn sign(&self, message: &[u8], nonce: Scalar, r: [u8; 32]) -> Vec<u8> {
+        let hash = Sha512::digest([&r, &self.public, message].concat());
+        let s = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * self.secret;
+        [r, s.to_bytes()].concat()
+    }
+}
+
+fn scalar(random: &mut StdRng) -> Scalar {
+    Scalar::from_bytes_mod_order(random.random())
+}
+
+fn encode(scalar: Scalar, torsion: usize) -> [u8; 32] {
+    (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0
+}
+
+struct Judges {
+    key: VerifyKey,
+    tables: [Multiples; 3],
+}
+
+impl Judges {
+    fn of(signer: &Signer) -> Self {
+        let key = signer.key();
+        Self { key, tables: [4, 6, 8].map(|width| Multiples::of(key.negated, width)) }
+    }
+
+    /// The verdict, which must be unanimous.
+    fn accept(&self, message: &[u8], signature: &[u8]) -> bool {
+        let strict = ed25519_dalek::VerifyingKey::from_bytes(self.key.as_bytes()).unwrap();
+        let verdict = ed25519_dalek::Signature::from_slice(signature)
+            .is_ok_and(|signature| strict.verify_strict(message, &signature).is_ok());
+        for table in self.tables.iter().map(Some).chain([None]) {
+            assert_eq!(self.key.verifies_with(table, message, signature), verdict);
+        }
+        assert_eq!(self.key.verifies(message, signature), verdict);
+        verdict
+    }
+}
+
+#[test]
+fn a_table_multiplies_as_dalek_does() {
+    let mut random = StdRng::seed_from_u64(1);
+    let point = EdwardsPoint::mul_base(&scalar(&mut random)) + EIGHT_TORSION[1];
+    let runs = [0x00, 0x01, 0x7f, 0x80, 0x81, 0x88, 0xff].map(|byte| {
+        let mut bytes = [byte; 32];
+        bytes[31] &= 0x0f;
+        Scalar::from_bytes_mod_order(bytes)
+    });
+    let scalars = (0..50).map(|_| scalar(&mut random)).chain(runs).chain([-Scalar::ONE]);
+    let tables = Vec::from_iter((2..=11).map(|width| Multiples::of(point, width)));
+    for scalar in scalars {
+        assert!(tables.iter().all(|table| table.times(&scalar) == point * scalar));
+    }
+}
+
+#[test]
+fn components_of_small_order_pass_only_where_they_cancel() {
+    let mut random = StdRng::seed_from_u64(2);
+    for in_key in 0..8 {
+        let signer = Signer::new(7, in_key);
+        let judges = Judges::of(&signer);
+        let accepted = (0..256).filter(|round| {
+            let nonce = scalar(&mut random);
+            judges.accept(b"{}", &signer.sign(b"{}", nonce, encode(nonce, round % 8)))
+        });
+        assert!((12..64).contains(&accepted.count()), "about one in eight");
+    }
+}
+
+#[test]
+fn a_key_or_a_nonce_of_small_order_never_passes() {
+    let mut random = StdRng::seed_from_u64(3);
+    for in_key in 0..8 {
+        let (weak, strong) = (Signer::with_secret(Scalar::ZERO, in_key), Signer::new(7, in_key));
+        for (signer, nonce) in [(weak, scalar(&mut random)), (strong, Scalar::ZERO)] {
+            let judges = Judges::of(&signer);
+            for round in 0..64 {
+                let signature = signer.sign(&[round], nonce, encode(nonce, (round % 8).into()));
+                assert!(!judges.accept(&[round], &signature));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_signature_has_one_spelling() {
+    let (signer, nonce) = (Signer::new(7, 0), Scalar::from(5_u8));
+    let (judges, good) = (Judges::of(&signer), signer.sign(b"{}", nonce, encode(nonce, 0)));
+    assert!(judges.accept(b"{}", &good));
+    assert!(!judges.accept(b"{}", &good[..63]));
+    assert!(!judges.accept(b"{}", &[&good[..], &[0]].concat()));
+    for bit in 0..512 {
+        let mut flipped = good.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        assert!(!judges.accept(b"{}", &flipped));
+    }
+
+    let mut plus_the_order = good;
+    let mut carry = 1;
+    for (byte, addend) in plus_the_order[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        let sum = u16::from(*byte) + u16::from(addend) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    assert!(!judges.accept(b"{}", &plus_the_order));
+
+    // The identity, as 2^255 - 18 in place of 1.
+    let mut unreduced = [0xff; 32];
+    (unreduced[0], unreduced[31]) = (0xee, 0x7f);
+    assert!(!judges.accept(b"{}", &signer.sign(b"{}", Scalar::ZERO, unreduced)));
+}
