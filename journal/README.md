@@ -82,6 +82,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 ## Upsets and opponents
 
 - 090 [An upset counts only if the history shows it](090-upsets-that-the-checker-measures.md)
+- 135 [The lab has to be quick enough to use between two changes](135-the-lab-as-an-instrument.md)
+- 136 [A server that dies for good is a lost disk](136-a-server-that-dies-for-good.md)
 - 091 [What a merge really cost](091-what-a-merge-really-cost.md)
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
 - 095 [What one hostile member could do](095-what-one-hostile-member-could-do.md)

@@ -127,6 +127,11 @@ impl FederationClient {
         timeout(PATIENCE, exchange).await.unwrap_or(Err(CallError::Timeout))
     }
 
+    /// How often a request has had to wait for a connection, as a real server's would not have.
+    pub fn waits(&self) -> u64 {
+        self.pool.waits()
+    }
+
     async fn connect(&self, from: &ServerName, to: &ServerName) -> Result<Connection, CallError> {
         let address = self.address(to).ok_or_else(|| CallError::NoAddress(to.to_owned()))?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -1,11 +1,16 @@
 //! A bounded number of connections, shared by thousands of callers.
 //!
 //! While the budget allows, every caller keeps a connection of its own, so that a destination
-//! carries as many as it would among real peers. Beyond that, callers take turns on them.
+//! carries as many as it would among real peers. Beyond that, callers take turns on them. A
+//! destination that is slow to answer may outgrow its share at the cost of others' idle connections,
+//! or the very event that it is waiting for could be kept from it.
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -22,6 +27,7 @@ pub(super) type Connection = SendRequest<Full<Bytes>>;
 
 pub(super) struct Pool {
     budget: usize,
+    waits: AtomicU64,
     destinations: Mutex<HashMap<OwnedServerName, Destination>>,
 }
 
@@ -41,7 +47,12 @@ pub(super) struct Lease<'a> {
 
 impl Pool {
     pub(super) fn new(budget: usize) -> Self {
-        Self { budget, destinations: Mutex::default() }
+        Self { budget, waits: AtomicU64::new(0), destinations: Mutex::default() }
+    }
+
+    /// How often a caller has had to wait for a turn.
+    pub(super) fn waits(&self) -> u64 {
+        self.waits.load(Ordering::Relaxed)
     }
 
     /// Waits for a turn. Without a connection to go with it, the caller opens one.
@@ -53,7 +64,10 @@ impl Pool {
         loop {
             match self.try_lease(from, to) {
                 Ok(connection) => return (Lease { pool: self, to }, connection),
-                Err(lease_ended) => lease_ended.notified().await,
+                Err(lease_ended) => {
+                    self.waits.fetch_add(1, Ordering::Relaxed);
+                    lease_ended.notified().await;
+                }
             }
         }
     }
@@ -64,33 +78,28 @@ impl Pool {
         to: &ServerName,
     ) -> Result<Option<Connection>, Arc<Notify>> {
         let mut destinations = self.destinations.lock();
-        if !destinations.contains_key(to) {
-            let share = self.share(destinations.len() + 1);
-            destinations.values_mut().for_each(|destination| destination.shrink_to(share));
+        let count = destinations.len() + usize::from(!destinations.contains_key(to));
+        let share = LEAST_SHARE.max(self.budget / count);
+        if let Some(full) = destinations.get(to).filter(|it| it.leased >= share)
+            && destinations.values().map(|it| it.leased).sum::<usize>() >= self.budget / 2
+        {
+            return Err(full.lease_ended.clone());
         }
-        let share = self.share(destinations.len() + usize::from(!destinations.contains_key(to)));
-        let destination = destinations.entry(to.to_owned()).or_default();
-        if destination.leased >= share {
-            return Err(destination.lease_ended.clone());
-        }
-        destination.leased += 1;
+        let Destination { idle, leased, .. } = destinations.entry(to.to_owned()).or_default();
+        *leased += 1;
 
-        let idle = &mut destination.idle;
         while idle.pop_front_if(|(_, connection)| connection.is_closed()).is_some() {}
         let own = idle.iter().rposition(|(caller, _)| caller == from);
-        let borrowed = (destination.leased + idle.len() > share).then_some(0);
-        Ok(own.or(borrowed).and_then(|at| idle.remove(at)).map(|(_, connection)| connection))
-    }
-
-    fn share(&self, destinations: usize) -> usize {
-        LEAST_SHARE.max(self.budget / destinations)
-    }
-}
-
-impl Destination {
-    fn shrink_to(&mut self, share: usize) {
-        let excess = (self.leased + self.idle.len()).saturating_sub(share);
-        self.idle.drain(..excess.min(self.idle.len()));
+        let borrowed = (*leased + idle.len() > share).then_some(0);
+        let connection = own.or(borrowed).and_then(|at| idle.remove(at));
+        if connection.is_none() {
+            let open: usize = destinations.values().map(|it| it.leased + it.idle.len()).sum();
+            for _ in self.budget.max(share * count)..open {
+                let richest = destinations.values_mut().max_by_key(|it| it.idle.len());
+                richest.and_then(|it| it.idle.pop_front());
+            }
+        }
+        Ok(connection.map(|(_, connection)| connection))
     }
 }
 
@@ -104,12 +113,26 @@ impl Lease<'_> {
 
 impl Drop for Lease<'_> {
     fn drop(&mut self) {
-        let mut destinations = self.pool.destinations.lock();
-        let share = self.pool.share(destinations.len());
-        if let Some(destination) = destinations.get_mut(self.to) {
+        if let Some(destination) = self.pool.destinations.lock().get_mut(self.to) {
             destination.leased -= 1;
-            destination.shrink_to(share);
             destination.lease_ended.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_destination_outgrows_its_share_but_takes_nobody_elses() {
+        let pool = Pool::new(100);
+        let names: Vec<OwnedServerName> =
+            (0..10).map(|n| format!("server{n}").try_into().unwrap()).collect();
+        let lease = |to: usize| pool.try_lease(&names[0], &names[to]).is_ok();
+        assert!((0..10).all(lease));
+
+        let further = |to| (0..100).take_while(|_| lease(to)).count();
+        assert_eq!([1, 2].map(further), [40, 9]);
     }
 }

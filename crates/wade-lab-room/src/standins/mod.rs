@@ -185,7 +185,7 @@ impl StandIns {
     pub fn tally(&self) -> Tally {
         let Stage { replica, outbox, counter, .. } = &self.stage;
         let waiting = replica.read().waiting();
-        Tally { backlog: outbox.backlog(), waiting, ..counter.read() }
+        Tally { backlog: outbox.backlog(), starved: outbox.waits(), waiting, ..counter.read() }
     }
 
     /// The events that this shard holds and nothing cites yet.
