@@ -7,12 +7,12 @@ mod courier;
 mod link;
 mod machine;
 mod pace;
+mod stretches;
 #[cfg(test)]
 mod tests;
+mod transaction;
 
 use std::{
-    collections::HashMap,
-    mem,
     num::NonZero,
     sync::Arc,
     thread,
@@ -20,29 +20,20 @@ use std::{
 };
 
 use futures_util::future::OptionFuture;
-use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time};
 use wade_net::Transport;
-use wade_rooms::{OutboxIndex, Rooms, Status};
+use wade_rooms::{Rooms, Status};
 use wade_store::{Batch, Store};
 
 use self::{
     courier::Courier,
     machine::{Effect, Input, Intervals, Machine},
 };
-pub(crate) use self::{
-    courier::{LIMITS, transaction},
-    link::MAX_PDUS,
-};
+pub(crate) use self::{link::MAX_PDUS, transaction::Transaction};
 use crate::digests::Digests;
 
 const MAX_INPUTS: usize = 1024;
-
-/// A crash repeats at most this much of what was delivered.
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-
-type Unsaved = Arc<Mutex<HashMap<(OwnedRoomId, OwnedServerName), OutboxIndex>>>;
 
 /// A handle on the delivery that runs in the background.
 #[derive(Clone)]
@@ -64,8 +55,7 @@ impl Delivery {
             machine: Machine::new(cursors, intervals(), Instant::now()),
             courier: Arc::new(Courier::new(origin, rooms, transport, digests)),
             inputs: inputs.clone(),
-            unsaved: Unsaved::default(),
-            store: Arc::new(store.into()),
+            store,
         };
         tokio::spawn(driver.run(inbox));
         Ok(Self(inputs))
@@ -82,7 +72,7 @@ impl Delivery {
 fn intervals() -> Intervals {
     let cores = thread::available_parallelism().map_or(1, NonZero::get).min(8) as u32;
     Intervals {
-        warm: Duration::from_micros(200) / cores,
+        warm: Duration::from_micros(120) / cores,
         cold: Duration::from_micros(1500) / cores,
         failing: Duration::from_millis(2),
     }
@@ -104,9 +94,7 @@ struct Driver {
     machine: Machine,
     courier: Arc<Courier>,
     inputs: mpsc::Sender<Input>,
-    unsaved: Unsaved,
-    /// Locked while saving, so that a slow disk gathers cursors instead of commits.
-    store: Arc<tokio::sync::Mutex<Store>>,
+    store: Store,
 }
 
 impl Driver {
@@ -127,33 +115,24 @@ impl Driver {
 
     fn carry_out(&self, effect: Effect) {
         match effect {
-            Effect::Send(peer, parcel, queue) => {
+            Effect::Send(peer, parcel) => {
                 let (courier, inputs) = (self.courier.clone(), self.inputs.clone());
                 tokio::spawn(async move {
-                    let outcome = courier.carry(&peer, parcel, queue).await;
+                    let outcome = courier.carry(&peer, parcel).await;
                     inputs.send(Input::Ended(peer, outcome)).await.ok();
                 });
             }
-            Effect::Save((room, peer, index)) => {
-                let mut unsaved = self.unsaved.lock();
-                if unsaved.is_empty() {
-                    tokio::spawn(save_soon(self.unsaved.clone(), self.store.clone()));
-                }
-                unsaved.insert((room, peer), index);
+            Effect::Save(room, cursors) => {
+                let (store, inputs) = (self.store.clone(), self.inputs.clone());
+                tokio::spawn(async move {
+                    let mut batch = Batch::default();
+                    batch.set_delivery_cursors(&room, &cursors);
+                    if let Err(error) = store.commit(batch).await {
+                        tracing::warn!(%error, "some events will be delivered again after a restart");
+                    }
+                    inputs.send(Input::Saved(room)).await.ok();
+                });
             }
         }
-    }
-}
-
-async fn save_soon(unsaved: Unsaved, store: Arc<tokio::sync::Mutex<Store>>) {
-    time::sleep(SAVE_INTERVAL).await;
-    let store = store.lock().await;
-    let mut batch = Batch::default();
-    let cursors = mem::take(&mut *unsaved.lock());
-    for ((room, peer), index) in cursors {
-        batch.set_delivery_cursor(&room, &peer, index);
-    }
-    if let Err(error) = store.commit(batch).await {
-        tracing::warn!(%error, "some events will be delivered again after a restart");
     }
 }

@@ -8,6 +8,7 @@ use std::{
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
     client::{
+        Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_cert_signed_by_trust_anchor, verify_server_name,
     },
@@ -18,6 +19,11 @@ use rustls::{
 use tokio_rustls::TlsConnector;
 
 use crate::SetupError;
+
+/// Resuming a session spares checking a chain, which is most of what a handshake costs us.
+const RESUMABLE_SERVERS: usize = 4096;
+/// rustls sizes its cache in tickets, and allows this many for each server.
+const TICKETS_PER_SERVER: usize = 8;
 
 pub(crate) fn connector(extra_ca: &[PathBuf]) -> Result<TlsConnector, SetupError> {
     let mut extra = RootCertStore::empty();
@@ -32,6 +38,7 @@ pub(crate) fn connector(extra_ca: &[PathBuf]) -> Result<TlsConnector, SetupError
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
+    config.resumption = Resumption::in_memory_sessions(RESUMABLE_SERVERS * TICKETS_PER_SERVER);
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
     Ok(TlsConnector::from(Arc::new(config)))
 }

@@ -181,7 +181,30 @@ impl Transport {
         request: impl FederationRequest,
         limits: Limits,
     ) -> Result<Response<Bytes>, Error> {
-        let request = self.encode(server, request)?;
+        self.ask(server, self.encode(server, request)?, limits).await
+    }
+
+    /// A signed `PUT` of a body that is canonical JSON already, which spares parsing it for each
+    /// of a room's servers.
+    pub async fn put_canonical(
+        &self,
+        server: &ServerName,
+        target: &str,
+        body: Bytes,
+        limits: Limits,
+    ) -> Result<Response<Bytes>, Error> {
+        let request = Request::put(target).header(CONTENT_TYPE, "application/json");
+        let mut request = request.body(body).map_err(Error::local)?;
+        x_matrix::sign_canonical(&mut request, &self.0.identity, server)?;
+        self.ask(server, request, limits).await
+    }
+
+    async fn ask(
+        &self,
+        server: &ServerName,
+        request: Request<Bytes>,
+        limits: Limits,
+    ) -> Result<Response<Bytes>, Error> {
         let answer = async {
             let Exchange { response, connection, turn } = self.exchange(server, request).await?;
             let response = body::read(response, limits.max_bytes).await?;

@@ -80,6 +80,14 @@ pub(crate) fn sign(
     if !request.body().is_empty() {
         *request.body_mut() = canonical(request.body()).map_err(Error::local)?.into();
     }
+    sign_canonical(request, identity, destination)
+}
+
+pub(crate) fn sign_canonical(
+    request: &mut Request<Bytes>,
+    identity: &Identity,
+    destination: &ServerName,
+) -> Result<(), Error> {
     let (origin, key) = (&identity.server_name, identity.key_id());
     let message = signed_bytes(request, request.body(), origin, destination);
     let sig = identity.key_pair.sign(&message).base64();

@@ -1,21 +1,31 @@
 //! How far delivery has come with each peer.
 
-use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use std::collections::HashMap;
 
-use crate::{Batch, Result, Store, rooms::OutboxIndex, value::params};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+
+use crate::{
+    Batch, Result, Store,
+    rooms::OutboxIndex,
+    value::{Packed, params},
+};
+
+/// Each peer has taken all of a room's outbox before its index that it is entitled to.
+pub type Cursors = HashMap<OwnedServerName, OutboxIndex>;
 
 impl Store {
-    pub fn delivery_cursors(&self) -> Result<Vec<(OwnedRoomId, OwnedServerName, OutboxIndex)>> {
-        self.rows("SELECT room_id, server_name, taken FROM delivery_cursors", params![])
+    pub fn delivery_cursors(&self) -> Result<Vec<(OwnedRoomId, Cursors)>> {
+        let rows = self.rows("SELECT room_id, cursors FROM delivery_cursors", params![])?;
+        Ok(rows.into_iter().map(|(room, Packed(cursors))| (room, cursors)).collect())
     }
 }
 
 impl Batch {
-    pub fn set_delivery_cursor(&mut self, room: &RoomId, peer: &ServerName, taken: OutboxIndex) {
+    pub fn set_delivery_cursors(&mut self, room: &RoomId, cursors: &Cursors) {
         self.push(
-            "INSERT INTO delivery_cursors VALUES (?1, ?2, ?3)
-             ON CONFLICT (room_id, server_name) DO UPDATE SET taken = excluded.taken",
-            params![room, peer, taken],
+            "INSERT INTO delivery_cursors VALUES (?1, ?2)
+             ON CONFLICT (room_id) DO UPDATE SET cursors = excluded.cursors",
+            params![room, Packed(cursors)],
         );
     }
 }

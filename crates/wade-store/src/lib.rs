@@ -28,6 +28,7 @@ pub use self::{
     batch::Batch,
     commit::StreamPosition,
     database::{Database, Transaction},
+    delivery::Cursors,
     error::{Error, Result},
     runs::Moment,
     sqlite::{Sqlite, SqliteFile},

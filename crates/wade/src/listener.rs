@@ -147,6 +147,9 @@ pub(crate) fn tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor> {
         .with_no_client_auth()
         .with_single_cert(certificates, key)
         .context("cannot use `federation.tls_cert` with `federation.tls_key`")?;
+    // Thousands of peers would push each other out of a cache, so each holds its own session.
+    config.ticketer = rustls::crypto::aws_lc_rs::Ticketer::new()?;
+    config.send_tls13_tickets = 1;
     config.alpn_protocols = vec![b"http/1.1".to_vec()];
     Ok(Arc::new(config).into())
 }

@@ -1,40 +1,29 @@
 //! Turning a parcel into a transaction, and the peer's answer into an outcome.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use http::StatusCode;
-use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedTransactionId, ServerName,
-    api::federation::transactions::send_transaction_message::v1::Request,
-    serde::{Base64, base64::UrlSafe},
-};
-use sha2::{Digest, Sha256};
+use ruma::{OwnedServerName, ServerName};
 use tokio::sync::Semaphore;
-use wade_graph::{Event, ServerAcl};
-use wade_net::{Limits, Refusal, Transport};
-use wade_rooms::{OutboxIndex, Rooms, View};
+use wade_graph::Event;
+use wade_net::{Refusal, Transport};
+use wade_rooms::Rooms;
 
-use super::link::{Outcome, Parcel, Queue};
-use crate::{
-    digests::{Digests, Landmark},
-    extension::Extended,
+use super::{
+    Transaction,
+    link::{Outcome, Parcel},
+    stretches::Stretches,
 };
-
-/// Generous, because a busy peer that is given up on does the same work again.
-pub(crate) const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
+use crate::digests::Digests;
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
-
-/// Each read takes a thread, and thousands of peers are due at once.
-const MAX_READERS: usize = 4;
 
 pub(super) struct Courier {
     origin: OwnedServerName,
     rooms: Rooms,
     transport: Transport,
     digests: Digests,
-    readers: Semaphore,
-    close_readers: Semaphore,
+    stretches: Stretches,
     bytes: Semaphore,
 }
 
@@ -45,14 +34,11 @@ impl Courier {
         transport: Transport,
         digests: Digests,
     ) -> Self {
-        let (readers, bytes) = (Semaphore::new(MAX_READERS), Semaphore::new(MAX_BYTES_IN_FLIGHT));
-        let close_readers = Semaphore::new(MAX_READERS);
-        Self { origin, rooms, transport, digests, readers, close_readers, bytes }
+        let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
+        Self { origin, rooms, transport, digests, stretches, bytes }
     }
 
-    pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel, queue: Queue) -> Outcome {
-        let readers = if queue == Queue::Close { &self.close_readers } else { &self.readers };
-        let reader = readers.acquire().await;
+    pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
         let mut events = match self.load(peer, parcel).await {
             Ok(events) => events,
             Err(error) => {
@@ -68,13 +54,15 @@ impl Courier {
         let landmark = self.digests.landmark_for(peer, &events).await;
         let size: usize = events.iter().map(|event| event.json().get().len()).sum();
         let _memory = self.bytes.acquire_many(size as u32).await;
-        drop(reader);
 
-        let request = transaction(&self.origin, &events);
+        let pdus = events.iter().map(|event| (event.hash(), event.json()));
+        let mut transaction = Transaction::new(&self.origin, pdus);
         drop(events);
+        if let Some(landmark) = &landmark {
+            transaction = transaction.with(&landmark.parameter());
+        }
         // What the peer says of single events is not read: sending them again would not change it.
-        let request = Extended { request, parameter: landmark.as_ref().map(Landmark::parameter) };
-        let error = match self.transport.send_raw(peer, request, LIMITS).await {
+        let error = match transaction.send(&self.transport, peer).await {
             Ok(answer) => {
                 if let Some(landmark) = landmark {
                     self.digests.hear(peer, landmark, answer.body()).await;
@@ -95,40 +83,10 @@ impl Courier {
         let mut events = Vec::new();
         for (room, range) in parcel {
             let Some(room) = self.rooms.get(&room) else { continue };
-            let peer = peer.to_owned();
-            events.extend(room.read(move |view| allowed(view, &peer, range)).await?);
+            events.extend(self.stretches.allowed(&room, range, peer).await?);
         }
         Ok(events)
     }
-}
-
-/// A server that the ACL shuts out hears of that, as of a kick, and the rest is passed over.
-fn allowed(
-    view: &View,
-    peer: &ServerName,
-    range: Range<OutboxIndex>,
-) -> wade_rooms::Result<Vec<Arc<Event>>> {
-    let allows = |state| ServerAcl::in_state(view, state).map(|acl| acl.allows(peer));
-    let (is_allowed_now, mut events) = (allows(view.status().state)?, Vec::new());
-    for event in view.outbox(range)? {
-        if is_allowed_now || view.standing(event.index)?.state_before().map_or(Ok(false), allows)? {
-            events.push(view.shown(event)?.event);
-        }
-    }
-    Ok(events)
-}
-
-pub(crate) fn transaction(origin: &ServerName, events: &[Arc<Event>]) -> Request {
-    let now = MilliSecondsSinceUnixEpoch::now();
-    let mut request = Request::new(transaction_id(events), origin.to_owned(), now);
-    request.pdus = events.iter().map(|event| event.json().to_owned()).collect();
-    request
-}
-
-/// The same events get the same ID and other events never do, even across restarts.
-fn transaction_id(events: &[Arc<Event>]) -> OwnedTransactionId {
-    let hash = events.iter().fold(Sha256::new(), |hash, event| hash.chain_update(event.hash().0));
-    Base64::<UrlSafe, _>::new(&hash.finalize()[..18]).encode().into()
 }
 
 fn is_about_the_body(refusal: &Refusal) -> bool {

@@ -21,6 +21,8 @@ const LONGEST_REST: Duration = Duration::from_hours(1);
 /// A peer rests for this fraction of the time for which it has been failing, so an outage is
 /// prolonged by that fraction at most.
 const REST_DIVISOR: u32 = 8;
+/// For one that has not answered since we started. Nearly all of those are dead for good.
+const STRANGERS_REST_DIVISOR: u32 = 2;
 
 /// For this long after an answer, the connection is likely to be open still.
 const STAYS_WARM: Duration = Duration::from_mins(1);
@@ -148,7 +150,8 @@ impl Link {
     fn rest(&mut self, now: Instant, retry_after: Option<Duration>) -> Instant {
         let failing_for = now - *self.failing_since.get_or_insert(now);
         let at_least = now + retry_after.unwrap_or_default().clamp(SHORTEST_REST, LONGEST_REST);
-        let earned = if self.is_alive { Duration::ZERO } else { failing_for / REST_DIVISOR };
+        let divisor = if self.answered.is_some() { REST_DIVISOR } else { STRANGERS_REST_DIVISOR };
+        let earned = if self.is_alive { Duration::ZERO } else { failing_for / divisor };
         let until = at_least.max(now + earned.min(LONGEST_REST));
         self.phase = Phase::Resting { until, at_least };
         until

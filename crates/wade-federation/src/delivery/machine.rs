@@ -2,12 +2,14 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    mem,
     ops::Range,
     time::{Duration, Instant},
 };
 
 use ruma::{OwnedRoomId, OwnedServerName};
 use wade_rooms::{Audience, OutboxIndex};
+use wade_store::Cursors;
 
 use super::{
     link::{Link, Outcome, Parcel, Queue},
@@ -17,25 +19,32 @@ use super::{
 /// The most servers that a small room has.
 const SMALL_ROOM: usize = 32;
 
+/// A crash repeats what was delivered in this time. It grows with a room's servers, since their
+/// cursors are saved as one record.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
+
 pub(super) enum Input {
     /// A room's outbox ends at `end`, and `audience` is entitled to it.
-    Room { room: OwnedRoomId, end: OutboxIndex, audience: Audience },
+    Room {
+        room: OwnedRoomId,
+        end: OutboxIndex,
+        audience: Audience,
+    },
     /// The transaction that was in flight to a peer has ended.
     Ended(OwnedServerName, Outcome),
     /// A peer made an authenticated request of us.
     Alive(OwnedServerName),
+    Saved(OwnedRoomId),
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
     /// Send one transaction, and report with [`Input::Ended`].
-    Send(OwnedServerName, Parcel, Queue),
-    /// A cursor has moved. Saving it late or not at all costs only a repeat.
-    Save(Cursor),
+    Send(OwnedServerName, Parcel),
+    /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
+    Save(OwnedRoomId, Cursors),
 }
-
-/// The peer has taken all of the room's outbox before the index that it is entitled to.
-pub(super) type Cursor = (OwnedRoomId, OwnedServerName, OutboxIndex);
 
 /// Transactions start at a steady rate rather than in a fixed number of slots, so a peer that
 /// hangs holds nothing that another needs.
@@ -52,17 +61,28 @@ pub(super) struct Machine {
     /// Indexed by [`Queue`].
     queues: [Paced<OwnedServerName>; 4],
     resting: BTreeSet<(Instant, OwnedServerName)>,
-    saves: VecDeque<Cursor>,
+    saves: BTreeSet<(Instant, OwnedRoomId)>,
 }
 
 #[derive(Default)]
 struct Outbox {
     end: OutboxIndex,
     audience: Audience,
-    cursors: HashMap<OwnedServerName, OutboxIndex>,
+    cursors: Cursors,
+    saving: Saving,
     /// The members that are owed nothing. A new event concerns only these, since the rest will
     /// find it when their turn comes.
     caught_up: HashSet<OwnedServerName>,
+}
+
+/// One save at a time, so that a slow disk gathers cursors instead of commits.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Saving {
+    #[default]
+    Done,
+    Planned,
+    UnderWay,
+    Outdated,
 }
 
 #[derive(Default)]
@@ -73,18 +93,20 @@ struct Peer {
 }
 
 impl Machine {
-    pub(super) fn new(cursors: Vec<Cursor>, intervals: Intervals, now: Instant) -> Self {
-        let mut outboxes = HashMap::<_, Outbox>::new();
-        for (room, peer, index) in cursors {
-            outboxes.entry(room).or_default().cursors.insert(peer, index);
-        }
+    pub(super) fn new(
+        saved: Vec<(OwnedRoomId, Cursors)>,
+        intervals: Intervals,
+        now: Instant,
+    ) -> Self {
+        let resume = |(room, cursors)| (room, Outbox { cursors, ..Outbox::default() });
+        let outboxes = saved.into_iter().map(resume).collect();
         let Intervals { warm, cold, failing } = intervals;
         Self {
             outboxes,
             peers: HashMap::new(),
             queues: [warm, warm, cold, failing].map(|interval| Paced::new(interval, now)),
             resting: BTreeSet::new(),
-            saves: VecDeque::new(),
+            saves: BTreeSet::new(),
         }
     }
 
@@ -92,6 +114,12 @@ impl Machine {
         match input {
             Input::Room { room, end, audience } => self.room_changed(now, room, end, audience),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
+            Input::Saved(room) => {
+                let saving = &mut self.outboxes.entry(room.clone()).or_default().saving;
+                if mem::take(saving) == Saving::Outdated {
+                    self.save_soon(now, &room);
+                }
+            }
             Input::Alive(name) => {
                 let Some(peer) = self.peers.get_mut(&name) else { return };
                 if let Some(sooner) = peer.link.showed_life() {
@@ -103,8 +131,11 @@ impl Machine {
 
     /// The next thing to do. After `None`, there is nothing until an input or [`Self::wake_at`].
     pub(super) fn poll(&mut self, now: Instant) -> Option<Effect> {
-        if let Some(cursor) = self.saves.pop_front() {
-            return Some(Effect::Save(cursor));
+        if self.saves.first().is_some_and(|(at, _)| *at <= now) {
+            let (_, room) = self.saves.pop_first()?;
+            let outbox = self.outboxes.get_mut(&room)?;
+            outbox.saving = Saving::UnderWay;
+            return Some(Effect::Save(room, outbox.cursors.clone()));
         }
         while self.resting.first().is_some_and(|(until, _)| *until <= now) {
             let (_, name) = self.resting.pop_first()?;
@@ -113,7 +144,7 @@ impl Machine {
         for queue in [Queue::Close, Queue::Warm, Queue::Cold, Queue::Failing] {
             while let Some(name) = self.queues[queue as usize].pop(now) {
                 if let Some(parcel) = self.start(&name) {
-                    return Some(Effect::Send(name, parcel, queue));
+                    return Some(Effect::Send(name, parcel));
                 }
             }
         }
@@ -122,7 +153,21 @@ impl Machine {
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
         let rest_ends = self.resting.first().map(|(until, _)| *until);
-        self.queues.iter().filter_map(Paced::wake_at).chain(rest_ends).min()
+        let save = self.saves.first().map(|(at, _)| *at);
+        self.queues.iter().filter_map(Paced::wake_at).chain(rest_ends).chain(save).min()
+    }
+
+    fn save_soon(&mut self, now: Instant, room: &OwnedRoomId) {
+        let Some(Outbox { saving, cursors, .. }) = self.outboxes.get_mut(room) else { return };
+        *saving = match saving {
+            Saving::Done => {
+                let interval = SAVE_INTERVAL + SAVE_INTERVAL_PER_PEER * cursors.len() as u32;
+                self.saves.insert((now + interval, room.clone()));
+                Saving::Planned
+            }
+            Saving::Planned => Saving::Planned,
+            Saving::UnderWay | Saving::Outdated => Saving::Outdated,
+        };
     }
 
     fn room_changed(&mut self, now: Instant, room: OwnedRoomId, end: OutboxIndex, new: Audience) {
@@ -187,7 +232,7 @@ impl Machine {
         for (room, range) in ending.done {
             self.outboxes.entry(room.clone()).or_default().cursors.insert(name.clone(), range.end);
             self.review(now, &room, name.clone());
-            self.saves.push_back((room, name.clone(), range.end));
+            self.save_soon(now, &room);
         }
         ending.returned.into_iter().for_each(|(room, _)| self.review(now, &room, name.clone()));
         if is_due {

@@ -5,13 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::OwnedServerName;
+use ruma::{OwnedRoomId, OwnedServerName};
 use wade_rooms::OutboxIndex;
-use wade_store::rooms::Span;
+use wade_store::{Cursors, rooms::Span};
 
 use super::{
     link::Outcome::{self, Indigestible, Taken},
-    machine::{Cursor, Effect, Input, Intervals, Machine},
+    machine::{Effect, Input, Intervals, Machine},
 };
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -24,7 +24,7 @@ type Sent = (String, Vec<(String, Range<u32>)>);
 struct Story {
     machine: Machine,
     now: Instant,
-    saved: Vec<Cursor>,
+    saved: Vec<(OwnedRoomId, Cursors)>,
 }
 
 fn name(name: &str) -> OwnedServerName {
@@ -40,7 +40,7 @@ impl Story {
         Self::restarted(Vec::new())
     }
 
-    fn restarted(saved: Vec<Cursor>) -> Self {
+    fn restarted(saved: Vec<(OwnedRoomId, Cursors)>) -> Self {
         let intervals =
             Intervals { warm: MILLISECOND / 10, cold: MILLISECOND, failing: MILLISECOND };
         let now = Instant::now();
@@ -71,8 +71,11 @@ impl Story {
         let (deadline, mut sent) = (self.now + duration, Vec::new());
         loop {
             match self.machine.poll(self.now) {
-                Some(Effect::Save(cursor)) => self.saved.push(cursor),
-                Some(Effect::Send(peer, parcel, _)) => {
+                Some(Effect::Save(room, cursors)) => {
+                    self.saved.push((room.clone(), cursors));
+                    self.machine.handle(self.now, Input::Saved(room));
+                }
+                Some(Effect::Send(peer, parcel)) => {
                     let stretches =
                         parcel.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
@@ -127,6 +130,7 @@ fn a_restart_resumes_after_what_was_taken() {
     let mut story = Story::new();
     story.outbox(3, &["a", "b"]);
     story.answer("a", Taken);
+    story.wait(2 * SECOND);
 
     assert_eq!(Story::restarted(story.saved).outbox(3, &["a", "b"]), sent("b", 0..3));
 }

@@ -15,7 +15,7 @@ use super::{
     machine::{Errand, Outcome},
 };
 use crate::{
-    delivery::{self, MAX_PDUS},
+    delivery::{MAX_PDUS, Transaction},
     extension::Extension,
     failure::{Failure, Result},
     source::{Copies, MAX_HEADS, Question, Source},
@@ -210,10 +210,10 @@ impl Visit {
     async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
         tracing::debug!(%room, %peer, count, "pushing events that a plain peer has missed");
-        let mut attempts = 1..;
+        let pdus = events.iter().map(|event| (event.hash(), event.json()));
+        let (transaction, mut attempts) = (Transaction::new(&self.means.us, pdus), 1..);
         loop {
-            let request = delivery::transaction(&self.means.us, events);
-            match self.means.retrieval.transport.send_raw(peer, request, delivery::LIMITS).await {
+            match transaction.clone().send(&self.means.retrieval.transport, peer).await {
                 Err(error)
                     if error.refusal().is_some() && attempts.next() < Some(PUSH_ATTEMPTS) =>
                 {
