@@ -15,11 +15,12 @@ use crate::{
     digests::{self, Digests},
     inbox::Inbox,
     keys,
+    relay::Relay,
     repair::Repair,
     serve::{
         Streams, events, heads, invite,
         membership::{self, Resident},
-        query, state,
+        query, relay, state,
     },
 };
 
@@ -53,6 +54,7 @@ parts! {
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
+    relay: Relay,
     repair: Repair,
     rooms: Rooms,
     store: Store,
@@ -107,9 +109,11 @@ impl Api {
             .serve(state::state_ids)
             .serve(state::event_auth);
         match dialect {
-            Dialect::Extended => {
-                routes.serve(heads::heads).serve(heads::missed).serve(state::states)
-            }
+            Dialect::Extended => routes
+                .serve(heads::heads)
+                .serve(heads::missed)
+                .serve(state::states)
+                .serve(relay::stream),
             Dialect::Plain => routes,
         }
     }

@@ -1,7 +1,8 @@
 //! Getting each room's outbox to every server that is entitled to it.
 //!
 //! All that is kept is a cursor for each peer in each room. The [`Machine`] decides; this driver
-//! gives it the time and the news, and carries out its effects.
+//! gives it the time and the news, and carries out its effects. In a large room only a few of the
+//! Wade servers are sent anything, and the [relay](crate::relay) reaches the rest.
 
 mod courier;
 mod link;
@@ -31,7 +32,7 @@ use self::{
     machine::{Effect, Input, Intervals, Machine},
 };
 pub(crate) use self::{link::MAX_PDUS, transaction::Transaction};
-use crate::digests::Digests;
+use crate::{digests::Digests, relay::Relay};
 
 const MAX_INPUTS: usize = 1024;
 
@@ -47,12 +48,13 @@ impl Delivery {
         rooms: Rooms,
         transport: Transport,
         digests: Digests,
+        relay: Relay,
     ) -> wade_store::Result<Self> {
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, inbox) = mpsc::channel(MAX_INPUTS);
-        tokio::spawn(follow(rooms.clone(), inputs.clone()));
+        tokio::spawn(follow(rooms.clone(), relay, inputs.clone()));
         let driver = Driver {
-            machine: Machine::new(cursors, intervals(), Instant::now()),
+            machine: Machine::new(origin.clone(), cursors, intervals(), Instant::now()),
             courier: Arc::new(Courier::new(origin, rooms, transport, digests)),
             inputs: inputs.clone(),
             store,
@@ -78,12 +80,12 @@ fn intervals() -> Intervals {
     }
 }
 
-async fn follow(rooms: Rooms, inputs: mpsc::Sender<Input>) {
+async fn follow(rooms: Rooms, relay: Relay, inputs: mpsc::Sender<Input>) {
     loop {
         for room in rooms.awaiting_delivery().await {
             let Status { outbox_end: end, audience, .. } = room.status();
-            if inputs.send(Input::Room { room: room.id().to_owned(), end, audience }).await.is_err()
-            {
+            let (route, room) = (relay.route(&room), room.id().to_owned());
+            if inputs.send(Input::Room { room, end, audience, route }).await.is_err() {
                 return;
             }
         }

@@ -5,6 +5,7 @@
 
 pub mod heads;
 pub mod missed;
+pub mod relay;
 pub mod states;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ pub(crate) enum Extension {
     StateDigests,
     /// The endpoints [`heads`] and [`missed`]. See [`crate::repair`].
     Heads,
-    /// It passes on the events of large rooms. See [`crate::roster`].
+    /// The endpoint [`relay`]. See [`crate::relay`].
     Relay,
 }
 

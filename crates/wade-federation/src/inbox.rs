@@ -15,12 +15,12 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Membership, ServerAcl, Verified};
+use wade_graph::{Membership, ServerAcl, Unverified, Verified};
 use wade_http::MatrixError;
 use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::Store;
 
-use self::parking::Parking;
+use self::parking::{Full, Parking};
 use crate::{
     Peer, Unproven,
     examine::{Examiner, KeySearch, parse, usable},
@@ -117,6 +117,15 @@ impl Inbox {
             report.extend(self.take_outside(&id, &pdu).await?.map(|id| (id, Ok(()))));
         }
         Ok(report)
+    }
+
+    /// Keeps an event that `origin` gave us until a key for it turns up.
+    pub(crate) async fn park(
+        &self,
+        event: &Unverified,
+        origin: &OwnedServerName,
+    ) -> Result<Result<(), Full>> {
+        self.parking.park(event, origin).await
     }
 
     async fn take_inside(

@@ -19,6 +19,7 @@ mod inbox;
 mod keys;
 mod outside;
 mod peer;
+mod relay;
 mod remote;
 mod repair;
 mod roster;
@@ -39,11 +40,11 @@ use wade_store::Store;
 
 use self::{
     about::Delegation, api::Api, checks::Checks, delivery::Delivery, digests::Digests,
-    examine::Examiner, inbox::Inbox, peer::Peer, remote::Joins, repair::Repair, roster::Rosters,
-    serve::Streams, source::Retrieval,
+    examine::Examiner, inbox::Inbox, peer::Peer, relay::Relay, remote::Joins, repair::Repair,
+    roster::Rosters, serve::Streams, source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, heads, missed, states},
+    extension::{Dialect, heads, missed, relay as stream, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -98,14 +99,28 @@ impl Federation {
         let rosters = Rosters::new(keys.clone(), dialect, relay_above);
         let (repair, repairing) =
             Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
+        let relay = Relay::new(relay::Means {
+            rooms: rooms.clone(),
+            rosters,
+            retrieval: retrieval.clone(),
+            inbox: inbox.clone(),
+            repair: repair.clone(),
+        });
         if dialect == Dialect::Extended {
             tokio::spawn(repairing);
-            tokio::spawn(rosters.survey(rooms.clone()));
+            tokio::spawn(relay.clone().supervise());
         }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         remote.resume_joins().await?;
-        let delivery =
-            Delivery::start(us, store.clone(), rooms.clone(), transport, digests.clone()).await?;
+        let delivery = Delivery::start(
+            us,
+            store.clone(),
+            rooms.clone(),
+            transport,
+            digests.clone(),
+            relay.clone(),
+        )
+        .await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
             api: Api {
@@ -116,6 +131,7 @@ impl Federation {
                 identity,
                 inbox,
                 keys,
+                relay,
                 repair,
                 rooms,
                 store,

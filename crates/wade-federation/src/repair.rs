@@ -22,8 +22,13 @@ use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use tokio::sync::{Semaphore, mpsc};
 use wade_rooms::{Room, Rooms};
 
-use self::driver::Driver;
-use crate::{inbox::Inbox, source::Retrieval};
+use self::{driver::Driver, visit::Visit};
+use crate::{
+    failure::Result,
+    inbox::Inbox,
+    source::{MAX_HEADS, Retrieval},
+    turns::Turns,
+};
 
 const MAX_CLAIMS: usize = 64;
 
@@ -35,7 +40,10 @@ type Claim = (OwnedServerName, Vec<OwnedEventId>);
 
 /// A handle on the repair that runs in the background.
 #[derive(Clone)]
-pub(crate) struct Repair(mpsc::Sender<(Room, Claim)>);
+pub(crate) struct Repair {
+    claims: mpsc::Sender<(Room, Claim)>,
+    means: Arc<Means>,
+}
 
 /// What the visits of all rooms use.
 struct Means {
@@ -43,6 +51,8 @@ struct Means {
     retrieval: Retrieval,
     inbox: Inbox,
     asking: Semaphore,
+    /// Taken for each page, so that two peers are not asked for the same one.
+    pulling: Turns,
 }
 
 impl Repair {
@@ -55,17 +65,35 @@ impl Repair {
         catch_up_wait: Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
-        let means = Arc::new(Means { us, retrieval, inbox, asking: Semaphore::new(MAX_ASKING) });
+        let means = Arc::new(Means {
+            us,
+            retrieval,
+            inbox,
+            asking: Semaphore::new(MAX_ASKING),
+            pulling: Turns::default(),
+        });
         if !catch_up_wait.is_zero() {
             catch_up::start(rooms.all(), &means, catch_up_wait);
         }
-        (Self(handle), supervise(rooms, means, claims))
+        (Self { claims: handle, means: means.clone() }, supervise(rooms, means, claims))
     }
 
     /// Notes that `peer` has heads which we lack.
     pub(crate) fn hint(&self, room: Room, peer: OwnedServerName, heads: Vec<OwnedEventId>) {
         // A difference that is dropped here lasts, and so comes up again.
-        self.0.try_send((room, (peer, heads))).ok();
+        self.claims.try_send((room, (peer, heads))).ok();
+    }
+
+    /// Pulls from a Wade server what we lack of its `heads`, unless that comes soon by itself.
+    pub(crate) async fn draw_level(
+        &self,
+        room: &Room,
+        peer: &OwnedServerName,
+        mut heads: Vec<OwnedEventId>,
+    ) -> Result<()> {
+        heads.truncate(MAX_HEADS);
+        let visit = Visit { room: room.clone(), peer: peer.clone(), means: self.means.clone() };
+        visit.pull_unless_they_come(&heads).await
     }
 }
 

@@ -12,6 +12,7 @@ pub(crate) mod invite;
 pub(crate) mod membership;
 mod offer;
 pub(crate) mod query;
+pub(crate) mod relay;
 mod restricted;
 pub(crate) mod state;
 mod welcome;

@@ -21,6 +21,7 @@
 mod caller;
 mod cors;
 mod error;
+mod events;
 mod incoming;
 mod reply;
 mod routes;
@@ -30,6 +31,7 @@ pub use self::{
     caller::{Anyone, Caller, Satisfies},
     cors::allow_browsers,
     error::{MatrixError, Result},
+    events::EventStream,
     incoming::{Incoming, RemoteAddress},
     reply::{Json, Reply},
     routes::{Route, Routes},

@@ -35,6 +35,7 @@ pub(crate) struct Template<'a> {
     pub(crate) room: &'a str,
     pub(crate) authority: &'a Authority,
     pub(crate) notary: Option<&'a ServerName>,
+    pub(crate) federation: &'a toml::Table,
     pub(crate) limits: Limits,
     pub(crate) disk: DiskModel,
 }
@@ -71,7 +72,7 @@ impl Node {
         fs::write(folder.join("ca.pem"), template.authority.certificate_pem())?;
         fs::write(folder.join("cert.pem"), identity.certificate_pem)?;
         fs::write(folder.join("key.pem"), identity.key_pem)?;
-        fs::write(&config, settings(part, template.notary))?;
+        fs::write(&config, settings(part, template))?;
 
         let log = template.logs.join(format!("{}.log", part.ip));
         let spec = ServerSpec {
@@ -150,12 +151,12 @@ impl Node {
 }
 
 /// Paths are relative to the file.
-fn settings(part: &Part, notary: Option<&ServerName>) -> String {
+fn settings(part: &Part, template: &Template) -> String {
     let name = part.name.as_str();
     let (client, federation) =
         (part.client_address().to_string(), part.listening_address().to_string());
-    let notaries = Vec::from_iter(notary.map(ServerName::as_str));
-    toml::toml! {
+    let notaries = Vec::from_iter(template.notary.map(ServerName::as_str));
+    let mut settings = toml::toml! {
         server_name = name
         data_dir = "data"
 
@@ -175,6 +176,9 @@ fn settings(part: &Part, notary: Option<&ServerName>) -> String {
 
         [limits]
         rate_limits = false
+    };
+    if let Some(federation) = settings["federation"].as_table_mut() {
+        federation.extend(template.federation.clone());
     }
-    .to_string()
+    settings.to_string()
 }

@@ -23,6 +23,9 @@ pub(crate) struct Scenario {
     /// How long the servers may take to catch up once the load has stopped.
     #[serde(with = "humantime_serde")]
     pub(crate) patience: Duration,
+    /// How long the founders run before the load, as in a room that they have long been in.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) warm_up: Duration,
     pub(crate) room: RoomShape,
     pub(crate) servers: Servers,
     pub(crate) load: Load,
@@ -63,6 +66,9 @@ pub(crate) struct Servers {
     /// Makes every fsync take this long, as if each server had a disk to itself.
     #[serde(default, with = "humantime_serde")]
     pub(crate) fsync: Option<Duration>,
+    /// Added to the `[federation]` settings of each.
+    #[serde(default)]
+    pub(crate) federation: toml::Table,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -66,7 +66,7 @@ async fn next_step(body: &mut Incoming) -> Result<Vec<u8>, Error> {
     Ok(step)
 }
 
-async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Error> {
+pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Error> {
     let frame = body.frame().await.transpose().map_err(Error::unreachable)?;
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }

@@ -32,7 +32,7 @@ use ruma::OwnedServerName;
 pub use self::{
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
-    transport::{Begun, FederationRequest, Limits, SpoolLimits, Transport},
+    transport::{Begun, FederationRequest, Limits, Listening, SpoolLimits, Transport},
     x_matrix::XMatrix,
 };
 

@@ -1,9 +1,12 @@
 //! Sending one of ruma's federation requests to a server.
 
-use std::{fs::File, sync::Arc, time::Duration};
+use std::{fs::File, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use http::{Request, Response, header::CONTENT_TYPE};
+use http::{
+    HeaderValue, Request, Response,
+    header::{ACCEPT_ENCODING, CONTENT_TYPE},
+};
 use hyper::body::Incoming;
 use ruma::{
     ServerName,
@@ -126,6 +129,23 @@ impl Begun {
     }
 }
 
+/// An answer that is read as it comes, for as long as it does. Dropping it hangs up.
+pub struct Listening {
+    exchange: Exchange,
+    /// For the next chunk.
+    patience: Duration,
+    silence: Duration,
+}
+
+impl Listening {
+    /// `None` at the answer's end.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let patience = mem::replace(&mut self.patience, self.silence);
+        let chunk = body::next_chunk(self.exchange.response.body_mut());
+        time::timeout(patience, chunk).await.unwrap_or(Err(Error::TimedOut))
+    }
+}
+
 impl Transport {
     pub fn new(identity: Arc<Identity>, settings: Settings) -> Result<Self, SetupError> {
         Self::with_ports(identity, settings, DefaultPorts::STANDARD)
@@ -225,6 +245,25 @@ impl Transport {
         let exchange =
             time::timeout(limits.first_byte, exchange).await.or(Err(Error::TimedOut))??;
         Ok(Begun { transport: self.clone(), exchange, limits })
+    }
+
+    /// Sends `request`, whose answer may never end. Its headers, and then its first chunk, must come
+    /// within `beginning`, and each later chunk within `silence`.
+    pub async fn listen(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        beginning: Duration,
+        silence: Duration,
+    ) -> Result<Listening, Error> {
+        let mut request = self.encode(server, request)?;
+        request.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("identity"));
+        let exchange = time::timeout(beginning, self.exchange(server, request));
+        Ok(Listening {
+            exchange: exchange.await.or(Err(Error::TimedOut))??,
+            patience: beginning,
+            silence,
+        })
     }
 
     fn encode<R: FederationRequest>(

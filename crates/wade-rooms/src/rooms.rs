@@ -176,6 +176,11 @@ impl Rooms {
         self.attend(&self.0.news.deliveries).await
     }
 
+    /// Has [`Self::awaiting_delivery`] report `room`, for a reason that the room does not know.
+    pub fn reconsider_delivery(&self, room: &Room) {
+        self.0.news.deliveries.draw(room.id());
+    }
+
     /// Waits for rooms that have wants, edges or partial state. For one caller only.
     pub async fn awaiting_fetches(&self) -> Vec<Room> {
         self.attend(&self.0.news.fetches).await

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use imbl::ordset::DiffItem;
 use ruma::{OwnedRoomId, OwnedServerName};
 use wade_rooms::{Audience, OutboxIndex};
 use wade_store::Cursors;
@@ -15,6 +16,7 @@ use super::{
     link::{Link, Outcome, Parcel, Queue},
     pace::Paced,
 };
+use crate::relay::Route;
 
 /// The most servers that a small room has.
 const SMALL_ROOM: usize = 32;
@@ -30,6 +32,7 @@ pub(super) enum Input {
         room: OwnedRoomId,
         end: OutboxIndex,
         audience: Audience,
+        route: Route,
     },
     /// The transaction that was in flight to a peer has ended.
     Ended(OwnedServerName, Outcome),
@@ -56,6 +59,7 @@ pub(super) struct Intervals {
 }
 
 pub(super) struct Machine {
+    us: OwnedServerName,
     outboxes: HashMap<OwnedRoomId, Outbox>,
     peers: HashMap<OwnedServerName, Peer>,
     /// Indexed by [`Queue`].
@@ -68,6 +72,8 @@ pub(super) struct Machine {
 struct Outbox {
     end: OutboxIndex,
     audience: Audience,
+    route: Route,
+    /// Under our own name is how far all the entries to the relay have taken the outbox.
     cursors: Cursors,
     saving: Saving,
     /// The members that are owed nothing. A new event concerns only these, since the rest will
@@ -94,6 +100,7 @@ struct Peer {
 
 impl Machine {
     pub(super) fn new(
+        us: OwnedServerName,
         saved: Vec<(OwnedRoomId, Cursors)>,
         intervals: Intervals,
         now: Instant,
@@ -102,6 +109,7 @@ impl Machine {
         let outboxes = saved.into_iter().map(resume).collect();
         let Intervals { warm, cold, failing } = intervals;
         Self {
+            us,
             outboxes,
             peers: HashMap::new(),
             queues: [warm, warm, cold, failing].map(|interval| Paced::new(interval, now)),
@@ -112,7 +120,11 @@ impl Machine {
 
     pub(super) fn handle(&mut self, now: Instant, input: Input) {
         match input {
-            Input::Room { room, end, audience } => self.room_changed(now, room, end, audience),
+            Input::Room { room, end, audience, route } => {
+                let rerouted = self.reroute(now, &room, route);
+                self.room_changed(now, room.clone(), end, audience);
+                rerouted.into_iter().for_each(|name| self.review(now, &room, name));
+            }
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
             Input::Saved(room) => {
                 let saving = &mut self.outboxes.entry(room.clone()).or_default().saving;
@@ -180,6 +192,35 @@ impl Machine {
         concerned.into_iter().for_each(|name| self.review(now, &room, name));
     }
 
+    /// Gives the peers that are now to be sent to directly, from where the relay left off.
+    fn reroute(&mut self, now: Instant, room: &OwnedRoomId, route: Route) -> Vec<OwnedServerName> {
+        let outbox = self.outboxes.entry(room.clone()).or_default();
+        let old = mem::replace(&mut outbox.route, route);
+        let dropped = old.relayed.diff(&outbox.route.relayed).filter_map(|change| match change {
+            DiffItem::Remove(name) => Some(name),
+            DiffItem::Add(_) => None,
+        });
+        let entries = outbox.route.entries.iter().filter(|name| !old.entries.contains(name));
+        let direct = Vec::from_iter(dropped.chain(entries).cloned());
+        let relayed = outbox.cursor(&self.us);
+        direct.iter().for_each(|name| self.advance(now, room, name.clone(), relayed));
+        direct
+    }
+
+    fn advance(
+        &mut self,
+        now: Instant,
+        room: &OwnedRoomId,
+        name: OwnedServerName,
+        to: OutboxIndex,
+    ) {
+        let outbox = self.outboxes.entry(room.clone()).or_default();
+        if outbox.cursor(&name) < to {
+            outbox.cursors.insert(name, to);
+            self.save_soon(now, room);
+        }
+    }
+
     /// Files a peer as either caught up in `room` or due.
     fn review(&mut self, now: Instant, room: &OwnedRoomId, name: OwnedServerName) {
         let Some(outbox) = self.outboxes.get_mut(room) else { return };
@@ -192,7 +233,7 @@ impl Machine {
                 due.push_back(room.clone());
             }
             self.enqueue(now, name);
-        } else if outbox.audience.contains(&name) {
+        } else if outbox.audience.contains(&name) && !outbox.route.relayed.contains(&name) {
             outbox.caught_up.insert(name);
         }
     }
@@ -230,9 +271,11 @@ impl Machine {
         let is_due = !peer.due.is_empty();
         self.resting.extend(ending.rests_until.map(|until| (until, name.clone())));
         for (room, range) in ending.done {
-            self.outboxes.entry(room.clone()).or_default().cursors.insert(name.clone(), range.end);
+            self.advance(now, &room, name.clone(), range.end);
+            if let Some(relayed) = self.outboxes.get(&room).and_then(Outbox::taken_by_all_entries) {
+                self.advance(now, &room, self.us.clone(), relayed);
+            }
             self.review(now, &room, name.clone());
-            self.save_soon(now, &room);
         }
         ending.returned.into_iter().for_each(|(room, _)| self.review(now, &room, name.clone()));
         if is_due {
@@ -243,6 +286,15 @@ impl Machine {
 
 impl Outbox {
     fn owed(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
-        self.audience.owed(peer, self.cursors.get(peer).copied().unwrap_or_default()..self.end)
+        let is_direct = !self.route.relayed.contains(peer);
+        self.audience.owed(peer, self.cursor(peer)..self.end).filter(|_| is_direct)
+    }
+
+    fn cursor(&self, peer: &OwnedServerName) -> OutboxIndex {
+        self.cursors.get(peer).copied().unwrap_or_default()
+    }
+
+    fn taken_by_all_entries(&self) -> Option<OutboxIndex> {
+        self.route.entries.iter().map(|entry| self.cursor(entry)).min()
     }
 }

@@ -13,6 +13,7 @@ use super::{
     link::Outcome::{self, Indigestible, Taken},
     machine::{Effect, Input, Intervals, Machine},
 };
+use crate::relay::Route;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,6 +26,7 @@ struct Story {
     machine: Machine,
     now: Instant,
     saved: Vec<(OwnedRoomId, Cursors)>,
+    route: Route,
 }
 
 fn name(name: &str) -> OwnedServerName {
@@ -44,7 +46,12 @@ impl Story {
         let intervals =
             Intervals { warm: MILLISECOND / 10, cold: MILLISECOND, failing: MILLISECOND };
         let now = Instant::now();
-        Self { machine: Machine::new(saved.clone(), intervals, now), now, saved }
+        Self {
+            machine: Machine::new(name("us"), saved.clone(), intervals, now),
+            now,
+            saved,
+            route: Route::default(),
+        }
     }
 
     /// The outbox of `room` ends at `end`, and each peer is entitled from a start to an end.
@@ -53,7 +60,10 @@ impl Story {
             (name(peer), vec![Span { start: OutboxIndex(start), end: end.map(OutboxIndex) }])
         });
         let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
-        self.machine.handle(self.now, Input::Room { room, end, audience: audience.collect() });
+        self.machine.handle(
+            self.now,
+            Input::Room { room, end, audience: audience.collect(), route: self.route.clone() },
+        );
     }
 
     fn outbox(&mut self, end: u32, peers: &[&str]) -> Vec<Sent> {

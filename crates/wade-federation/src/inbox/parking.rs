@@ -31,7 +31,7 @@ const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 
 #[derive(Debug, thiserror::Error)]
 #[error("a key that signed it is unavailable, and too many events are waiting for keys")]
-pub(super) struct Full;
+pub(crate) struct Full;
 
 #[derive(Clone)]
 pub(super) struct Parking {

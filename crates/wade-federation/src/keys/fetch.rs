@@ -123,9 +123,13 @@ impl KeyRing {
         slow.filter_map(std::future::ready).collect().await
     }
 
-    /// Starts asking a server with which we have no other business, so the connection is not kept.
-    pub(crate) fn ask_ahead(&self, owner: &ServerName) {
-        self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST);
+    /// Starts asking a server that has never answered us, and says whether that was due. We have no
+    /// other business with it, so the connection is not kept.
+    pub(crate) fn ask_ahead(&self, owner: &ServerName) -> bool {
+        let is_known = self.0.ring.announced.borrow().contains_key(owner);
+        !is_known
+            && !self.0.owners.is_being_asked(owner)
+            && self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST).is_some()
     }
 
     fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {

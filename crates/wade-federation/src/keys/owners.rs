@@ -48,6 +48,10 @@ impl Owners {
         }
     }
 
+    pub(super) fn is_being_asked(&self, owner: &ServerName) -> bool {
+        self.questions.lock().peek(owner).is_some_and(|last| last.ended.borrow().is_none())
+    }
+
     /// Runs `request` to its end, unless one is under way or ended within the owner's rest.
     /// Returns whichever is under way.
     pub(super) fn ask(

@@ -55,7 +55,6 @@ async fn catch_up(
         room: room.clone(),
         peer,
         means: means.clone(),
-        pulling: Arc::default(),
     });
     let answers = ask(visits, patience).await;
     drop(turn);

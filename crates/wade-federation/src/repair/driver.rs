@@ -4,11 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use rand::seq::SliceRandom;
 use ruma::OwnedServerName;
-use tokio::{
-    sync::{Mutex, mpsc},
-    task::JoinSet,
-    time,
-};
+use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::ServerAcl;
 use wade_rooms::{LogIndex, Result, Room, View};
 
@@ -24,14 +20,13 @@ pub(super) struct Driver {
     means: Arc<Means>,
     machine: Machine,
     visits: JoinSet<(OwnedServerName, Outcome)>,
-    pulling: Arc<Mutex<()>>,
 }
 
 impl Driver {
     pub(super) fn spawn(room: Room, means: Arc<Means>) -> mpsc::Sender<Claim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
-        let driver = Self { room, means, machine, visits: JoinSet::new(), pulling: Arc::default() };
+        let driver = Self { room, means, machine, visits: JoinSet::new() };
         tokio::spawn(driver.run(claims));
         handle
     }
@@ -83,9 +78,9 @@ impl Driver {
     }
 
     fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
-        let (room, means, pulling) = (self.room.clone(), self.means.clone(), self.pulling.clone());
+        let (room, means) = (self.room.clone(), self.means.clone());
         self.visits.spawn(async move {
-            let visit = Visit { room, peer, means, pulling };
+            let visit = Visit { room, peer, means };
             let outcome = visit.make(errand).await.unwrap_or_else(|failure| {
                 tracing::debug!(room = %visit.room.id(), "heads were not compared: {failure}");
                 Outcome::Failed

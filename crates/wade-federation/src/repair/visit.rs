@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedServerName};
-use tokio::{sync::Mutex, time};
+use tokio::time;
 use wade_graph::Event;
 use wade_rooms::{Acquaintance, Arrival, Horizon, LogIndex, Missed, Pupil, Room, View};
 
@@ -25,6 +25,8 @@ use crate::{
 /// In a busy room a peer always has something that is on its way to us.
 const IN_FLIGHT: Duration = Duration::from_secs(1);
 
+const LOOK_AGAIN: Duration = Duration::from_millis(150);
+
 /// What one visit may cost. The next goes on from there.
 const MAX_PAGES: usize = 2000;
 const MAX_FETCHED_HEADS: usize = 8;
@@ -38,8 +40,6 @@ pub(super) struct Visit {
     pub(super) room: Room,
     pub(super) peer: OwnedServerName,
     pub(super) means: Arc<Means>,
-    /// Held for each page, so that two peers are not asked for the same one.
-    pub(super) pulling: Arc<Mutex<()>>,
 }
 
 /// A peer's heads, sorted by what they are to us.
@@ -107,6 +107,24 @@ impl Visit {
         }
     }
 
+    /// Ends as soon as we have `heads`, even if another peer has the turn to be pulled from.
+    pub(super) async fn pull_unless_they_come(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let come = async {
+            while !self.difference(heads).await?.lacking.is_empty() {
+                time::sleep(LOOK_AGAIN).await;
+            }
+            Ok(())
+        };
+        let pull = async {
+            time::sleep(IN_FLIGHT).await;
+            self.pull(heads).await
+        };
+        tokio::select! {
+            outcome = come => outcome,
+            outcome = pull => outcome,
+        }
+    }
+
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
         let heads = heads.to_vec();
         let sort = move |view: &View| {
@@ -127,7 +145,7 @@ impl Visit {
     /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
     async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
         for _ in 0..MAX_PAGES {
-            let _turn = self.pulling.lock().await;
+            let _turn = self.means.pulling.take(self.room.id()).await;
             if self.difference(heads).await?.lacking.is_empty() {
                 break;
             }

@@ -5,8 +5,9 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
+use ruma::OwnedRoomId;
 use tokio::{sync::Mutex, task::JoinHandle, time};
-use wade_rooms::{Room, Rooms};
+use wade_rooms::Room;
 
 use super::Rosters;
 
@@ -20,19 +21,26 @@ const NEWCOMERS_PAUSE: Duration = Duration::from_secs(3);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_hours(6);
 
-impl Rosters {
-    /// Runs for as long as the server does.
-    pub(crate) async fn survey(self, rooms: Rooms) {
-        let (turn, mut surveys) = (Arc::new(Mutex::new(())), HashMap::<_, JoinHandle<()>>::new());
-        loop {
-            for room in rooms.awaiting_roll_call().await {
-                let is_idle = surveys.get(room.id()).is_none_or(JoinHandle::is_finished);
-                if is_idle && self.is_worth_a_survey(&room) {
-                    let id = room.id().to_owned();
-                    surveys.insert(id, tokio::spawn(self.clone().ask_around(room, turn.clone())));
-                }
-            }
+pub(crate) struct Survey {
+    rosters: Rosters,
+    turn: Arc<Mutex<()>>,
+    rooms: HashMap<OwnedRoomId, JoinHandle<()>>,
+}
+
+impl Survey {
+    /// To be called whenever the room's audience may have changed.
+    pub(crate) fn cover(&mut self, room: &Room) {
+        let is_idle = self.rooms.get(room.id()).is_none_or(JoinHandle::is_finished);
+        if is_idle && self.rosters.is_worth_a_survey(room) {
+            let asking = self.rosters.clone().ask_around(room.clone(), self.turn.clone());
+            self.rooms.insert(room.id().to_owned(), tokio::spawn(asking));
         }
+    }
+}
+
+impl Rosters {
+    pub(crate) fn survey(&self) -> Survey {
+        Survey { rosters: self.clone(), turn: Arc::default(), rooms: HashMap::new() }
     }
 
     fn is_worth_a_survey(&self, room: &Room) -> bool {
@@ -50,9 +58,8 @@ impl Rosters {
             let mut unknown = Vec::from_iter(self.of(&room).unknown);
             unknown.shuffle(&mut rand::rng());
             for server in unknown {
-                if !self.announced.borrow().contains_key(&server) {
-                    let _turn = turn.lock().await;
-                    self.keys.ask_ahead(&server);
+                let _turn = turn.lock().await;
+                if self.keys.ask_ahead(&server) {
                     time::sleep(PACE).await;
                 }
             }

@@ -160,6 +160,7 @@ fn create_nodes(
         room: room.id().as_str(),
         authority,
         notary: notary.map(|part| &*part.name),
+        federation: &scenario.servers.federation,
         limits: scenario.servers.size.limits(),
         disk: DiskModel {
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },

@@ -7,7 +7,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
 use wade_store::rooms::{Display, LogIndex};
 
 use crate::{Horizon, Result, View};
@@ -111,6 +111,39 @@ impl View {
             }
         }
         Ok(missed)
+    }
+
+    /// The events of a short stretch of the log that are `wanted` and fit to pass on, parents first.
+    /// With each, whether every server in the room [may see](Self::server_may_see) it.
+    pub fn to_pass_on(
+        &self,
+        range: Range<LogIndex>,
+        wanted: impl Fn(&Event) -> bool,
+    ) -> Result<Vec<(Arc<Event>, bool)>> {
+        let (room, length) = (self.archive.number, range.end.0.saturating_sub(range.start.0));
+        let (mut events, mut last) = (Vec::new(), None);
+        for row in self.archive.store.log(
+            room,
+            range,
+            Direction::Forward,
+            Display::Hidden,
+            length as usize,
+        )? {
+            let event = self.event(row.event)?;
+            if !wanted(&event) {
+                continue;
+            }
+            let standing = self.standing(row.event)?;
+            let is_fit = !standing.presumed_past && !standing.is_rejected();
+            let Some(state) = standing.state_before().filter(|_| is_fit) else { continue };
+            let visibility = match last {
+                Some((same, visibility)) if same == state => visibility,
+                _ => HistoryVisibility::in_state(self, state)?,
+            };
+            last = Some((state, visibility));
+            events.push((self.shown(event)?.event, visibility >= HistoryVisibility::Shared));
+        }
+        Ok(events)
     }
 
     /// A place in this stay, and all of `known` and their ancestors from that place on.

@@ -19,7 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{heads, missed, states};
+use wade_federation::{heads, missed, states, stream};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -198,6 +198,10 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             let landmark = json!({ "event": id, "digest": "A".repeat(43) });
             let landmark = serde_json::from_value(landmark).unwrap();
             (Refused, peer.ask(us, states::Request::new(room, landmark, vec![id])).await)
+        }
+        "GET /org.riverbendcommons.relay" => {
+            // Nobody is followed back who was not chosen, so this one ends at once.
+            (Same, peer.ask(us, stream::Request::new(room, stream::Role::Host)).await)
         }
         "GET /query/directory" => {
             let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());

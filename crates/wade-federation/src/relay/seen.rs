@@ -1,0 +1,77 @@
+//! The events that have passed lately, so that a copy costs a hash and no more.
+//!
+//! Events are told apart by their bytes and not by their IDs. So a spoiled copy, or a false claim
+//! to carry an event, cannot keep the real one out.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+    mem,
+    sync::LazyLock,
+};
+
+use ruma::ServerName;
+
+/// Between this many events and twice as many are remembered: ten seconds and more at the peak.
+const GENERATION: usize = 3500;
+
+/// Its keys are secret, so nobody can make two strings collide.
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Print(u64);
+
+impl Print {
+    pub(super) fn of(json: &str) -> Self {
+        Self(HASHER.hash_one(json))
+    }
+
+    fn of_server(server: &ServerName) -> Self {
+        Self::of(server.as_str())
+    }
+}
+
+/// With each event, the neighbours that have sent it to us.
+#[derive(Default)]
+pub(super) struct Seen {
+    recent: HashMap<Print, Vec<Print>>,
+    older: HashMap<Print, Vec<Print>>,
+}
+
+impl Seen {
+    pub(super) fn contains(&self, event: Print) -> bool {
+        self.senders(event).is_some()
+    }
+
+    pub(super) fn came_from(&self, event: Print, neighbour: &ServerName) -> bool {
+        self.senders(event).is_some_and(|senders| senders.contains(&Print::of_server(neighbour)))
+    }
+
+    /// Notes an event that is in our log.
+    pub(super) fn note(&mut self, event: Print) -> &mut Vec<Print> {
+        if self.recent.len() >= GENERATION {
+            self.older = mem::take(&mut self.recent);
+        }
+        self.recent.entry(event).or_insert_with(|| self.older.remove(&event).unwrap_or_default())
+    }
+
+    /// Notes a copy, and says whether it is the first.
+    pub(super) fn note_from(&mut self, event: Print, neighbour: &ServerName) -> bool {
+        let (is_first, neighbour) = (!self.contains(event), Print::of_server(neighbour));
+        let senders = self.note(event);
+        if !senders.contains(&neighbour) {
+            senders.push(neighbour);
+        }
+        is_first
+    }
+
+    /// For an event that the room did not take after all.
+    pub(super) fn forget(&mut self, event: Print) {
+        self.recent.remove(&event);
+        self.older.remove(&event);
+    }
+
+    fn senders(&self, event: Print) -> Option<&Vec<Print>> {
+        self.recent.get(&event).or_else(|| self.older.get(&event))
+    }
+}

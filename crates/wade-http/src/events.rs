@@ -1,0 +1,29 @@
+//! Answers that go on for as long as the caller listens.
+
+use std::convert::Infallible;
+
+use axum::{body::Body, response::Response};
+use bytes::Bytes;
+use futures_util::stream;
+use http::{HeaderValue, header};
+use tokio::sync::mpsc;
+
+use crate::{Reply, Result};
+
+/// Server-sent events, each chunk of which is to reach the caller at once.
+pub struct EventStream(pub mpsc::Receiver<Bytes>);
+
+impl Reply for EventStream {
+    fn render(mut self) -> Result<Response> {
+        let chunks = stream::poll_fn(move |context| {
+            self.0.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
+        });
+        let mut response = Response::new(Body::from_stream(chunks));
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store, no-transform"));
+        // Otherwise nginx waits for its buffer to fill.
+        headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        Ok(response)
+    }
+}
