@@ -232,3 +232,36 @@ fn a_conversation_in_a_small_room_does_not_wait_for_a_broadcast_in_a_huge_one() 
     assert!(at_once.len() < crowd.len() / 10);
     assert_eq!(at_once[0].0, "friend");
 }
+
+fn route(entries: &[&str], relayed: &[&str]) -> Route {
+    let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| name(it)));
+    Route { entries: names(entries), relayed: names(relayed).into() }
+}
+
+#[test]
+fn a_new_entry_to_the_relay_is_sent_what_any_old_one_has_not_taken() {
+    let (mut story, peers) = (Story::new(), ["a", "b", "c"]);
+    story.route = route(&["a", "b"], &["c"]);
+    assert_eq!(story.outbox(2, &peers).len(), 2);
+    story.answer("a", Taken);
+    story.answer("b", Taken);
+    story.outbox(3, &peers);
+    story.answer("a", Taken);
+    story.route = route(&["a", "c"], &["b"]);
+    assert_eq!(story.outbox(3, &peers), sent("c", 2..3));
+}
+
+#[test]
+fn when_the_relay_ends_everybody_is_sent_the_rest_even_after_a_restart() {
+    let (mut story, peers) = (Story::new(), ["a", "b"]);
+    story.route = route(&["a"], &["b"]);
+    story.outbox(2, &peers);
+    story.answer("a", Taken);
+    story.wait(10 * SECOND);
+
+    let mut story = Story::restarted(story.saved);
+    story.route = route(&["a"], &["b"]);
+    assert_eq!(story.outbox(3, &peers), sent("a", 2..3));
+    story.route = Route::default();
+    assert_eq!(story.outbox(3, &peers), sent("b", 2..3));
+}

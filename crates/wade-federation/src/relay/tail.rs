@@ -4,7 +4,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName, events::TimelineEventType};
 use tokio::sync::mpsc;
 use wade_graph::{Event, ServerAcl};
 use wade_rooms::{LogIndex, Result, Room, View};
@@ -164,8 +164,11 @@ fn news(
 
 /// A server that has been put out of the room hears of that, and of nothing later.
 fn up_to_exit<'a>(news: &'a [Item], server: &ServerName) -> &'a [Item] {
-    let is_exit = |item: &Item| item.event.target().is_some_and(|u| u.server_name() == server);
-    &news[..news.iter().position(is_exit).map_or(0, |exit| exit + 1)]
+    let is_exit = |Item { event, .. }: &Item| {
+        event.target().is_some_and(|user| user.server_name() == server)
+            || *event.kind() == TimelineEventType::RoomServerAcl
+    };
+    &news[..news.iter().rposition(is_exit).map_or(0, |exit| exit + 1)]
 }
 
 fn frame(view: &View, news: &[Item], reader: &ServerName, seen: &Mutex<Seen>) -> Result<Vec<u8>> {

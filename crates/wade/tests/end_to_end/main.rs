@@ -11,6 +11,7 @@ mod importing;
 mod interop;
 mod joining;
 mod operating;
+mod relaying;
 mod repairing;
 mod rooms;
 mod serving;

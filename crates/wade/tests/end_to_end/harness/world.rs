@@ -54,6 +54,12 @@ impl World {
     }
 
     pub(crate) async fn gated(&self, speaks: Speaks) -> (Server, Gate) {
+        let (server, gate) = self.behind_a_gate(speaks);
+        (server.started().await, gate)
+    }
+
+    /// A server that has never run.
+    pub(crate) fn behind_a_gate(&self, speaks: Speaks) -> (Server, Gate) {
         let mut server = Server::new(self);
         let gate = Gate::open(self, server.federation_address());
         server.set("server_name", gate.address().to_string());
@@ -62,7 +68,7 @@ impl World {
             // Other servers ask nobody for heads when they start.
             server.set("federation.catch_up_wait_ms", 0);
         }
-        (server.started().await, gate)
+        (server, gate)
     }
 
     /// A new, empty folder.

@@ -137,7 +137,7 @@ pub(crate) async fn is_partial(user: &User, room: &str) -> bool {
     user.sync(None).await["rooms"]["join"][room]["org.riverbendcommons.partial_state"] == true
 }
 
-async fn has_membership(witness: &User, room: &str, user: &User, membership: &str) {
+pub(crate) async fn has_membership(witness: &User, room: &str, user: &User, membership: &str) {
     let path = format!("/rooms/{room}/state/m.room.member/{}", escape(&user.id));
     let check = async || (witness.get(&path).await.body["membership"] == membership).then_some(());
     eventually(&format!("{} is {membership}", user.id), check).await;

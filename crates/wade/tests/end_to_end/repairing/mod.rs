@@ -16,19 +16,23 @@ use crate::{
 };
 
 /// A server behind a gate, and its one user.
-struct Member {
-    server: Server,
-    gate: Gate,
-    user: User,
+pub(crate) struct Member {
+    pub server: Server,
+    pub gate: Gate,
+    pub user: User,
 }
 
 impl Member {
     async fn new(world: &World, speaks: Speaks) -> Self {
         let (server, gate) = world.gated(speaks).await;
+        Self::of(server, gate).await
+    }
+
+    pub(crate) async fn of(server: Server, gate: Gate) -> Self {
         Self { user: server.user("ada").await, server, gate }
     }
 
-    fn name(&self) -> &str {
+    pub(crate) fn name(&self) -> &str {
         self.server.name()
     }
 
@@ -38,7 +42,7 @@ impl Member {
         other.gate.shut_out(self.name());
     }
 
-    async fn gets(&self, room: &str, event: &str) {
+    pub(crate) async fn gets(&self, room: &str, event: &str) {
         let has =
             async || (self.user.event(room, &escape(event)).await.status == 200).then_some(());
         eventually(&format!("{} has {event}", self.name()), has).await;

@@ -1,0 +1,135 @@
+//! In a large room Wade servers pass events on for each other. Here any room counts as large.
+//!
+//! Rounds of repair are held back, since they would get an event there in the end.
+
+use futures_util::{StreamExt, future::join_all, stream};
+use serde_json::json;
+use wade_federation::stream::{Request, Role};
+
+use crate::{
+    harness::{Puppet, Speaks, World, escape, eventually},
+    joining::{converge, has_membership},
+    repairing::Member,
+};
+
+const STREAMS: &str = "riverbendcommons.relay";
+const ROUNDS: &str = "riverbendcommons.heads";
+const PUSHES: &str = "/send/";
+
+struct Scene {
+    world: World,
+    room: String,
+    /// The first made the room.
+    members: Vec<Member>,
+}
+
+impl Scene {
+    async fn new(count: usize, held: &[&str]) -> Self {
+        let world = World::new();
+        let member = async |_| {
+            let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+            server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
+            held.iter().for_each(|pattern| gate.hold(pattern));
+            Member::of(server.started().await, gate).await
+        };
+        let members = join_all((0..count).map(member)).await;
+        let room = members[0].user.create_public_room().await;
+        for member in &members[1..] {
+            member.user.join(&room, members[0].name()).await;
+        }
+        for member in &members[1..] {
+            converge(&member.user, &members[0].user, &room).await;
+        }
+        members.iter().for_each(|member| member.gate.hold(ROUNDS));
+        Self { world, room, members }
+    }
+
+    fn hold(&self, pattern: &str) {
+        self.members.iter().for_each(|member| member.gate.hold(pattern));
+    }
+
+    async fn everybody_hears(&self, speaker: &Member, text: &str) {
+        let event = speaker.user.say(&self.room, text).await;
+        join_all(self.members.iter().map(|member| member.user.sees(&self.room, &event))).await;
+    }
+
+    fn requests(&self, pattern: &str) -> usize {
+        let requests = self.members.iter().flat_map(|member| member.gate.requests());
+        requests.filter(|request| request.contains(pattern)).count()
+    }
+}
+
+#[tokio::test]
+async fn events_reach_everybody_without_a_push_and_still_do_when_half_the_relays_die() {
+    let mut scene = Scene::new(6, &[]).await;
+    scene.hold(PUSHES);
+    for member in &scene.members {
+        scene.everybody_hears(member, "Before").await;
+    }
+    scene.members.drain(..3);
+    for member in &scene.members {
+        scene.everybody_hears(member, "After").await;
+    }
+}
+
+#[tokio::test]
+async fn behind_proxies_that_pass_no_stream_on_events_are_pushed_to_everybody() {
+    let scene = Scene::new(6, &[STREAMS]).await;
+    scene.members[5].server.logs("with no neighbours").await;
+    scene.everybody_hears(&scene.members[5], "Hello").await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_kicked_hears_of_it_and_of_nothing_later() {
+    let mut scene = Scene::new(6, &[]).await;
+    let (kicked, room) = (scene.members.pop().unwrap(), &scene.room);
+    scene.members[0].user.act(room, "kick", &kicked.user).await.ok();
+    let has_left = async || {
+        let rooms = kicked.user.get("/joined_rooms").await.ok();
+        (rooms["joined_rooms"] == json!([])).then_some(())
+    };
+    eventually("it hears of the kick", has_left).await;
+    for member in &scene.members[1..] {
+        converge(&member.user, &scene.members[0].user, room).await;
+    }
+
+    let secret = scene.members[0].user.say(room, "Good riddance").await;
+    scene.everybody_hears(&scene.members[0], "Indeed").await;
+    assert_ne!(kicked.user.event(room, &escape(&secret)).await.status, 200);
+    let impostor = Puppet::in_place_of(&scene.world, &kicked.server);
+    for member in &scene.members {
+        let request = Request::new(room.parse().unwrap(), Role::Guest);
+        assert_eq!(impostor.ask(member.name(), request).await.status, 403);
+    }
+}
+
+#[tokio::test]
+async fn the_last_words_of_a_server_that_leaves_reach_everybody() {
+    let mut scene = Scene::new(6, &[]).await;
+    let (leaver, room) = (scene.members.pop().unwrap(), &scene.room);
+    let event = leaver.user.say(room, "Goodbye").await;
+    leaver.user.leave(room).await;
+    for member in &scene.members {
+        member.user.sees(room, &event).await;
+        has_membership(&member.user, room, &leaver.user, "leave").await;
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_comes_once_however_many_neighbours_have_it() {
+    let mut scene = Scene::new(5, &[]).await;
+    let (mut absent, room) = (scene.members.pop().unwrap(), &scene.room);
+    absent.server.kill();
+    let speaker = &scene.members[0];
+    let say = async |number: usize| speaker.user.say(room, &number.to_string()).await;
+    stream::iter(0..1200).map(say).buffer_unordered(8).count().await;
+    scene.everybody_hears(speaker, "That is all").await;
+
+    absent.gate.hold(PUSHES);
+    let (pages, walks) = (scene.requests(".missed/"), scene.requests("/get_missing_events/"));
+    absent.server.start().await;
+    absent.gets(room, &speaker.user.say(room, "Welcome back").await).await;
+    assert!(scene.requests(".missed/") - pages <= 4, "a page has 500");
+    assert_eq!(scene.requests("/get_missing_events/"), walks);
+    assert_eq!(absent.user.history(room).await, speaker.user.history(room).await);
+}
