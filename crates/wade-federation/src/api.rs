@@ -11,6 +11,7 @@ use wade_store::Store;
 use crate::{
     Dialect, KeyRing,
     about::{self, Delegation},
+    checkpoint::Checkpoints,
     delivery::Delivery,
     digests::{self, Digests},
     inbox::Inbox,
@@ -18,7 +19,7 @@ use crate::{
     relay::Relay,
     repair::Repair,
     serve::{
-        Streams, events, heads, invite,
+        Streams, chunk, events, heads, invite,
         membership::{self, Resident},
         query, relay, state,
     },
@@ -47,6 +48,7 @@ macro_rules! parts {
 }
 
 parts! {
+    checkpoints: Checkpoints,
     delegation: Delegation,
     delivery: Delivery,
     dialect: Dialect,
@@ -113,6 +115,7 @@ impl Api {
                 .serve(heads::heads)
                 .serve(heads::missed)
                 .serve(state::states)
+                .serve(chunk::chunk)
                 .serve(relay::stream),
             Dialect::Plain => routes,
         }

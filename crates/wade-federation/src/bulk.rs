@@ -8,6 +8,7 @@ mod index;
 
 use std::{
     fs::File,
+    io,
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
@@ -18,13 +19,14 @@ use futures_util::{StreamExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{EventHash, Slot, Unverified, Verified};
+use wade_graph::{EventHash, Slot, Verified};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
-use wade_rooms::{Room, View};
+use wade_rooms::Room;
 
-pub(crate) use self::index::Index;
-use self::index::{Listing, Place};
+use self::index::Place;
+pub(crate) use self::index::{Index, Listing};
 use crate::{
+    Unproven,
     examine::{Examiner, KeySearch, joined, parse, usable},
     failure::{Failure, Result},
 };
@@ -34,7 +36,7 @@ const MAX_BYTES: u64 = 1 << 30;
 const STALL: Duration = Duration::from_secs(30);
 
 /// Live events wait while the room stores a batch, and one from a stranger waits several times.
-const BATCH: usize = 256;
+pub(crate) const BATCH: usize = 256;
 const BATCHES_AHEAD: usize = 8;
 
 /// Events that are ahead of their auth events. Any more are dropped, and asked for again.
@@ -64,9 +66,9 @@ pub(crate) struct Listed {
 }
 
 /// What the second pass made of one batch.
-struct Batch {
-    new: Vec<Verified>,
-    state: Vec<Listed>,
+pub(crate) struct Batch {
+    pub(crate) new: Vec<Verified>,
+    pub(crate) state: Vec<Listed>,
 }
 
 impl Bulk {
@@ -122,8 +124,10 @@ impl Bulk {
         let places = &answer.index.places;
         let examine = |start: usize| {
             let places = places[start..places.len().min(start + BATCH)].to_vec();
-            let (file, search) = (answer.file.clone(), search.clone());
-            joined(tokio::spawn(self.clone().examine(room.clone(), file, places, search)))
+            let (file, bulk, room, search) =
+                (answer.file.clone(), self.clone(), room.clone(), search.clone());
+            let read = move |place| read_event(&file, place);
+            joined(tokio::spawn(async move { bulk.examine(&room, places, read, &search).await }))
         };
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD).enumerate();
@@ -147,23 +151,35 @@ impl Bulk {
         Ok(state)
     }
 
-    async fn examine(
-        self,
-        room: Room,
-        file: Arc<File>,
-        places: Vec<Place>,
-        search: KeySearch,
+    /// Parses the events that `read` makes of `items`, and verifies those that are not held.
+    pub(crate) async fn examine<T: Send + 'static>(
+        &self,
+        room: &Room,
+        items: Vec<T>,
+        read: impl Fn(T) -> io::Result<(Listing, Box<RawValue>)> + Send + Sync + 'static,
+        search: &KeySearch,
     ) -> Result<Batch> {
-        let view = room.view();
-        let read = move |place| read_event(&room, &view, &file, place);
-        let (mut new, mut state) = (Vec::new(), Vec::new());
-        for read in self.examiner.map(places, read).await {
-            let (in_state, unless_held) = read?;
+        let (view, id, keys) = (room.view(), room.id().to_owned(), self.examiner.keys());
+        let check = move |item| -> Result<_> {
+            let (listing, json) = read(item)?;
+            let Some(event) = usable(parse(view.version(), &id, &json)) else {
+                return Ok((None, None));
+            };
+            let slot = (listing == Listing::State).then(|| event.claimed_slot()).flatten();
+            let in_state = slot.map(|slot| Listed { hash: event.hash(), slot });
+            Ok((in_state, (!view.holds(event.id())?).then(|| keys.check(event))))
+        };
+        let (mut new, mut state, mut keyless) = (Vec::new(), Vec::new(), Vec::new());
+        for checked in self.examiner.map(items, check).await {
+            let (in_state, unless_held) = checked?;
             state.extend(in_state);
-            new.extend(unless_held);
+            match unless_held {
+                Some(Err(Unproven::KeyUnavailable { event, .. })) => keyless.push(*event),
+                decided => new.extend(decided.and_then(usable)),
+            }
         }
-        let verified = self.examiner.verify(new, &search).await;
-        Ok(Batch { new: verified.into_iter().filter_map(usable).collect(), state })
+        new.extend(self.examiner.verify(keyless, search).await.into_iter().filter_map(usable));
+        Ok(Batch { new, state })
     }
 }
 
@@ -174,20 +190,8 @@ impl Spooled {
     }
 }
 
-/// What the event claims if it is listed as state, and the event unless it is held.
-fn read_event(
-    room: &Room,
-    view: &View,
-    file: &File,
-    place: Place,
-) -> Result<(Option<Listed>, Option<Unverified>)> {
+fn read_event(file: &File, place: Place) -> io::Result<(Listing, Box<RawValue>)> {
     let mut bytes = vec![0; place.length];
     file.read_exact_at(&mut bytes, place.offset)?;
-    let json: &RawValue = serde_json::from_slice(&bytes).map_err(std::io::Error::from)?;
-    let Some(event) = usable(parse(room.version(), room.id(), json)) else {
-        return Ok((None, None));
-    };
-    let in_state = (place.listing == Listing::State).then(|| event.claimed_slot()).flatten();
-    let in_state = in_state.map(|slot| Listed { hash: event.hash(), slot });
-    Ok((in_state, (!view.holds(event.id())?).then_some(event)))
+    Ok((place.listing, serde_json::from_slice(&bytes)?))
 }

@@ -83,6 +83,10 @@ impl Examiner {
         Self { keys, bulk_threads, live_threads: Semaphore::new(2 * cores.min(MAX_THREADS)).into() }
     }
 
+    pub(crate) fn keys(&self) -> KeyRing {
+        self.keys.clone()
+    }
+
     /// The events of a peer's answer that verify and that `room` does not hold yet.
     pub(crate) async fn sift(
         &self,

@@ -3,6 +3,7 @@
 //! A server lists its extensions in its key document, which everyone who hears from it has
 //! fetched anyway. So nobody is probed, and a plain peer is sent nothing but plain requests.
 
+pub mod chunk;
 pub mod heads;
 pub mod missed;
 pub mod relay;
@@ -21,6 +22,8 @@ pub(crate) enum Extension {
     StateDigests,
     /// The endpoints [`heads`] and [`missed`]. See [`crate::repair`].
     Heads,
+    /// See [`crate::checkpoint`].
+    Checkpoints,
     /// The endpoint [`relay`]. See [`crate::relay`].
     Relay,
 }
@@ -39,7 +42,13 @@ pub enum Dialect {
 impl Dialect {
     pub(crate) fn extensions(self) -> Extensions {
         match self {
-            Self::Extended => [Extension::StateDigests, Extension::Heads, Extension::Relay].into(),
+            Self::Extended => [
+                Extension::Checkpoints,
+                Extension::StateDigests,
+                Extension::Heads,
+                Extension::Relay,
+            ]
+            .into(),
             Self::Plain => [].into(),
         }
     }

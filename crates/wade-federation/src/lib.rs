@@ -8,6 +8,7 @@ mod about;
 mod api;
 mod audit;
 mod bulk;
+mod checkpoint;
 mod checks;
 mod delivery;
 mod digests;
@@ -39,12 +40,12 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::{
-    about::Delegation, api::Api, checks::Checks, delivery::Delivery, digests::Digests,
-    examine::Examiner, inbox::Inbox, peer::Peer, relay::Relay, remote::Joins, repair::Repair,
-    roster::Rosters, serve::Streams, source::Retrieval,
+    about::Delegation, api::Api, checkpoint::Checkpoints, checks::Checks, delivery::Delivery,
+    digests::Digests, examine::Examiner, inbox::Inbox, peer::Peer, relay::Relay, remote::Joins,
+    repair::Repair, roster::Rosters, serve::Streams, source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, heads, missed, relay as stream, states},
+    extension::{Dialect, chunk, heads, missed, relay as stream, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -88,8 +89,14 @@ impl Federation {
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
                 .await?;
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
-        let retrieval =
-            Retrieval::new(transport.clone(), keys.clone(), examiner.clone(), spool_folder);
+        let checkpoints = Checkpoints::new(identity.clone(), spool_folder);
+        let retrieval = Retrieval::new(
+            transport.clone(),
+            keys.clone(),
+            examiner.clone(),
+            checkpoints.clone(),
+            spool_folder,
+        );
         let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
         tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone()));
         tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
@@ -124,6 +131,7 @@ impl Federation {
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
             api: Api {
+                checkpoints,
                 delegation,
                 delivery,
                 dialect,

@@ -5,6 +5,7 @@
 //! what our users send, and refuse whatever would pass our state off as complete.
 
 mod bulk;
+pub(crate) mod chunk;
 pub(crate) mod events;
 mod gate;
 pub(crate) mod heads;

@@ -1,5 +1,7 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
+mod download;
+mod gather;
 mod handover;
 mod heads;
 mod ids;
@@ -21,7 +23,7 @@ pub(crate) use self::{
     sighting::Sighting,
     state::Heard,
 };
-use crate::{KeyRing, bulk::Bulk, examine::Examiner, turns::Turns};
+use crate::{KeyRing, bulk::Bulk, checkpoint::Checkpoints, examine::Examiner, turns::Turns};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]
@@ -30,6 +32,7 @@ pub(crate) struct Retrieval {
     pub(crate) keys: KeyRing,
     pub(crate) examiner: Examiner,
     pub(crate) bulk: Bulk,
+    checkpoints: Checkpoints,
     whole_states: Turns,
 }
 
@@ -39,10 +42,11 @@ impl Retrieval {
         transport: Transport,
         keys: KeyRing,
         examiner: Examiner,
+        checkpoints: Checkpoints,
         folder: &Path,
     ) -> Self {
         let bulk = Bulk::new(transport.clone(), examiner.clone(), folder);
-        Self { transport, keys, examiner, bulk, whole_states: Turns::default() }
+        Self { transport, keys, examiner, bulk, checkpoints, whole_states: Turns::default() }
     }
 
     pub(crate) fn source(&self, room: &Room, server: OwnedServerName) -> Source {

@@ -38,7 +38,7 @@ pub use self::{
     resolve::{Resolution, resolve},
     state::{
         Change, Digest, Edits, Entries, Entry, FullState, Lookup, Node, PartialState, Prefix,
-        RoomState, Slot, State, Tally,
+        RoomState, Slot, State, Subtree, Tally,
     },
     version::{RoomVersion, UnsupportedVersion},
 };

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
 use tokio::sync::{Mutex, watch};
 use wade_graph::{
-    Draft, Edits, Event, EventHash, EventIndex, FullState, RoomVersion, State, Trust, Verified,
+    Draft, Edits, Event, EventHash, EventIndex, FullState, Prefix, RoomVersion, State, Trust,
+    Verified,
 };
 use wade_store::rooms::ClientTransaction;
 
@@ -207,6 +208,17 @@ impl Room {
             Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
         };
         self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
+    }
+
+    /// Puts the `listed` events in place of the [gathered](Self::gathered) members under `within`,
+    /// less those that we reject. Gives back those that are not held.
+    pub async fn gather(&self, within: Prefix, listed: Vec<EventHash>) -> Result<Vec<EventHash>> {
+        self.writer.call(move |engine| engine.gather(within, &listed)).await
+    }
+
+    /// The members that the present resync has gathered, before and after any restart.
+    pub async fn gathered(&self) -> Result<State> {
+        self.writer.call(|engine| engine.gathered()).await
     }
 
     /// The state that a peer has listed, less the events that we reject. Nothing rests on it yet.

@@ -53,7 +53,7 @@ pub(super) struct Place {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Listing {
+pub(crate) enum Listing {
     State,
     AuthChain,
 }

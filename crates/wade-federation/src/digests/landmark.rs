@@ -1,12 +1,14 @@
 //! The digest extension on the wire.
 
+use std::fmt;
+
 use ruma::{
     OwnedEventId,
     api::federation::authentication::ServerSignatures,
     serde::{Base64, base64::UrlSafe},
 };
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventHash, FullState, Prefix};
+use wade_graph::{Digest, EventHash, FullState, Prefix};
 use wade_http::{Caller, Incoming, Satisfies};
 use wade_rooms::{Result, View};
 
@@ -25,6 +27,28 @@ pub(crate) struct Encoded([u8; 32]);
 impl Encoded {
     pub(crate) fn of(view: &View, state: FullState) -> Result<Self> {
         Ok(Self(state.0.digest(view)?.0))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        Base64::parse(text).ok()?.try_into().ok()
+    }
+}
+
+impl fmt::Display for Encoded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Base64::from(*self).fmt(f)
+    }
+}
+
+impl From<Digest> for Encoded {
+    fn from(digest: Digest) -> Self {
+        Self(digest.0)
+    }
+}
+
+impl From<Encoded> for Digest {
+    fn from(digest: Encoded) -> Self {
+        Self(digest.0)
     }
 }
 
@@ -54,14 +78,14 @@ impl Landmark {
     /// needs escaping.
     pub(crate) fn parameter(&self) -> String {
         let event = self.event.as_str().trim_start_matches('$');
-        format!("{PARAMETER}{event}.{}", Base64::from(self.digest).encode())
+        format!("{PARAMETER}{event}.{}", self.digest)
     }
 
     fn in_query(query: &str) -> Option<Self> {
         let value = query.split('&').find_map(|pair| pair.strip_prefix(PARAMETER))?;
         let (event, digest) = value.split_once('.')?;
         let event = EventHash::parse(&format!("${event}"))?.event_id();
-        Some(Self { event, digest: Base64::parse(digest).ok()?.try_into().ok()? })
+        Some(Self { event, digest: Encoded::parse(digest)? })
     }
 }
 

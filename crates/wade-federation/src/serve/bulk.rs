@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wade_graph::EventIndex;
 use wade_http::{JsonStream, MatrixError};
 use wade_rooms::View;
@@ -47,7 +47,7 @@ impl Streams {
         length: Length,
         write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
     ) -> wade_http::Result<JsonStream> {
-        let own = self.turns_of(server).acquire_owned().await.map_err(MatrixError::internal)?;
+        let own = self.turn_of(server).await?;
         let shared = self.turns[length as usize]
             .clone()
             .acquire_owned()
@@ -57,6 +57,14 @@ impl Streams {
             let _turn = (own, shared);
             write(out).map_err(io::Error::other)
         }))
+    }
+
+    /// Waits for one of the few turns that `server` has to itself.
+    pub(super) async fn turn_of(
+        &self,
+        server: &ServerName,
+    ) -> wade_http::Result<OwnedSemaphorePermit> {
+        self.turns_of(server).acquire_owned().await.map_err(MatrixError::internal)
     }
 
     fn turns_of(&self, server: &ServerName) -> Arc<Semaphore> {

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     Peer,
+    checkpoint::{Asker, Checkpoints},
     digests::{Difference, MAX_CHANGES, PeerAt},
     extension::states::{self, SharedState},
 };
@@ -43,8 +44,8 @@ pub(crate) async fn state(
 }
 
 pub(crate) async fn state_ids(
-    (rooms, streams): (Rooms, Streams),
-    PeerAt(Peer(origin), landmark): PeerAt,
+    (rooms, streams, checkpoints): (Rooms, Streams, Checkpoints),
+    Asker { peer: PeerAt(Peer(origin), landmark), wants_manifest }: Asker,
     request: state_ids::Request,
 ) -> wade_http::Result<JsonStream> {
     let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
@@ -54,6 +55,14 @@ pub(crate) async fn state_ids(
             let answer = json!({ "org.riverbendcommons.difference": difference });
             let write = move |out: &mut dyn Write| Ok(write!(out, "{answer}")?);
             return streams.answer(&origin, Length::Modest, write).await;
+        }
+    }
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
+        let manifest = checkpoints.manifest(&room, state, origin.clone()).await;
+        if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
+            let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
+            let answer = streams.answer(&origin, Length::Modest, write).await?;
+            return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
         }
     }
     let write = move |out: &mut dyn Write| {

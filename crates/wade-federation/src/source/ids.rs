@@ -2,28 +2,30 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::File,
     io::BufReader,
     sync::Arc,
     time::Duration,
 };
 
 use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
-use serde::{Deserialize, de::Error as _};
+use serde::Deserialize;
 use wade_graph::{Event, EventHash, FullState, Graph};
-use wade_net::Limits;
+use wade_net::{Error::BadAnswer, Limits};
 use wade_rooms::{Error, StateIds, View};
 
 use super::Source;
 use crate::{
+    checkpoint::{self, Manifest},
     digests::{Difference, Encoded, Landmark},
     extension::{
         Extended, Extension,
         states::{self, SharedState},
     },
-    failure::Result,
+    failure::{Failure, Result},
 };
 
+/// A plain server may build a whole list before it sends any, and a manifest or a chunk is short.
+const QUICKER_THAN_PLAIN: u32 = 5;
 const BRIEF: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 4 << 20 };
 
 /// The events whose states a server knows. `None` for a state that it could not put briefly.
@@ -61,9 +63,53 @@ impl Source {
         let (landmark, base) = self.room.read(near).await?.unzip();
 
         tracing::info!(%room, %source, %event, "asking for the state's event IDs");
-        let request = get_room_state_ids::v1::Request::new(event.to_owned(), room.to_owned());
-        let request = Extended { request, parameter: landmark.as_ref().map(Landmark::parameter) };
-        self.means.bulk.spool(source, request, patience, move |file| read(file, base)).await
+        if landmark.is_none() && self.has_checkpoints() && self.room.status().resync.is_some() {
+            match self.first_state_ids(event, patience / QUICKER_THAN_PLAIN).await {
+                Err(Failure::Peer(_, error @ BadAnswer(_))) => {
+                    tracing::warn!(%room, %source, %error, "its checkpoint is of no use");
+                }
+                outcome => return outcome.map(Arc::new),
+            }
+        }
+        let answer = self.ask_for_ids(event, landmark.as_ref().map(Landmark::parameter), patience);
+        self.ids_in(answer.await?, base).map(Arc::new)
+    }
+
+    /// Fetches a large room's members too, since their IDs alone would cost a third as much.
+    async fn first_state_ids(&self, event: &EventId, patience: Duration) -> Result<StateIds> {
+        let _turn = self.means.whole_states.take(self.room.id()).await;
+        let mut answer =
+            self.ask_for_ids(event, Some(checkpoint::PARAMETER.into()), patience).await?;
+        match answer.manifest.take() {
+            Some(manifest) => self.gather(manifest, patience).await,
+            None => self.ids_in(answer, None),
+        }
+    }
+
+    async fn ask_for_ids(
+        &self,
+        event: &EventId,
+        parameter: Option<String>,
+        patience: Duration,
+    ) -> Result<Answer> {
+        let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
+        let read = |file| serde_json::from_reader(BufReader::new(file));
+        self.means.bulk.spool(&self.server, Extended { request, parameter }, patience, read).await
+    }
+
+    fn ids_in(&self, answer: Answer, base: Option<FullState>) -> Result<StateIds> {
+        let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
+        match (answer.pdu_ids, base.zip(answer.difference)) {
+            (Some(ids), _) => Ok(StateIds::Whole(set(ids))),
+            (None, Some((base, Difference { removed, added }))) => {
+                Ok(StateIds::Relative { base, removed: set(removed), added: set(added) })
+            }
+            (None, None) => Err(Failure::bad_answer(&self.server, "`pdu_ids` is missing")),
+        }
+    }
+
+    fn has_checkpoints(&self) -> bool {
+        self.means.keys.shares(&self.server, Extension::Checkpoints)
     }
 
     /// A Wade server's word on the states before `events`, which must be held. `None` while the
@@ -117,33 +163,23 @@ fn full_state_near(
 }
 
 /// The auth chain's IDs are skipped: a held event has its whole chain.
-fn read(file: File, base: Option<FullState>) -> serde_json::Result<Arc<StateIds>> {
-    #[derive(Deserialize)]
-    struct Answer {
-        pdu_ids: Option<Vec<Id>>,
-        #[serde(rename = "org.riverbendcommons.difference")]
-        difference: Option<Difference<Id>>,
+#[derive(Deserialize)]
+struct Answer {
+    pdu_ids: Option<Vec<Id>>,
+    #[serde(rename = "org.riverbendcommons.difference")]
+    difference: Option<Difference<Id>>,
+    #[serde(rename = "org.riverbendcommons.checkpoint")]
+    manifest: Option<Manifest>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct Id(EventHash);
+
+impl TryFrom<String> for Id {
+    type Error = &'static str;
+
+    fn try_from(id: String) -> Result<Self, Self::Error> {
+        EventHash::parse(&id).map(Self).ok_or("not an event ID")
     }
-
-    #[derive(Deserialize)]
-    #[serde(try_from = "String")]
-    struct Id(EventHash);
-
-    impl TryFrom<String> for Id {
-        type Error = &'static str;
-
-        fn try_from(id: String) -> Result<Self, Self::Error> {
-            EventHash::parse(&id).map(Self).ok_or("not an event ID")
-        }
-    }
-
-    let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
-    let Answer { pdu_ids, difference } = serde_json::from_reader(BufReader::new(file))?;
-    Ok(Arc::new(match (pdu_ids, base.zip(difference)) {
-        (Some(ids), _) => StateIds::Whole(set(ids)),
-        (None, Some((base, Difference { removed, added }))) => {
-            StateIds::Relative { base, removed: set(removed), added: set(added) }
-        }
-        (None, None) => return Err(serde_json::Error::missing_field("pdu_ids")),
-    }))
 }

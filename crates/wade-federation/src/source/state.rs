@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// What has no key by then is left for the next attempt.
-const KEY_PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const KEY_PATIENCE: Duration = Duration::from_secs(120);
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;

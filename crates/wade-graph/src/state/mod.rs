@@ -8,6 +8,7 @@ mod diff;
 mod knowledge;
 mod node;
 mod slot;
+mod subtree;
 #[cfg(test)]
 mod tests;
 mod update;
@@ -22,6 +23,7 @@ pub use self::{
     knowledge::{FullState, Lookup, PartialState, RoomState},
     node::{Digest, Entry, Node, Tally},
     slot::{Prefix, Slot},
+    subtree::Subtree,
     update::Edits,
 };
 use crate::{Event, Graph, Membership, NodeId};

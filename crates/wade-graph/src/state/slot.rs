@@ -54,8 +54,9 @@ impl Slot {
     }
 }
 
-/// The slots that start with some nibbles. The bytes beyond them are zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The slots that start with some nibbles. The bytes beyond them are zero, so prefixes are
+/// ordered by their first slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Prefix {
     bytes: [u8; 32],
     nibbles: u8,
@@ -85,6 +86,25 @@ impl Prefix {
         self.covers(&Self::from(*slot))
     }
 
+    /// A digit for each nibble.
+    pub fn to_hex(self) -> String {
+        (0..self.nibbles).map(|at| char::from(b"0123456789abcdef"[self.nibble(at)])).collect()
+    }
+
+    pub fn from_hex(hex: &str) -> Option<Self> {
+        hex.chars().try_fold(Self::ALL, |prefix, digit| {
+            let nibble = digit.to_digit(16).filter(|_| prefix.nibbles < NIBBLES)?;
+            Some(prefix.then(nibble as u8))
+        })
+    }
+
+    /// The slots that go on with `nibble`.
+    pub(super) fn then(mut self, nibble: u8) -> Self {
+        let shift = if self.nibbles.is_multiple_of(2) { 4 } else { 0 };
+        self.bytes[usize::from(self.nibbles / 2)] |= nibble << shift;
+        Self { bytes: self.bytes, nibbles: self.nibbles + 1 }
+    }
+
     pub(super) fn len(&self) -> u8 {
         self.nibbles
     }
@@ -94,7 +114,7 @@ impl Prefix {
     }
 
     /// Whether every slot under `other` is under this too.
-    pub(super) fn covers(&self, other: &Self) -> bool {
+    pub fn covers(&self, other: &Self) -> bool {
         self.shared_nibbles(other) == self.nibbles
     }
 

@@ -103,6 +103,25 @@ fn expected_diff(old: &Model, new: &Model, within: Prefix) -> Vec<Change> {
 }
 
 #[test]
+fn subtrees_hold_each_member_once_and_a_change_alters_one_of_them() {
+    let (rng, nodes) = (&mut StdRng::seed_from_u64(1), &mut Nodes::default());
+    let model: Model = (0..5000).map(|_| entry(rng, 100_000)).map(|e| (e.slot, e)).collect();
+    let state = build(nodes, &model);
+    let subtrees = state.subtrees(nodes, Prefix::MEMBERS, 100).unwrap();
+
+    let entries = subtrees.iter().flat_map(|subtree| state.entries(nodes, subtree.prefix));
+    assert!(entries.map(Result::unwrap).eq(model.values().copied().filter(|e| e.slot.is_member())));
+    for Subtree { prefix, .. } in &subtrees {
+        assert!(state.tally(nodes, *prefix).unwrap().entries <= 100);
+        assert_eq!(Prefix::from_hex(&prefix.to_hex()), Some(*prefix));
+    }
+
+    let renamed = Entry { hash: EventHash([7; 32]), ..*model.values().last().unwrap() };
+    let later = state.with(nodes, renamed).unwrap();
+    assert_eq!(subtrees.iter().filter(|&&subtree| !later.has(nodes, subtree).unwrap()).count(), 1);
+}
+
+#[test]
 fn one_change_to_a_large_state_writes_and_reads_one_path() {
     let (rng, nodes) = (&mut StdRng::seed_from_u64(1), &mut Nodes::default());
     let model = (0..100_000).map(|_| entry(rng, 1_000_000)).map(|e| (e.slot, e)).collect();

@@ -42,6 +42,8 @@ pub(super) struct PartialJoin {
     /// The edges that were placed by a guess and still await their state, with their origins.
     pub(super) guessed: BTreeMap<EventIndex, OwnedServerName>,
     pub(super) last_told: State,
+    /// See [`super::gather`].
+    pub(super) gathered: State,
     unverified: BTreeSet<Slot>,
 }
 
@@ -79,6 +81,7 @@ impl Engine {
             confirmed: state,
             guessed: BTreeMap::new(),
             last_told: State::EMPTY,
+            gathered: State::EMPTY,
             unverified: match &members {
                 Members::Included | Members::Doubted => BTreeSet::new(),
                 Members::Omitted { unverified, .. } => unverified.clone(),

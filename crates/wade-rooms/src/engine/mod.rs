@@ -8,6 +8,7 @@ mod bridges;
 mod cascade;
 mod current;
 mod forgery;
+mod gather;
 mod heads;
 mod history;
 mod hold;

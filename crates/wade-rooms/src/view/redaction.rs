@@ -1,9 +1,12 @@
 //! Redactions, applied when an event is read: so the order in which a redaction and its target
 //! arrive does not matter, and withdrawing a redaction undoes it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::events::{StateEventType, TimelineEventType};
+use ruma::{
+    OwnedEventId,
+    events::{StateEventType, TimelineEventType},
+};
 use wade_graph::{AuthEvents, Event, EventIndex, Slot};
 
 use crate::{Result, View, engine::too_late_note};
@@ -49,6 +52,19 @@ impl View {
             }
         }
         Ok(())
+    }
+
+    /// The member events that are redacted, and are named by a redaction no older than `since`.
+    pub fn members_redacted_since(&self, since: EventIndex) -> Result<BTreeSet<OwnedEventId>> {
+        let mut members = BTreeSet::new();
+        for target in self.archive.store.targets_since(self.archive.number, since)? {
+            if let Some(event) = self.find(&target.event_id())?.filter(|e| e.target().is_some())
+                && self.redaction_of(&event)?.is_some()
+            {
+                members.insert(event.id().to_owned());
+            }
+        }
+        Ok(members)
     }
 
     fn stripped(&self, event: &Event) -> Arc<Event> {

@@ -163,6 +163,12 @@ impl Store {
         Ok(keys.into_iter().map(index_of).collect())
     }
 
+    /// What the redactions from `since` on name. It reads all redactions, for a rare question.
+    pub fn targets_since(&self, room: RoomNumber, since: EventIndex) -> Result<Vec<EventHash>> {
+        let sql = "SELECT target FROM redactions WHERE key >= ?1 AND key < ?2";
+        self.values(sql, params![room.key(since.0), room.keys().end])
+    }
+
     pub fn state_node(&self, room: RoomNumber, id: NodeId) -> Result<Node> {
         let node =
             self.value("SELECT node FROM state_nodes WHERE key = ?1", params![room.key(id.0)]);

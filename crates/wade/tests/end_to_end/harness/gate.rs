@@ -39,7 +39,7 @@ struct Proxy {
     lies: watch::Sender<Vec<(String, Lie)>>,
 }
 
-type Lie = Arc<dyn Fn(&mut Value) + Send + Sync>;
+type Lie = Arc<dyn Fn(&mut Vec<u8>) + Send + Sync>;
 
 impl Gate {
     pub(crate) fn open(world: &World, server: SocketAddr) -> Self {
@@ -84,6 +84,15 @@ impl Gate {
 
     /// From now on, `lie` sees and may change each answer to a request that contains `pattern`.
     pub(crate) fn falsify(&self, pattern: &str, lie: impl Fn(&mut Value) + Send + Sync + 'static) {
+        self.tamper(pattern, move |bytes| {
+            let mut answer = serde_json::from_slice(bytes).unwrap();
+            lie(&mut answer);
+            *bytes = answer.to_string().into();
+        });
+    }
+
+    /// The same for an answer that need not be JSON.
+    pub(crate) fn tamper(&self, pattern: &str, lie: impl Fn(&mut Vec<u8>) + Send + Sync + 'static) {
         self.proxy.lies.send_modify(|lies| lies.push((pattern.to_owned(), Arc::new(lie))));
     }
 
@@ -166,11 +175,11 @@ impl Proxy {
         };
         request.headers_mut().remove(header::ACCEPT_ENCODING);
         let (head, body) = sender.send_request(request).await?.into_parts();
-        let mut body = serde_json::from_slice(&body.collect().await?.to_bytes())?;
+        let mut body = body.collect().await?.to_bytes().to_vec();
         if head.status.is_success() {
             lie(&mut body);
         }
         let answer = Response::builder().status(head.status);
-        Ok(answer.body(Either::Right(Full::from(body.to_string())))?)
+        Ok(answer.body(Either::Right(Full::from(body)))?)
     }
 }

@@ -1,5 +1,6 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
+mod checkpoints;
 mod crashes;
 mod doors;
 mod edges;

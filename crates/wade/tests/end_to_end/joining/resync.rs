@@ -31,7 +31,8 @@ async fn a_newcomer_speaks_and_reads_before_it_has_the_state() {
     bob.sees(&room, &unheard_of.say(&room, "Welcome").await).await;
     assert!(is_partial(&bob, &room).await);
     let asked = gate.is_asked("/state_ids/").await;
-    assert!(asked.ends_with(&parent[1..]), "{asked} is not about the join's parent");
+    let about = asked.split(['?', '&']).find(|pair| pair.starts_with("event_id=")).unwrap();
+    assert!(about.ends_with(&parent[1..]), "{asked} is not about the join's parent");
 
     gate.release();
     assert_same_state(&bob, &ada, &room).await;

@@ -19,7 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{heads, missed, states, stream};
+use wade_federation::{chunk, heads, missed, states, stream};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -202,6 +202,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /org.riverbendcommons.relay" => {
             // Nobody is followed back who was not chosen, so this one ends at once.
             (Same, peer.ask(us, stream::Request::new(room, stream::Role::Host)).await)
+        }
+        "GET /org.riverbendcommons.chunk" => {
+            (Same, peer.ask(us, chunk::Request::new(room, 1, "A".repeat(43))).await)
         }
         "GET /query/directory" => {
             let request = get_room_information::v1::Request::new(scene.alias.parse().unwrap());

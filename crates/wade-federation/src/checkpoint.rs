@@ -1,0 +1,183 @@
+//! A large room's members, cut into chunks that newcomers hand on to each other.
+//!
+//! The server that is asked for a state, its *teller*, answers with a [`Manifest`]: the subtrees
+//! of a recent *checkpoint* of the members, and how the state differs from that. It packs and
+//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it on a [`Shelf`] for a while,
+//! and is named to the next newcomers as a *relay*. A relay can withhold a chunk and do no worse,
+//! so the state is the teller's word alone, just as that of `/state_ids` is.
+
+pub(crate) mod chunk;
+mod manifest;
+mod pace;
+mod plan;
+mod relays;
+mod shelf;
+
+use std::{
+    collections::HashMap,
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use tokio::time;
+use wade_graph::{Digest, FullState, Identity};
+use wade_rooms::{Room, View};
+
+pub(crate) use self::{
+    manifest::{Asker, Manifest, PARAMETER},
+    relays::{Relays, Service},
+    shelf::Shelf,
+};
+use self::{pace::Pace, plan::Plan};
+use crate::failure::Result;
+
+/// A smaller room is fetched in the standard way in no more time.
+const FEWEST_MEMBERS: u32 = 256;
+
+/// In each room. The older ones are for newcomers that are still at work on them.
+const MAX_SHELVES: usize = 3;
+const KEPT_IDLE: Duration = Duration::from_mins(5);
+
+/// How long a request may wait for a chunk that we are still fetching ourselves.
+const RELAY_WAIT: Duration = Duration::from_secs(1);
+
+/// Those that this server made, and those that it fetched. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Checkpoints(Arc<Shared>);
+
+struct Shared {
+    identity: Arc<Identity>,
+    folder: Box<Path>,
+    /// The newest last.
+    rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
+    /// Cutting and packing take one thread between them, however many newcomers there are.
+    workbench: Arc<tokio::sync::Mutex<()>>,
+    pace: Pace,
+}
+
+#[derive(Clone)]
+struct Checkpoint {
+    shelf: Arc<Shelf>,
+    /// If we are its teller.
+    plan: Option<Arc<Plan>>,
+}
+
+pub(crate) enum Served {
+    Chunk(Vec<u8>),
+    Missing,
+    Busy,
+}
+
+impl Checkpoints {
+    /// Chunks are kept in `folder`, in files without a name.
+    pub(crate) fn new(identity: Arc<Identity>, folder: &Path) -> Self {
+        let (rooms, workbench) = Default::default();
+        let (folder, pace) = (folder.into(), Pace::new());
+        Self(Arc::new(Shared { identity, folder, rooms, workbench, pace }))
+    }
+
+    /// `None` if the room is small, or `state` is far from its present one.
+    pub(crate) async fn manifest(
+        &self,
+        room: &Room,
+        state: FullState,
+        asker: OwnedServerName,
+    ) -> Result<Option<Manifest>> {
+        let turn = self.0.workbench.clone().lock_owned().await;
+        let (this, id) = (self.clone(), room.id().to_owned());
+        room.read(move |view| {
+            let _turn = turn;
+            if state.member_counts(view)?.entries < FEWEST_MEMBERS {
+                return Ok(None);
+            }
+            let plan = this.present_plan(&id, view)?;
+            Ok(plan.manifest(view, state, asker, this.0.identity.key_id())?)
+        })
+        .await
+    }
+
+    /// No asker has a say in when a checkpoint is cut, so none can make us cut many.
+    fn present_plan(&self, room: &RoomId, view: &View) -> Result<Arc<Plan>> {
+        let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
+        if let Some(plan) = self.find(room, |newest| newest.plan.is_some()).and_then(|c| c.plan)
+            && plan.is_near(view, present)?
+        {
+            return Ok(plan);
+        }
+        let plan = Arc::new(Plan::cut(view, present)?);
+        self.add(room, plan.id, Some(plan.clone()))?;
+        Ok(plan)
+    }
+
+    /// Where to put the chunks of another server's checkpoint. It blocks.
+    pub(crate) fn shelf_for(&self, room: &RoomId, id: u32) -> Result<Arc<Shelf>> {
+        self.add(room, id, None)
+    }
+
+    pub(crate) async fn serve(&self, room: &Room, id: u32, digest: Digest) -> Result<Served> {
+        let Some(Checkpoint { shelf, plan }) = self.find(room.id(), |c| c.shelf.id == id) else {
+            return Ok(Served::Missing);
+        };
+        match plan {
+            Some(plan) if !shelf.has(digest) => self.pack(room, &shelf, plan, digest).await?,
+            _ => time::timeout(RELAY_WAIT, shelf.awaits(digest)).await.unwrap_or_default(),
+        }
+        let Some(size) = shelf.size_of(digest) else { return Ok(Served::Missing) };
+        let Some(turn) = self.0.pace.book(size) else { return Ok(Served::Busy) };
+        time::sleep_until(turn).await;
+        room.read(move |_| Ok(shelf.get(digest)?.map_or(Served::Missing, Served::Chunk))).await
+    }
+
+    async fn pack(
+        &self,
+        room: &Room,
+        shelf: &Arc<Shelf>,
+        plan: Arc<Plan>,
+        digest: Digest,
+    ) -> Result<()> {
+        let turn = self.0.workbench.clone().lock_owned().await;
+        let (identity, shelf, id) = (self.0.identity.clone(), shelf.clone(), room.id().to_owned());
+        room.read(move |view| {
+            let _turn = turn;
+            if !shelf.has(digest)
+                && let Some(events) = plan.events_of(view, digest)?
+            {
+                let name = chunk::Name { room: &id, checkpoint: plan.id, digest };
+                shelf.put(digest, &chunk::seal(name, &events, &identity)?)?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn find(&self, room: &RoomId, is_it: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {
+        let found = self.0.rooms.lock().get(room)?.iter().rfind(|c| is_it(c)).cloned()?;
+        found.shelf.touch();
+        Some(found)
+    }
+
+    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<Shelf>> {
+        let shelf = Arc::new(Shelf::new(id, &self.0.folder)?);
+        let mut rooms = self.0.rooms.lock();
+        let checkpoints = rooms.entry(room.to_owned()).or_default();
+        checkpoints.drain(..checkpoints.len().saturating_sub(MAX_SHELVES - 1));
+        checkpoints.push(Checkpoint { shelf: shelf.clone(), plan });
+        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&shelf)));
+        Ok(shelf)
+    }
+
+    async fn clear_when_idle(self, room: OwnedRoomId, shelf: Weak<Shelf>) {
+        while let Some(idle) = shelf.upgrade().map(|shelf| shelf.idle()).filter(|&i| i < KEPT_IDLE)
+        {
+            time::sleep(KEPT_IDLE - idle).await;
+        }
+        let mut rooms = self.0.rooms.lock();
+        if let Some(checkpoints) = rooms.get_mut(&room) {
+            checkpoints.retain(|checkpoint| Arc::as_ptr(&checkpoint.shelf) != shelf.as_ptr());
+        }
+        rooms.retain(|_, checkpoints| !checkpoints.is_empty());
+    }
+}

@@ -1,0 +1,100 @@
+//! One subtree's events and their auth chains, packed and signed by the teller.
+//!
+//! The signature is checked without unpacking anything, so a relay hands a chunk on the moment
+//! that it has come. Event IDs alone would not do: they cover neither signatures nor content.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, UInt, signatures::KeyPair,
+};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use sha2::{Digest as _, Sha256};
+use wade_graph::{Digest, Event, Identity, VerifyKey};
+
+use crate::Need;
+pub(crate) use crate::bulk::Listing;
+
+/// Eight times what the members of a full chunk and their earlier names usually take.
+pub(crate) const MAX_UNPACKED_BYTES: usize = 16 << 20;
+/// A chunk seldom has more signers than members.
+const MAX_SIGNERS: usize = 4096;
+const SIGNATURE_BYTES: usize = 64;
+
+/// Each after its auth events.
+pub(super) type Events = Vec<(Listing, Arc<Event>)>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Name<'a> {
+    pub(crate) room: &'a RoomId,
+    pub(crate) checkpoint: u32,
+    pub(crate) digest: Digest,
+}
+
+/// It follows the signature, and the compressed events follow it.
+#[derive(Default, Serialize, Deserialize)]
+struct Header {
+    /// The latest moment for which each server's each key is needed.
+    keys: BTreeMap<(OwnedServerName, String), u64>,
+}
+
+impl Name<'_> {
+    /// It does not begin with a brace, so it is no JSON that the same key might sign.
+    fn statement(self, payload: &[u8]) -> Vec<u8> {
+        let name = format!("org.riverbendcommons.chunk {} {} ", self.room, self.checkpoint);
+        [name.as_bytes(), &self.digest.0, &Sha256::digest(payload)].concat()
+    }
+}
+
+pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Result<Vec<u8>> {
+    let (mut header, mut lines) = (Header::default(), Vec::new());
+    for (listing, event) in events {
+        header.note_signer(event);
+        lines.push(if *listing == Listing::State { b'S' } else { b'A' });
+        lines.extend(event.json().get().as_bytes());
+        lines.push(b'\n');
+    }
+    let mut payload = postcard::to_stdvec(&header).map_err(io::Error::other)?;
+    payload.extend(zstd::bulk::compress(&lines, 1)?);
+    Ok([identity.key_pair.sign(&name.statement(&payload)).as_bytes(), &payload].concat())
+}
+
+/// The keys that its events need, if the owner of `key` sealed it under that name.
+pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<Need>> {
+    let (signature, payload) = sealed.split_at_checked(SIGNATURE_BYTES)?;
+    key.verifies(&name.statement(payload), signature).then_some(())?;
+    let (header, _) = postcard::take_from_bytes::<Header>(payload).ok()?;
+    let need = |((server, id), at): ((OwnedServerName, String), _)| {
+        Need::new(&server, [id.as_str()], Timestamp(UInt::new_saturating(at)))
+    };
+    Some(header.keys.into_iter().take(MAX_SIGNERS).map(need).collect())
+}
+
+/// The JSON of the events in a chunk that has passed [`inspect`].
+pub(crate) fn unpack(sealed: &[u8]) -> Option<Vec<(Listing, String)>> {
+    let (_, packed) = postcard::take_from_bytes::<Header>(sealed.get(SIGNATURE_BYTES..)?).ok()?;
+    let lines = zstd::bulk::decompress(packed, MAX_UNPACKED_BYTES).ok()?;
+    let event = |line: &str| match line.split_at_checked(1)? {
+        ("S", json) => Some((Listing::State, json.to_owned())),
+        ("A", json) => Some((Listing::AuthChain, json.to_owned())),
+        _ => None,
+    };
+    str::from_utf8(&lines).ok()?.lines().map(event).collect()
+}
+
+impl Header {
+    /// Other signers than the sender are rare, and are sought when an event turns out to need them.
+    fn note_signer(&mut self, event: &Event) {
+        #[derive(Deserialize)]
+        struct Signed {
+            signatures: BTreeMap<String, BTreeMap<String, IgnoredAny>>,
+        }
+        let server = event.sender().server_name();
+        let signed = serde_json::from_str::<Signed>(event.json().get()).ok();
+        let by_sender = signed.and_then(|mut signed| signed.signatures.remove(server.as_str()));
+        for id in by_sender.unwrap_or_default().into_keys() {
+            let latest = self.keys.entry((server.to_owned(), id)).or_default();
+            *latest = u64::from(event.origin_server_ts().0).max(*latest);
+        }
+    }
+}

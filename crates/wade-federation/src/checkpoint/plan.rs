@@ -1,0 +1,137 @@
+//! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
+
+use std::{
+    collections::{BTreeMap, HashSet, VecDeque},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use ruma::OwnedServerName;
+use wade_graph::{Change, Digest, Event, EventIndex, FullState, Prefix, Subtree};
+use wade_rooms::{Error, Result, View};
+
+use super::{
+    Manifest,
+    chunk::{Events, Listing, MAX_UNPACKED_BYTES},
+};
+
+/// A chunk is then about 300 kB at most, which holds up a small server's link for 25 ms.
+const MEMBERS_PER_CHUNK: u32 = 1024;
+
+/// A checkpoint is replaced once this many members have changed, and serves states within twice
+/// as many.
+const MAX_DRIFT: usize = 1000;
+
+const RELAYS_NAMED: usize = 5;
+
+pub(super) struct Plan {
+    pub(super) id: u32,
+    state: FullState,
+    subtrees: Vec<Subtree>,
+    /// No chunk was packed before this event came.
+    cut_after: EventIndex,
+    /// The state other than members, and its auth chain. A newcomer has it from its join.
+    spine: HashSet<EventIndex>,
+    /// The latest last.
+    askers: Mutex<VecDeque<OwnedServerName>>,
+}
+
+impl Plan {
+    pub(super) fn cut(view: &View, state: FullState) -> Result<Self> {
+        let rest = state.entries(view, Prefix::NOT_MEMBERS).map(|entry| Ok(entry?.event));
+        let mut spine = rest.collect::<Result<HashSet<_>>>()?;
+        spine.extend(view.auth_chain(spine.clone())?);
+        let subtrees = state.0.subtrees(view, Prefix::MEMBERS, MEMBERS_PER_CHUNK)?;
+        let cut_after = view.status().heads.iter().copied().min().unwrap_or(EventIndex(0));
+        Ok(Self { id: rand::random(), state, subtrees, cut_after, spine, askers: Mutex::default() })
+    }
+
+    pub(super) fn is_near(&self, view: &View, state: FullState) -> Result<bool> {
+        Ok(self.changes(view, state, MAX_DRIFT)?.is_some())
+    }
+
+    pub(super) fn manifest(
+        &self,
+        view: &View,
+        state: FullState,
+        asker: OwnedServerName,
+        key_id: String,
+    ) -> Result<Option<Manifest>> {
+        let Some(changes) = self.changes(view, state, 2 * MAX_DRIFT)? else { return Ok(None) };
+        let old = || changes.iter().filter_map(|change| change.old);
+        let new = || changes.iter().filter_map(|change| change.new);
+        let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
+        let roots = new().map(|entry| entry.event).collect();
+        let Some(events) = self.with_chains(view, roots, &in_chunks)? else { return Ok(None) };
+        let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
+        Ok(Some(Manifest {
+            id: self.id,
+            key_id,
+            chunks: self.subtrees.iter().map(Into::into).collect(),
+            relays: self.relays_for(asker),
+            removed: old().map(|entry| entry.hash.event_id()).collect(),
+            added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
+            redacted: view.members_redacted_since(self.cut_after)?,
+            pdus: events.iter().map(|event| event.json().to_owned()).collect(),
+        }))
+    }
+
+    /// `None` if there is no such chunk, or it would be too large.
+    pub(super) fn events_of(&self, view: &View, digest: Digest) -> Result<Option<Events>> {
+        let Some(subtree) = self.subtrees.iter().find(|subtree| subtree.digest == digest) else {
+            return Ok(None);
+        };
+        let members = self.state.entries(view, subtree.prefix).map(|entry| Ok(entry?.event));
+        let members = members.collect::<Result<HashSet<_>>>()?;
+        let events = self.with_chains(view, members.clone(), &HashSet::new())?;
+        let listed = |event: Arc<Event>| match members.contains(&event.index) {
+            true => (Listing::State, event),
+            false => (Listing::AuthChain, event),
+        };
+        Ok(events.map(|events| events.into_iter().map(listed).collect()))
+    }
+
+    /// `roots` and what they cite, as far as the spine and the `known`, in ascending order.
+    fn with_chains(
+        &self,
+        view: &View,
+        roots: HashSet<EventIndex>,
+        known: &HashSet<EventIndex>,
+    ) -> Result<Option<Vec<Arc<Event>>>> {
+        let (mut events, mut bytes) = (BTreeMap::new(), 0);
+        let (mut next, mut seen) = (Vec::from_iter(roots.iter().copied()), roots);
+        while !next.is_empty() && bytes <= MAX_UNPACKED_BYTES {
+            next.sort_unstable();
+            view.visit_shown::<Error>(std::mem::take(&mut next), |shown| {
+                let event = shown.event;
+                let cited = event.auth.iter().copied();
+                let is_new = |cited: &_| !self.spine.contains(cited) && !known.contains(cited);
+                next.extend(cited.filter(|cited| is_new(cited) && seen.insert(*cited)));
+                bytes += event.json().get().len() + 2;
+                events.extend((bytes <= MAX_UNPACKED_BYTES).then_some((event.index, event)));
+                Ok(())
+            })?;
+        }
+        Ok((bytes <= MAX_UNPACKED_BYTES).then(|| events.into_values().collect()))
+    }
+
+    fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {
+        let mut changes = Vec::new();
+        self.state.0.visit_diff(view, state.0, Prefix::MEMBERS, &mut |change| {
+            changes.extend((changes.len() <= limit).then_some(change));
+        })?;
+        Ok((changes.len() <= limit).then_some(changes))
+    }
+
+    /// Each newcomer draws on the few before it, so none has more than a few drawing on it.
+    fn relays_for(&self, asker: OwnedServerName) -> Vec<OwnedServerName> {
+        let mut askers = self.askers.lock();
+        askers.retain(|earlier| *earlier != asker);
+        let relays = askers.iter().cloned().collect();
+        if askers.len() == RELAYS_NAMED {
+            askers.pop_front();
+        }
+        askers.push_back(asker);
+        relays
+    }
+}

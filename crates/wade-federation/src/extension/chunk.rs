@@ -1,0 +1,38 @@
+//! `GET /_matrix/federation/unstable/org.riverbendcommons.chunk/{roomId}/{checkpoint}/{digest}`:
+//! one chunk of a checkpoint of a room's members, as its teller sealed it.
+
+use ruma::{
+    OwnedRoomId,
+    api::{federation::authentication::ServerSignatures, request, response},
+    metadata,
+};
+
+metadata! {
+    method: GET,
+    rate_limited: true,
+    authentication: ServerSignatures,
+    path: "/_matrix/federation/unstable/org.riverbendcommons.chunk/{room_id}/{checkpoint}/{digest}",
+}
+
+#[request]
+pub struct Request {
+    #[ruma_api(path)]
+    pub room_id: OwnedRoomId,
+    #[ruma_api(path)]
+    pub checkpoint: String,
+    /// In URL-safe Base64.
+    #[ruma_api(path)]
+    pub digest: String,
+}
+
+impl Request {
+    pub fn new(room_id: OwnedRoomId, checkpoint: u32, digest: String) -> Self {
+        Self { room_id, checkpoint: checkpoint.to_string(), digest }
+    }
+}
+
+#[response]
+pub struct Response {
+    #[ruma_api(raw_body)]
+    pub sealed: Vec<u8>,
+}

@@ -1,0 +1,127 @@
+//! Getting the chunks of a teller's checkpoint onto our shelf, from its relays where they can help.
+
+use std::{sync::Arc, time::Duration};
+
+use http::StatusCode;
+use parking_lot::Mutex;
+use ruma::ServerName;
+use tokio::time::{self, Instant};
+use wade_graph::{Digest, VerifyKey};
+use wade_net::Limits;
+
+use super::Source;
+use crate::{
+    Need,
+    checkpoint::{
+        Manifest, Relays, Service, Shelf,
+        chunk::{self, MAX_UNPACKED_BYTES, Name},
+    },
+    digests::Encoded,
+    extension::chunk::Request,
+    failure::{Failure, Result},
+};
+
+/// Enough for a cold connection, the relay's look at our key, and its wait for the chunk.
+const RELAY_PATIENCE: Duration = Duration::from_millis(2500);
+const RELAYS_PER_CHUNK: usize = 2;
+
+const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
+/// A teller that is busy for this long is no better than a silent one.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+
+pub(super) struct Download<'a> {
+    teller: &'a Source,
+    checkpoint: u32,
+    key: VerifyKey,
+    patience: Duration,
+    relays: Mutex<Relays>,
+    pub(super) shelf: Arc<Shelf>,
+}
+
+impl<'a> Download<'a> {
+    /// The teller has `patience` for each chunk.
+    pub(super) async fn new(
+        teller: &'a Source,
+        manifest: &Manifest,
+        patience: Duration,
+    ) -> Result<Self> {
+        let Source { means, room, server } = teller;
+        let key = match means.keys.request_key(server, &manifest.key_id) {
+            None => means.keys.refresh_request_key(server, &manifest.key_id).await,
+            held => held,
+        };
+        let key = key.ok_or_else(|| Failure::bad_answer(server, "its key is unavailable"))?;
+        let (checkpoints, id, checkpoint) =
+            (means.checkpoints.clone(), room.id().to_owned(), manifest.id);
+        let shelf = room.read(move |_| checkpoints.shelf_for(&id, checkpoint)).await?;
+        let relays = Relays::new(Instant::now(), manifest.relays.clone()).into();
+        Ok(Self { teller, checkpoint, key, patience, relays, shelf })
+    }
+
+    /// Puts the chunk on the shelf, and gives the keys that its events need.
+    pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<Need>> {
+        let deadline = Instant::now() + BUSY_PATIENCE;
+        loop {
+            if let Some(needs) = self.ask_relays(digest).await? {
+                return Ok(needs);
+            }
+            match self.ask(&self.teller.server, digest, self.patience).await {
+                Err(busy) if busy.status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
+                    if Instant::now() > deadline {
+                        return Err(Failure::at(&self.teller.server)(wade_net::Error::TimedOut));
+                    }
+                    time::sleep(PAUSE_WHEN_BUSY).await;
+                }
+                // As for a chunk that would be too large. The state may still be had whole.
+                Err(Failure::Peer(teller, wade_net::Error::Refused(refusal))) => {
+                    return Err(Failure::bad_answer(&teller, format!("a chunk was {refusal}")));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn ask_relays(&self, digest: Digest) -> Result<Option<Vec<Need>>> {
+        let mut tried = Vec::new();
+        while tried.len() < RELAYS_PER_CHUNK {
+            let asked = Instant::now();
+            let Some(relay) = self.relays.lock().choose(asked, &tried) else { break };
+            let outcome = self.ask(&relay, digest, RELAY_PATIENCE).await;
+            let service = match &outcome {
+                Ok(_) => Service::Gave,
+                Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => Service::Lied,
+                Err(_) => Service::Failed,
+            };
+            self.relays.lock().ended(Instant::now(), &relay, asked, service);
+            match outcome {
+                Err(failure @ Failure::Peer(..)) => tracing::debug!("no chunk from {failure}"),
+                outcome => return outcome.map(Some),
+            }
+            tried.push(relay);
+        }
+        Ok(None)
+    }
+
+    async fn ask(
+        &self,
+        server: &ServerName,
+        digest: Digest,
+        timeout: Duration,
+    ) -> Result<Vec<Need>> {
+        let Source { means, room, .. } = self.teller;
+        let (id, checkpoint) = (room.id().to_owned(), self.checkpoint);
+        let request = Request::new(id.clone(), checkpoint, Encoded::from(digest).to_string());
+        let limits = Limits { timeout, max_bytes: MAX_UNPACKED_BYTES as u64 };
+        let answer = means.transport.send_raw(server, request, limits).await;
+        let sealed = answer.map_err(Failure::at(server))?.into_body();
+
+        let (shelf, key, server) = (self.shelf.clone(), self.key, server.to_owned());
+        room.read(move |_| {
+            let needs = chunk::inspect(Name { room: &id, checkpoint, digest }, &sealed, &key);
+            let needs = needs.ok_or_else(|| Failure::bad_answer(&server, "a chunk is forged"))?;
+            shelf.put(digest, &sealed)?;
+            Ok(needs)
+        })
+        .await
+    }
+}

@@ -1,0 +1,142 @@
+//! Following a [`Manifest`]: fetching its chunks, finding their keys, and having the room hold them.
+//!
+//! The three overlap. Chunks come as fast as they can and wait on the shelf, so a dead server's key
+//! holds up only its own chunk, and memory holds only the few that are being checked.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use ruma::OwnedEventId;
+use serde_json::value::RawValue;
+use tokio::{sync::mpsc, task::JoinSet};
+use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
+use wade_rooms::{StateIds, View};
+
+use super::{Source, download::Download, state::KEY_PATIENCE};
+use crate::{
+    bulk::BATCH,
+    checkpoint::{Manifest, Shelf, chunk},
+    examine::KeySearch,
+    failure::{Failure, Result},
+    witnesses::Witnesses,
+};
+
+/// Enough to fill a small server's link, and so little that live events hardly queue behind them.
+const FETCHED_AT_ONCE: usize = 12;
+/// One with the room's writer, and the others being made ready for it.
+const LOADED_AT_ONCE: usize = 3;
+
+impl Source {
+    /// The state that `manifest` describes. The room then holds all of its members that verify.
+    pub(super) async fn gather(&self, manifest: Manifest, patience: Duration) -> Result<StateIds> {
+        let (room, teller) = (self.room.id(), &self.server);
+        let subtrees = manifest.subtrees();
+        let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(teller, "chunks overlap"))?;
+        let earlier = self.room.gathered().await?;
+        let (wanted, mut removed) =
+            self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;
+        let (chunks, relays) = (wanted.len(), manifest.relays.len());
+        tracing::info!(%room, %teller, chunks, relays, "downloading the state");
+
+        let search = KeySearch::among(Witnesses::of(&self.room).await?, KEY_PATIENCE);
+        let download = Download::new(self, &manifest, patience).await?;
+        let mut added = self.load_all(&download, wanted, &manifest.redacted, &search).await?;
+        self.hold(self.means.examiner.sift(&self.room, manifest.pdus, &search).await?).await?;
+        tracing::info!(%room, %teller, "stored the state");
+
+        let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
+        removed.extend(hashes(manifest.removed));
+        added.retain(|hash| !removed.contains(hash));
+        added.extend(hashes(manifest.added));
+        Ok(StateIds::Relative { base: FullState(self.room.gathered().await?), removed, added })
+    }
+
+    /// Gives the members that the room could not hold.
+    async fn load_all(
+        &self,
+        download: &Download<'_>,
+        wanted: Vec<Subtree>,
+        redacted: &BTreeSet<OwnedEventId>,
+        search: &KeySearch,
+    ) -> Result<BTreeSet<EventHash>> {
+        let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
+        let fetching = async move {
+            let _expecting = download.shelf.expect(wanted.iter().map(|chunk| chunk.digest));
+            let fetch = |chunk: Subtree| async move {
+                Ok::<_, Failure>((chunk, download.fetch(chunk.digest).await?))
+            };
+            let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(FETCHED_AT_ONCE);
+            let mut searches = JoinSet::new();
+            loop {
+                let (chunk, needs) = match fetched.try_next().await {
+                    Ok(Some(fetched)) => fetched,
+                    end => break (searches, end.map(drop)),
+                };
+                let (examiner, search, ready) =
+                    (self.means.examiner.clone(), search.clone(), ready.clone());
+                searches.spawn(async move {
+                    examiner.find_keys(needs, &search).await;
+                    ready.send(chunk).await.ok();
+                });
+            }
+        };
+        let loading = stream::poll_fn(|context| readied.poll_recv(context))
+            .map(|chunk| self.load(download.shelf.clone(), chunk, redacted, search))
+            .buffer_unordered(LOADED_AT_ONCE)
+            .try_concat();
+        // What came before a teller failed is still loaded: the next teller has mostly the same.
+        let ((_searches, fetched), lacking) = future::try_join(fetching.map(Ok), loading).await?;
+        fetched.map(|()| lacking.into_iter().collect())
+    }
+
+    async fn load(
+        &self,
+        shelf: Arc<Shelf>,
+        Subtree { prefix, digest }: Subtree,
+        redacted: &BTreeSet<OwnedEventId>,
+        search: &KeySearch,
+    ) -> Result<Vec<EventHash>> {
+        let unpack = move |_: &View| -> Result<_> {
+            Ok(shelf.get(digest)?.and_then(|sealed| chunk::unpack(&sealed)))
+        };
+        let malformed = || Failure::bad_answer(&self.server, "a chunk is malformed");
+        let events = self.room.read(unpack).await?.ok_or_else(malformed)?;
+        let members = events.iter().filter(|event| event.0 == chunk::Listing::State).count();
+        let read = |(listing, json)| Ok((listing, RawValue::from_string(json)?));
+        let batch = self.means.bulk.examine(&self.room, events, read, search).await?;
+        if batch.state.len() < members {
+            return Err(malformed());
+        }
+        let mut new = batch.new.into_iter().map(|event| match redacted.contains(event.id()) {
+            true => Verified::from_storage(event.redacted(self.room.version()), Body::Stripped),
+            false => event,
+        });
+        while new.len() > 0 {
+            self.hold(new.by_ref().take(BATCH).collect()).await?;
+        }
+        let listed = batch.state.iter().map(|listed| listed.hash).collect();
+        let lacking = self.room.gather(prefix, listed).await?;
+        tracing::debug!(room = %self.room.id(), members, lacking = lacking.len(), "gathered a chunk");
+        Ok(lacking)
+    }
+}
+
+/// The subtrees that `earlier` lacks, and what another manifest left in it outside all of them.
+fn take_stock(
+    view: &View,
+    earlier: State,
+    subtrees: &[Subtree],
+) -> Result<(Vec<Subtree>, BTreeSet<EventHash>)> {
+    let (mut wanted, mut strays) = (Vec::new(), BTreeSet::new());
+    for &subtree in subtrees {
+        wanted.extend((!earlier.has(view, subtree)?).then_some(subtree));
+    }
+    for entry in earlier.entries(view, Prefix::ALL) {
+        let entry = entry?;
+        let after = subtrees.partition_point(|subtree| subtree.prefix <= entry.slot.into());
+        if subtrees[..after].last().is_none_or(|subtree| !subtree.prefix.contains(&entry.slot)) {
+            strays.insert(entry.hash);
+        }
+    }
+    Ok((wanted, strays))
+}

@@ -1,0 +1,184 @@
+//! A large room's members come in chunks, from the resident or from earlier newcomers.
+
+use std::fs;
+
+use serde_json::json;
+use wade_federation::chunk;
+use wade_lab_room::{Form, Room, RoomSpec};
+
+use super::converge;
+use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
+
+const CHUNK: &str = "/org.riverbendcommons.chunk/";
+
+/// How many chunks the first manifest that `server` followed has, and how many it has gathered.
+fn progress(server: &Server) -> (usize, usize) {
+    let log = server.log();
+    let total = log.split_once("chunks=").and_then(|(_, rest)| rest.split(' ').next());
+    (total.unwrap().parse().unwrap(), log.matches("gathered a chunk").count())
+}
+
+/// The hub, and a room of 1,200 of its users.
+struct Crowd {
+    hub: Server,
+    gate: Gate,
+    ada: User,
+    room: String,
+}
+
+impl Crowd {
+    async fn new(world: &World) -> Self {
+        let (mut hub, gate) = world.gated_wade().await;
+        hub.stop().await;
+        let spec = RoomSpec::riverbend_at_scale(1, vec![hub.name().parse().unwrap()], 16);
+        let (room, file) = (Room::generate(spec).unwrap(), world.folder("room").join("room.jsonl"));
+        room.write(Form::Whole, fs::File::create(&file).unwrap()).unwrap();
+        fs::remove_dir_all(hub.data_dir()).unwrap();
+        fs::create_dir(hub.data_dir()).unwrap();
+        let key = room.servers()[0].key.to_file_contents();
+        fs::write(hub.data_dir().join("signing.key"), key).unwrap();
+        assert!(hub.command("import").arg(file).output().unwrap().status.success());
+
+        hub.start().await;
+        let (ada, room) = (hub.user("ada").await, room.id().to_string());
+        ada.join(&room, hub.name()).await;
+        Self { hub, gate, ada, room }
+    }
+
+    async fn admit(&self, server: &Server) -> User {
+        let user = server.user("bob").await;
+        user.join(&self.room, self.hub.name()).await;
+        user
+    }
+
+    async fn admit_fully(&self, server: &Server) -> User {
+        let user = self.admit(server).await;
+        converge(&user, &self.ada, &self.room).await;
+        user
+    }
+
+    /// Has a newcomer gather all but one chunk, which the gate keeps back.
+    async fn admit_but_for_a_chunk(&self, server: &Server) -> User {
+        let asked = self.gate.requests().len();
+        self.gate.hold(CHUNK);
+        let user = self.admit(server).await;
+        let first = async || self.gate.requests().drain(asked..).find(|line| line.contains(CHUNK));
+        self.gate.hold(&eventually("a chunk is asked for", first).await);
+        self.gate.stop_holding(CHUNK);
+        let (total, _) = progress(server);
+        let all_but_one = async || (progress(server).1 == total - 1).then_some(());
+        eventually("the rest have come", all_but_one).await;
+        user
+    }
+}
+
+#[tokio::test]
+async fn a_newcomer_gets_the_chunks_from_the_one_before_and_what_has_changed_from_the_resident() {
+    let world = World::new();
+    let (crowd, first, second) = tokio::join!(Crowd::new(&world), world.wade(), world.wade());
+    let Crowd { hub, gate, ada, room } = &crowd;
+    let cleo = hub.user("cleo").await;
+    cleo.join(room, hub.name()).await;
+    crowd.admit_fully(&first).await;
+    cleo.leave(room).await;
+    ada.say(room, "She has gone").await;
+    gate.hold(CHUNK);
+
+    crowd.admit_fully(&second).await;
+
+    assert!(!gate.requests().iter().any(|line| line.contains("/state/")));
+}
+
+#[tokio::test]
+async fn a_name_that_was_redacted_after_its_chunk_was_packed_stays_redacted() {
+    let world = World::new();
+    let (crowd, first, second) = tokio::join!(Crowd::new(&world), world.wade(), world.wade());
+    let Crowd { ada, room, .. } = &crowd;
+    let member = format!("m.room.member/{}", escape(&ada.id));
+    let rude = json!({ "membership": "join", "displayname": "Rude" });
+    let rude = ada.set_state(room, &member, rude).await;
+    crowd.admit_fully(&first).await;
+    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&rude)), json!({})).await.ok();
+    ada.say(room, "Sorry").await;
+
+    let bob = crowd.admit_fully(&second).await;
+
+    assert_eq!(bob.content(room, &member).await.ok(), json!({ "membership": "join" }));
+}
+
+#[tokio::test]
+async fn a_relay_that_tampers_with_chunks_only_costs_a_moment() {
+    let world = World::new();
+    let (crowd, (liar, its_gate), newcomer) =
+        tokio::join!(Crowd::new(&world), world.gated_wade(), world.wade());
+    crowd.admit_fully(&liar).await;
+    its_gate.tamper(CHUNK, |chunk| *chunk.last_mut().unwrap() ^= 1);
+    crowd.gate.hold(CHUNK);
+
+    let bob = crowd.admit(&newcomer).await;
+    newcomer.logs("a chunk is forged").await;
+    crowd.gate.release();
+
+    converge(&bob, &crowd.ada, &crowd.room).await;
+}
+
+#[tokio::test]
+async fn a_resident_whose_chunks_are_useless_is_asked_in_the_standard_way() {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    crowd.gate.tamper(CHUNK, Vec::clear);
+
+    crowd.admit_fully(&newcomer).await;
+
+    crowd.gate.is_asked("/state/").await;
+}
+
+#[tokio::test]
+async fn after_a_crash_only_the_missing_chunks_are_fetched() {
+    let world = World::new();
+    let (crowd, mut newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    let bob = crowd.admit_but_for_a_chunk(&newcomer).await;
+
+    newcomer.crash_and_restart().await;
+    crowd.gate.release();
+
+    converge(&bob, &crowd.ada, &crowd.room).await;
+    let (total, gathered) = progress(&newcomer);
+    assert_eq!(gathered, total);
+}
+
+#[tokio::test]
+async fn when_the_resident_dies_another_member_tells_the_rest() {
+    let world = World::new();
+    let (mut crowd, (other, its_gate), newcomer) =
+        tokio::join!(Crowd::new(&world), world.gated_wade(), world.wade());
+    let cleo = crowd.admit_fully(&other).await;
+    its_gate.hold(CHUNK);
+    let bob = crowd.admit_but_for_a_chunk(&newcomer).await;
+    cleo.sees(&crowd.room, &bob.say(&crowd.room, "Hello").await).await;
+
+    crowd.hub.kill();
+    crowd.gate.release();
+    its_gate.is_asked("/state_ids/").await;
+    its_gate.release();
+
+    converge(&bob, &cleo, &crowd.room).await;
+    let (total, gathered) = progress(&newcomer);
+    assert!(gathered <= total + 2, "more was fetched again than the newcomers' joins had changed");
+}
+
+#[tokio::test]
+async fn a_server_that_is_not_in_the_room_gets_no_chunk() {
+    let world = World::new();
+    let (crowd, newcomer, stranger) =
+        tokio::join!(Crowd::new(&world), world.wade(), Puppet::new(&world));
+    crowd.admit_fully(&newcomer).await;
+    let asked = crowd.gate.is_asked(CHUNK).await;
+    let [digest, id, ..] = Vec::from_iter(asked.rsplit('/'))[..] else { panic!("{asked}") };
+    let request =
+        chunk::Request::new(crowd.room.parse().unwrap(), id.parse().unwrap(), digest.into());
+
+    for holder in [&crowd.hub, &newcomer] {
+        stranger.ask(holder.name(), request.clone()).await.refused(403, "M_FORBIDDEN");
+    }
+}
