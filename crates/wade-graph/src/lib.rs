@@ -15,6 +15,7 @@ mod graph;
 mod hash;
 mod keys;
 mod membership;
+mod packing;
 mod pdu;
 mod receipt;
 mod reconcile;
@@ -32,6 +33,7 @@ pub use self::{
     hash::EventHash,
     keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,
+    packing::PackedPdu,
     pdu::Pdu,
     receipt::{Body, MAX_PDU_BYTES, Malformed, Unverified, Verified},
     reconcile::{Trust, reconcile},

@@ -171,3 +171,56 @@ fn ruma_agrees_on_the_id_and_content_hash_of_every_kind_of_event() {
         }
     }
 }
+
+/// Its packed size, once it has come back as it was.
+fn packed_size(event: &Value) -> usize {
+    let pdu = parse(event).unwrap().vouch();
+    let packed = PackedPdu::of(&pdu);
+    assert_eq!(packed.unpack(pdu.room_id()).unwrap(), pdu.json().get());
+    assert_eq!(PackedPdu::slot(&packed.rest).unwrap(), pdu.slot());
+    for server in event["signatures"].as_object().unwrap().keys() {
+        let server = server.as_str().try_into().unwrap();
+        assert!(PackedPdu::may_be_signed_by(&packed.rest, server).unwrap());
+    }
+    packed.rest.len()
+}
+
+#[test]
+fn an_ordinary_event_is_packed_into_little_more_than_its_signature() {
+    let content = json!({"displayname": "Ada", "membership": "join"});
+    let join = signed(RoomVersion::V11, "m.room.member", Some("@ada:hub"), content).unwrap();
+    assert!(packed_size(&join) < 100);
+    assert!(packed_size(&message("é\n\u{1}\"]}")) < 110);
+}
+
+#[test]
+fn any_event_comes_back_from_its_packing_byte_for_byte() {
+    let id = EventHash([7; 32]).event_id();
+    let signature = message("hello")["signatures"]["hub"]["ed25519:a"].as_str().unwrap().to_owned();
+    let oddities = [
+        ("origin", json!("hub")),
+        ("origin", json!("elsewhere")),
+        ("prev_state", json!([])),
+        ("prev_events", json!([id, id])),
+        ("prev_events", json!(["$]:hub"])),
+        ("auth_events", json!([id])),
+        ("extra", json!({"hashes": {}, "signatures": {"hub": {}}})),
+        ("origin_server_ts", json!(-1)),
+        ("state_key", json!("\u{1}\"")),
+        ("state_key", json!("")),
+        ("type", json!("\u{1}")),
+        ("type", json!("m.room.message\\")),
+        ("sender", json!("@é\":hub")),
+        ("signatures", json!({"hub": {"ed25519:a": format!("{signature}==")}})),
+        ("signatures", json!({"hub": {"ed25519:a": signature, "ed25519:b": signature}})),
+        ("signatures", json!({"far": {"ed25519:a": signature}, "hub": {"ed25519:a": signature}})),
+    ];
+    for (first, second) in oddities.iter().flat_map(|a| oddities.iter().map(move |b| (a, b))) {
+        let mut event = message(r#"{"body":"m.room.member"#);
+        (event[first.0], event[second.0]) = (first.1.clone(), second.1.clone());
+        packed_size(&event);
+        let hash = ruma::signatures::content_hash(&serde_json::from_value(event.clone()).unwrap());
+        event["hashes"]["sha256"] = hash.unwrap().encode().into();
+        packed_size(&event);
+    }
+}

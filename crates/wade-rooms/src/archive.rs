@@ -4,11 +4,8 @@ use std::sync::Arc;
 
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{EventId, OwnedRoomId};
-use wade_graph::{Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
-use wade_store::{
-    Store,
-    rooms::{Found, RoomNumber},
-};
+use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
+use wade_store::{Store, rooms::RoomNumber};
 
 use crate::{Error, Result};
 
@@ -57,9 +54,14 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub(crate) fn find(&self, id: &EventId) -> Result<Option<Found>> {
+    pub(crate) fn find(&self, id: &EventId) -> Result<Option<EventIndex>> {
         let Some(hash) = EventHash::of(id) else { return Ok(None) };
-        Ok(self.store.find_event(self.number, hash)?)
+        Ok(self.store.index_of(self.number, hash)?)
+    }
+
+    pub(crate) fn body(&self, index: EventIndex) -> Result<Body> {
+        let is_intact = self.store.summary(self.number, index)?.intact;
+        Ok(if is_intact { Body::Intact } else { Body::Stripped })
     }
 
     /// Only for what has been committed: after a failed commit the numbers are given out again.
@@ -77,7 +79,7 @@ impl Graph for Archive {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
-        let load = || self.store.event(self.number, index).map(Arc::new);
+        let load = || self.store.event(self.number, &self.id, index).map(Arc::new);
         Ok(self.caches.events.get_or_insert_with(&(self.number, index), load)?)
     }
 

@@ -6,7 +6,7 @@ use ruma::{OwnedRoomId, events::TimelineEventType};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use wade_graph::{Identity, Prefix, RoomVersion, Unverified};
-use wade_store::{Batch, Store};
+use wade_store::{Limits, Store};
 
 use crate::{
     Error, Result,
@@ -45,6 +45,7 @@ impl Import {
         identity: Arc<Identity>,
         mut events: impl Iterator<Item = Result<String>>,
     ) -> Result<Imported, (u64, Error)> {
+        let store = store.within(Limits::IMPORTING);
         let first = events.next().unwrap_or_else(|| Err(Error::invalid("there are no events")));
         let begun = first.and_then(|json| Ok((Self::begin(store, identity, &json)?, json)));
         let (mut import, first) = begun.map_err(|error| (1, error))?;
@@ -54,10 +55,8 @@ impl Import {
             import.add(&json?)
         });
         outcome.and_then(|()| import.finish()).map_err(|error| {
-            let mut batch = Batch::default();
-            batch.erase_unannounced_room(import.archive.number);
             // If this fails too, what is left belongs to no room and harms none.
-            let _ = import.archive.store.commit_blocking(batch);
+            let _ = import.archive.store.erase_unannounced_room(import.archive.number);
             (import.events, error)
         })
     }

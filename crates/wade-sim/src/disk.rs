@@ -136,6 +136,10 @@ impl Transaction for Recorder<'_> {
         Ok(())
     }
 
+    fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.transaction.query(sql, params)
+    }
+
     fn define(&mut self, script: &'static str) -> Result<()> {
         self.transaction.define(script)?;
         self.statements.push(Statement::Define(script));

@@ -1,11 +1,18 @@
 //! Writes that succeed or fail together.
 
-use crate::{Result, StreamPosition, Transaction, Value};
+use crate::{
+    Error, Result, StreamPosition, Transaction, Value,
+    rooms::RoomNumber,
+    shelves::{Changes, Shelf},
+};
 
 /// Each table's module adds the methods that write to it.
 #[derive(Debug, Default)]
 pub struct Batch {
     statements: Vec<Statement>,
+    pub(crate) changes: Changes,
+    /// Their number on the shelf is the batch's position.
+    pub(crate) marks: Vec<(RoomNumber, Vec<u8>)>,
 }
 
 #[derive(Debug)]
@@ -17,7 +24,7 @@ struct Statement {
 
 impl Batch {
     pub fn is_empty(&self) -> bool {
-        self.statements.is_empty()
+        self.statements.is_empty() && self.changes.is_empty() && self.marks.is_empty()
     }
 
     pub(crate) fn push(&mut self, sql: &'static str, params: Vec<Value>) {
@@ -30,10 +37,31 @@ impl Batch {
         self.statements.push(Statement { sql, params, wants_position: true });
     }
 
-    pub(crate) fn apply(self, to: &mut dyn Transaction, position: StreamPosition) -> Result<()> {
-        self.statements.into_iter().try_for_each(|Statement { sql, mut params, wants_position }| {
-            params.extend(wants_position.then(|| position.into()));
-            to.execute(sql, &params)
-        })
+    /// Runs the statements, and gives the rest. A conflict leaves the transaction as it was.
+    pub(crate) fn apply(
+        self,
+        to: &mut dyn Transaction,
+        position: StreamPosition,
+    ) -> Result<Changes> {
+        let Self { statements, mut changes, marks } = self;
+        marks
+            .into_iter()
+            .for_each(|(room, mark)| changes.put(Shelf::Marks, room, position.0, mark));
+        if statements.is_empty() {
+            return Ok(changes);
+        }
+        to.execute("SAVEPOINT batch", &[])?;
+        let outcome =
+            statements.into_iter().try_for_each(|Statement { sql, mut params, wants_position }| {
+                params.extend(wants_position.then(|| position.into()));
+                to.execute(sql, &params)
+            });
+        match outcome {
+            Ok(()) => {}
+            Err(Error::Conflict) => to.execute("ROLLBACK TO SAVEPOINT batch", &[])?,
+            Err(error) => return Err(error),
+        }
+        to.execute("RELEASE SAVEPOINT batch", &[])?;
+        outcome.map(|()| changes)
     }
 }

@@ -1,16 +1,23 @@
 //! Group commit: whatever arrives while the disk is syncing shares the next sync.
+//!
+//! There is no thread for it. Whoever gets the turn commits all that is waiting, so a lone writer
+//! wakes nobody.
 
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering},
 };
 
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
-use crate::{Batch, Database, Error, Result, Transaction, runs::Run, value::column_type};
-
-pub(crate) const QUEUE_LIMIT: usize = 256;
+use crate::{
+    Batch, Database, Error, Limits, Result,
+    runs::Run,
+    shelves::{Changes, Memory},
+    value::column_type,
+};
 
 /// A place in the order of commits, which is the order that clients see. It only grows.
 #[derive(
@@ -21,59 +28,130 @@ pub struct StreamPosition(pub u64);
 column_type!(StreamPosition as Integer:
     |position| position.0.try_into().unwrap_or(i64::MAX), |n| n.try_into().ok().map(Self));
 
-pub(crate) type Request = (Batch, oneshot::Sender<Result<StreamPosition>>);
+type Outcome = Result<StreamPosition>;
 
 pub(crate) struct Committer {
-    pub(crate) database: Arc<dyn Database>,
+    database: Arc<dyn Database>,
+    waiting: Mutex<Vec<(Batch, oneshot::Sender<Outcome>)>>,
+    /// Held from before a transaction until `memory` has followed it.
+    turn: Mutex<Turn>,
+    /// `None` after a failure, since a failed commit may yet be on disk.
+    memory: RwLock<Option<Memory>>,
     /// Everything up to here is on disk.
-    pub(crate) durable: Arc<AtomicU64>,
+    durable: AtomicU64,
+}
+
+struct Turn {
+    /// Positions are not reused after a failure, for the same reason.
+    given: StreamPosition,
+    unrecorded: Option<Run>,
 }
 
 impl Committer {
-    /// Runs until every [`crate::Store`] is gone.
-    pub(crate) fn run(self, run: Run, mut requests: mpsc::Receiver<Request>) {
-        let mut given = self.durable.load(Ordering::Acquire);
-        let (mut group, mut unrecorded) = (Vec::new(), Some(run));
-        while requests.blocking_recv_many(&mut group, QUEUE_LIMIT) > 0 {
-            let (mut batches, replies): (Vec<_>, Vec<_>) = group.drain(..).unzip();
-            let mut outcomes = Vec::with_capacity(replies.len());
-            // Positions are not reused after a failure, since a failed commit may yet be on disk.
-            let committed = self.database.transaction(&mut |transaction| {
-                unrecorded.map(|run| run.record(transaction)).transpose()?;
-                for batch in batches.drain(..) {
-                    given += 1;
-                    outcomes.push(apply_alone(transaction, batch, StreamPosition(given))?);
-                }
-                transaction.execute("UPDATE stream SET position = ?1", &[given.into()])
-            });
-            match committed {
-                Ok(()) => {
-                    unrecorded = None;
-                    self.durable.store(given, Ordering::Release);
-                }
-                Err(error) => outcomes = vec![Err(error); replies.len()],
-            }
-            for (reply, outcome) in replies.into_iter().zip(outcomes) {
-                // A caller that has gone away no longer needs to know.
-                let _ = reply.send(outcome);
-            }
+    pub(crate) fn new(database: Arc<dyn Database>, last: StreamPosition, run: Run) -> Result<Self> {
+        Ok(Self {
+            memory: RwLock::new(Some(Memory::load(&*database)?)),
+            database,
+            waiting: Mutex::default(),
+            turn: Mutex::new(Turn { given: last, unrecorded: Some(run) }),
+            durable: last.0.into(),
+        })
+    }
+
+    pub(crate) fn durable(&self) -> StreamPosition {
+        StreamPosition(self.durable.load(Ordering::Acquire))
+    }
+
+    /// Also says whether it is the first in the queue, whose sender must see to a [`Self::flush`].
+    pub(crate) fn enqueue(&self, batch: Batch) -> (oneshot::Receiver<Outcome>, bool) {
+        let ((reply, outcome), mut waiting) = (oneshot::channel(), self.waiting.lock());
+        waiting.push((batch, reply));
+        (outcome, waiting.len() == 1)
+    }
+
+    /// Returns once all that was enqueued before has its outcome.
+    pub(crate) fn flush(&self, limits: Limits) {
+        let mut turn = self.turn.lock();
+        let (batches, replies): (Vec<_>, Vec<_>) = self.waiting.lock().drain(..).unzip();
+        if batches.is_empty() {
+            return;
+        }
+        let outcomes = self.commit(&mut turn, batches, limits).unwrap_or_else(|error| {
+            self.forget();
+            vec![Err(error); replies.len()]
+        });
+        for (reply, outcome) in replies.into_iter().zip(outcomes) {
+            // A caller that has gone away no longer needs to know.
+            let _ = reply.send(outcome);
         }
     }
-}
 
-/// Applies a batch so that its conflict is its own failure, and anything worse is the group's.
-fn apply_alone(
-    transaction: &mut dyn Transaction,
-    batch: Batch,
-    position: StreamPosition,
-) -> Result<Result<StreamPosition>> {
-    transaction.execute("SAVEPOINT batch", &[])?;
-    let outcome = batch.apply(transaction, position);
-    match &outcome {
-        Ok(()) => {}
-        Err(Error::Conflict) => transaction.execute("ROLLBACK TO SAVEPOINT batch", &[])?,
-        Err(error) => return Err(error.clone()),
+    fn commit(
+        &self,
+        turn: &mut Turn,
+        mut batches: Vec<Batch>,
+        limits: Limits,
+    ) -> Result<Vec<Outcome>> {
+        self.recall(turn)?;
+        let (mut outcomes, mut changes, mut written) = (Vec::new(), Changes::default(), None);
+        self.database.transaction(&mut |transaction| {
+            turn.unrecorded.map(|run| run.record(transaction)).transpose()?;
+            for batch in batches.drain(..) {
+                turn.given.0 += 1;
+                outcomes.push(match batch.apply(transaction, turn.given) {
+                    Ok(more) => {
+                        changes.extend(more);
+                        Ok(turn.given)
+                    }
+                    Err(Error::Conflict) => Err(Error::Conflict),
+                    Err(error) => return Err(error),
+                });
+            }
+            let memory = self.memory.read();
+            let memory = memory.as_ref().expect("only the holder of the turn forgets it");
+            written = Some(memory.write(&changes, turn.given, limits, transaction)?);
+            Ok(())
+        })?;
+        if let Some((memory, written)) = self.memory.write().as_mut().zip(written) {
+            memory.follow(changes, written);
+        }
+        turn.unrecorded = None;
+        self.durable.store(turn.given.0, Ordering::Release);
+        Ok(outcomes)
     }
-    transaction.execute("RELEASE SAVEPOINT batch", &[])?;
-    Ok(outcome.map(|()| position))
+
+    /// `look` must be quick, since a commit waits for it.
+    pub(crate) fn remembered<T>(&self, look: impl FnOnce(&Memory) -> T) -> Result<T> {
+        loop {
+            if let Some(memory) = &*self.memory.read() {
+                return Ok(look(memory));
+            }
+            self.recall(&self.turn.lock())?;
+        }
+    }
+
+    /// For a reader who has found `position` in a table, which memory follows a moment later.
+    pub(crate) fn catch_up_with(&self, position: StreamPosition) {
+        if position > self.durable() {
+            drop(self.turn.lock());
+        }
+    }
+
+    /// For when the shelves' tables have been changed directly.
+    pub(crate) fn reload(&self) {
+        let _turn = self.turn.lock();
+        self.forget();
+    }
+
+    fn forget(&self) {
+        *self.memory.write() = None;
+    }
+
+    fn recall(&self, _: &Turn) -> Result<()> {
+        if self.memory.read().is_none() {
+            let memory = Memory::load(&*self.database)?;
+            *self.memory.write() = Some(memory);
+        }
+        Ok(())
+    }
 }

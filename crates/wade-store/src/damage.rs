@@ -27,12 +27,20 @@ impl<D: Database> Database for Guarded<D> {
         self.attempt(|database| database.query(sql, params))
     }
 
+    fn query_each(&self, sql: &'static str, each: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        self.attempt(|database| database.query_each(sql, each))
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.attempt(|database| database.transaction(work))
     }
 }
 
 impl Store {
+    pub(crate) fn refuse_if_damaged(&self) -> Result<()> {
+        self.damage.borrow().clone().map_or(Ok(()), Err)
+    }
+
     /// Waits until the database is found to be damaged, from when on every call fails.
     pub async fn damage(&self) -> Error {
         let found = self.damage.clone().wait_for(Option::is_some).await.map(|found| found.clone());

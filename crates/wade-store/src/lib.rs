@@ -20,6 +20,7 @@ pub mod parked;
 pub mod rooms;
 mod runs;
 mod schema;
+mod shelves;
 mod sqlite;
 mod store;
 mod value;
@@ -31,6 +32,7 @@ pub use self::{
     delivery::Cursors,
     error::{Error, Result},
     runs::Moment,
+    shelves::Limits,
     sqlite::{Sqlite, SqliteFile},
     store::Store,
     value::Value,

@@ -39,7 +39,7 @@ impl Run {
 }
 
 pub(crate) fn last_position(database: &dyn Database) -> Result<StreamPosition> {
-    let row = database.query("SELECT position FROM stream", &[])?.pop();
+    let row = database.query("SELECT MAX(position) FROM recent", &[])?.pop();
     let (position,) = Row::read(row.ok_or_else(|| Error::damaged("the stream is missing"))?)?;
     Ok(position)
 }

@@ -3,11 +3,16 @@
 mod file;
 mod seal;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::{Condvar, Mutex};
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags, ToSql, TransactionBehavior, ffi, params_from_iter,
+    Connection, ErrorCode, OpenFlags, ToSql, TransactionBehavior,
+    config::DbConfig,
+    ffi, params_from_iter,
     types::{Assign, ValueRef},
 };
 
@@ -20,10 +25,10 @@ const WRITER_SETTINGS: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
-    PRAGMA cache_size = -16384;
+    PRAGMA cache_size = -4096;
     PRAGMA temp_store = MEMORY;
-    PRAGMA wal_autocheckpoint = 4096;
-    PRAGMA journal_size_limit = 33554432;";
+    PRAGMA wal_autocheckpoint = 1024;
+    PRAGMA journal_size_limit = 8388608;";
 
 // Any commit empties a reader's cache, so a large one would only hold memory.
 const READER_SETTINGS: &str = "
@@ -34,6 +39,8 @@ pub struct Sqlite {
     /// `None` in memory, where the writer reads as well.
     path: Option<PathBuf>,
     writer: Mutex<Connection>,
+    /// Keeps readers from taking the writer ahead of a commit.
+    is_committing: AtomicBool,
     /// The readers not in use. `None` is one that has not been needed yet.
     readers: Mutex<Vec<Option<Connection>>>,
     reader_returned: Condvar,
@@ -47,6 +54,7 @@ impl Sqlite {
         Ok(Self {
             path: Some(path.to_owned()),
             writer: Mutex::new(connect(path, WRITER_SETTINGS)?),
+            is_committing: AtomicBool::new(false),
             readers: Mutex::new((0..MAX_READERS).map(|_| None).collect()),
             reader_returned: Condvar::new(),
         })
@@ -59,6 +67,12 @@ impl Sqlite {
 
     fn with_reader<T>(&self, read: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
         let Some(path) = &self.path else { return read(&self.writer.lock()) };
+        // Its cache is the only one that outlasts a commit.
+        if !self.is_committing.load(Ordering::Relaxed)
+            && let Some(writer) = self.writer.try_lock()
+        {
+            return read(&writer);
+        }
         let mut idle = self.readers.lock();
         self.reader_returned.wait_while(&mut idle, |idle| idle.is_empty());
         let mut reader = idle.pop().flatten();
@@ -77,24 +91,50 @@ impl Sqlite {
 fn connect(path: &Path, settings: &str) -> Result<Connection> {
     let connection = seal::open(path, OpenFlags::default())?;
     connection.execute_batch(settings)?;
+    // Otherwise a statement is compiled again whenever its `LIMIT` is bound.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     connection.set_prepared_statement_cache_capacity(128);
     Ok(connection)
 }
 
+fn query<'a>(
+    connection: &Connection,
+    sql: &str,
+    each: impl IntoIterator<Item = &'a [Value]>,
+) -> Result<Vec<Vec<Value>>> {
+    let (mut statement, mut all) = (connection.prepare_cached(sql)?, Vec::new());
+    let columns = statement.column_count();
+    for params in each {
+        let mut rows = statement.query(params_from_iter(params))?;
+        while let Some(row) = rows.next()? {
+            all.push(
+                (0..columns).map(|column| owned(row.get_ref(column)?)).collect::<Result<_>>()?,
+            );
+        }
+    }
+    Ok(all)
+}
+
 impl Database for Sqlite {
     fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.with_reader(|reader| query(reader, sql, [params]))
+    }
+
+    fn query_each(&self, sql: &'static str, each: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
         self.with_reader(|reader| {
-            let mut statement = reader.prepare_cached(sql)?;
-            let columns = statement.column_count();
-            let read = |row: &rusqlite::Row<'_>| {
-                (0..columns).map(|column| owned(row.get_ref(column)?)).collect()
-            };
-            statement.query_and_then(params_from_iter(params), read)?.collect()
+            // Otherwise each query takes and gives back a lock on the file.
+            let once = |sql| reader.prepare_cached(sql)?.execute(());
+            once("BEGIN")?;
+            let rows = query(reader, sql, each.iter().map(Vec::as_slice));
+            let ended = once("ROLLBACK");
+            rows.and_then(|rows| Ok(ended.map(|_| rows)?))
         })
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        self.is_committing.store(true, Ordering::Relaxed);
         let mut writer = self.writer.lock();
+        self.is_committing.store(false, Ordering::Relaxed);
         let mut transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate)?;
         work(&mut transaction)?;
         Ok(transaction.commit()?)
@@ -105,6 +145,10 @@ impl Transaction for rusqlite::Transaction<'_> {
     fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()> {
         self.prepare_cached(sql)?.execute(params_from_iter(params))?;
         Ok(())
+    }
+
+    fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        query(self, sql, [params])
     }
 
     fn define(&mut self, script: &'static str) -> Result<()> {

@@ -1,23 +1,21 @@
 //! The handle through which everything is read and written.
 
-use std::{
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::{path::Path, sync::Arc};
 
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    Batch, Database, Error, Result, Sqlite, StreamPosition, Value,
-    commit::{Committer, QUEUE_LIMIT, Request},
+    Batch, Database, Error, Limits, Result, Sqlite, StreamPosition, Value,
+    commit::Committer,
     damage::Guarded,
     runs::{Run, last_position},
     schema,
+    shelves::Memory,
     value::{Column, Row},
 };
+
+/// How many batches of async callers may wait for the disk. Any other caller is a thread.
+const COMMITS_AT_ONCE: usize = 256;
 
 /// Each read takes a thread. More than this would only wait for a connection, and an overloaded
 /// server would start hundreds.
@@ -31,8 +29,9 @@ pub struct Store {
     /// Oldest first, and this one last.
     pub(crate) runs: Arc<[Run]>,
     pub(crate) damage: watch::Receiver<Option<Error>>,
-    durable: Arc<AtomicU64>,
-    commits: mpsc::Sender<Request>,
+    pub(crate) committer: Arc<Committer>,
+    limits: Limits,
+    commits: Arc<Semaphore>,
     reads: Arc<Semaphore>,
 }
 
@@ -42,48 +41,56 @@ impl Store {
         Self::new(Sqlite::open(&folder.join(Sqlite::FILE))?)
     }
 
-    /// Brings the schema up to date and starts committing.
+    /// Brings the schema up to date.
     pub fn new(database: impl Database) -> Result<Self> {
         schema::migrate(&database)?;
         let position = last_position(&database)?;
         let (mut runs, run) = (Run::earlier(&database)?, Run::after(position));
         runs.push(run);
-        let (commits, requests) = mpsc::channel(QUEUE_LIMIT);
         let (found, damage) = watch::channel(None);
-        let store = Self {
-            database: Arc::new(Guarded { database, damage: found }),
+        let database = Arc::new(Guarded { database, damage: found });
+        Ok(Self {
+            committer: Arc::new(Committer::new(database.clone(), position, run)?),
+            limits: Limits::SERVING,
+            database,
             damage,
             runs: runs.into(),
-            durable: Arc::new(position.0.into()),
-            commits,
+            commits: Arc::new(Semaphore::new(COMMITS_AT_ONCE)),
             reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
-        };
+        })
+    }
 
-        let Self { database, durable, .. } = store.clone();
-        std::thread::Builder::new()
-            .name("commit".to_owned())
-            .spawn(move || Committer { database, durable }.run(run, requests))
-            .map_err(|error| Error::Failed(error.to_string()))?;
-        Ok(store)
+    /// The same store, whose commits through this handle keep to other limits.
+    pub fn within(&self, limits: Limits) -> Self {
+        Self { limits, ..self.clone() }
     }
 
     /// Every batch up to this position is durable and can be read.
     pub fn position(&self) -> StreamPosition {
-        StreamPosition(self.durable.load(Ordering::Acquire))
+        self.committer.durable()
     }
 
     /// Returns once the batch is on disk.
     pub async fn commit(&self, batch: Batch) -> Result<StreamPosition> {
-        let (reply, outcome) = oneshot::channel();
-        self.commits.send((batch, reply)).await.map_err(stopped)?;
+        let _place = self.commits.acquire().await.map_err(stopped)?;
+        let (outcome, is_first) = self.committer.enqueue(batch);
+        if is_first {
+            let (committer, limits) = (self.committer.clone(), self.limits);
+            tokio::task::spawn_blocking(move || committer.flush(limits));
+        }
         outcome.await.map_err(stopped)?
     }
 
     /// [`Self::commit`] for threads that may block.
     pub fn commit_blocking(&self, batch: Batch) -> Result<StreamPosition> {
-        let (reply, outcome) = oneshot::channel();
-        self.commits.blocking_send((batch, reply)).map_err(stopped)?;
-        outcome.blocking_recv().map_err(stopped)?
+        let (mut outcome, _) = self.committer.enqueue(batch);
+        self.committer.flush(self.limits);
+        outcome.try_recv().map_err(stopped)?
+    }
+
+    pub(crate) fn remembered<T>(&self, look: impl FnOnce(&Memory) -> T) -> Result<T> {
+        self.refuse_if_damaged()?;
+        self.committer.remembered(look)
     }
 
     /// Runs blocking reads away from the async threads.
@@ -134,5 +141,5 @@ impl Store {
 }
 
 fn stopped<E>(_: E) -> Error {
-    Error::Failed("the thread that commits has stopped".to_owned())
+    Error::Failed("the commit was abandoned".to_owned())
 }

@@ -4,7 +4,7 @@ use ruma::{
     DeviceId, EventId, OwnedDeviceId, OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName,
     OwnedTransactionId, OwnedUserId, RoomAliasId, RoomId, ServerName, TransactionId, UserId,
 };
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
 
@@ -36,9 +36,20 @@ pub(crate) trait Row: Sized {
 /// schema: changing a type that is packed needs a migration.
 pub(crate) struct Packed<T>(pub(crate) T);
 
+pub(crate) fn pack(record: &impl Serialize) -> Vec<u8> {
+    let size = postcard::ser_flavors::Size::default();
+    let bytes = postcard::serialize_with_flavor(record, size).map(Vec::with_capacity);
+    bytes.and_then(|bytes| postcard::to_extend(record, bytes)).expect("records are plain data")
+}
+
+pub(crate) fn unpack<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|_| Error::Damaged(format!("a record is not a {}", std::any::type_name::<T>())))
+}
+
 impl<T: Serialize> From<Packed<T>> for Value {
     fn from(Packed(record): Packed<T>) -> Self {
-        Self::Blob(postcard::to_stdvec(&record).expect("records are plain data"))
+        Self::Blob(pack(&record))
     }
 }
 

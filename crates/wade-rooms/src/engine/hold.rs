@@ -82,7 +82,7 @@ impl Engine {
     ) -> Result<Arc<Event>> {
         let soundness = self.check_cited(&event, &auth)?;
         let body = event.body();
-        let event = self.ledger.add_event(event.into_pdu(), auth, body);
+        let event = self.ledger.add_event(event.into_pdu(), auth, body)?;
         if let Err(why) = soundness {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.ledger.amend(event.index, |standing| standing.unsound = true)?;

@@ -28,8 +28,7 @@ pub(super) struct Ledger {
     pub(super) batch: Batch,
     counters: Note<Counters>,
     draft: Uncommitted,
-    recent_ids: Cache<EventHash, (EventIndex, Body)>,
-    recent_parents: Cache<EventHash, EventIndex>,
+    recent_ids: Cache<EventHash, EventIndex>,
     recent_standings: Cache<EventIndex, Standing>,
 }
 
@@ -41,8 +40,8 @@ struct Counters {
 
 #[derive(Default)]
 struct Uncommitted {
-    ids: HashMap<EventHash, (EventIndex, Body)>,
-    events: HashMap<EventIndex, Arc<Event>>,
+    ids: HashMap<EventHash, EventIndex>,
+    events: HashMap<EventIndex, (Arc<Event>, Body)>,
     auth_edges: BTreeSet<(EventIndex, EventIndex)>,
     nodes: BTreeMap<NodeId, Arc<Node>>,
     standings: BTreeMap<EventIndex, Standing>,
@@ -57,33 +56,28 @@ impl Ledger {
             batch: Batch::default(),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(RECENT),
-            recent_parents: Cache::new(RECENT),
             recent_standings: Cache::new(RECENT),
         })
     }
 
     pub(super) fn find(&mut self, id: &EventId) -> Result<Option<EventIndex>> {
-        if let Some(&index) = EventHash::of(id).and_then(|hash| self.recent_parents.get(&hash)) {
+        let Some(hash) = EventHash::of(id) else { return Ok(None) };
+        if let Some(&index) = self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)) {
             return Ok(Some(index));
         }
-        Ok(self.find_copy(id)?.map(|(index, _)| index))
+        let found = self.archive.store.index_of(self.archive.number, hash)?;
+        Ok(found.inspect(|&index| self.recent_ids.insert(hash, index)))
     }
 
     pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
-        let Some(hash) = EventHash::of(id) else { return Ok(None) };
-        if let Some(&known) = self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)) {
-            return Ok(Some(known));
-        }
-        let Some(found) = self.archive.find(id)? else { return Ok(None) };
-        let known = (found.index, if found.summary.intact { Body::Intact } else { Body::Stripped });
-        self.recent_ids.insert(hash, known);
-        self.recent_standings.insert(found.index, found.standing);
-        Ok(Some(known))
+        let Some(index) = self.find(id)? else { return Ok(None) };
+        let body = self.draft.events.get(&index).map(|&(_, body)| body);
+        Ok(Some((index, body.map_or_else(|| self.archive.body(index), Ok)?)))
     }
 
     /// Spares the children of a held event the search for its number.
     pub(super) fn expect_children(&mut self, event: &Event) {
-        self.recent_parents.insert(event.hash(), event.index);
+        self.recent_ids.insert(event.hash(), event.index);
     }
 
     /// The event's number and standing, if it is held.
@@ -112,11 +106,18 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn add_event(&mut self, pdu: Pdu, auth: Vec<EventIndex>, body: Body) -> Arc<Event> {
+    pub(super) fn add_event(
+        &mut self,
+        pdu: Pdu,
+        auth: Vec<EventIndex>,
+        body: Body,
+    ) -> Result<Arc<Event>> {
+        let parents = pdu.prev_events().iter().map(|parent| self.find(parent));
+        let parents = parents.collect::<Result<Vec<_>>>()?;
         let (room, index) = (self.archive.number, EventIndex(self.counters.events));
         self.counters.events += 1;
         let event = Arc::new(Event::new(index, pdu, auth));
-        self.batch.add_event(room, &event, body);
+        self.batch.add_event(room, &event, body, &parents);
         if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
         {
             self.batch.add_redaction(room, target, index);
@@ -125,10 +126,10 @@ impl Ledger {
         if event.state_key().is_some() {
             self.draft.auth_edges.extend(event.auth.iter().map(|&cited| (cited, index)));
         }
-        self.draft.ids.insert(event.hash(), (index, body));
-        self.draft.events.insert(index, event.clone());
+        self.draft.ids.insert(event.hash(), index);
+        self.draft.events.insert(index, (event.clone(), body));
         self.recent_standings.insert(index, Standing::default());
-        event
+        Ok(event)
     }
 
     /// Swaps a stripped copy for the intact `pdu`.
@@ -139,8 +140,7 @@ impl Ledger {
         {
             self.batch.add_redaction(self.archive.number, target, index);
         }
-        self.draft.ids.insert(event.hash(), (index, Body::Intact));
-        self.draft.events.insert(index, event);
+        self.draft.events.insert(index, (event, Body::Intact));
         Ok(())
     }
 
@@ -171,7 +171,7 @@ impl Ledger {
 
         draft.ids.into_iter().for_each(|(hash, known)| self.recent_ids.insert(hash, known));
         draft.standings.into_iter().for_each(|(at, new)| self.recent_standings.insert(at, new));
-        draft.events.into_values().for_each(|event| self.archive.remember_event(event));
+        draft.events.into_values().for_each(|(event, _)| self.archive.remember_event(event));
         draft.nodes.into_iter().for_each(|(id, node)| self.archive.remember_node(id, node));
         Ok(Some(position))
     }
@@ -181,7 +181,8 @@ impl Graph for Ledger {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
-        self.draft.events.get(&index).cloned().map_or_else(|| self.archive.event(index), Ok)
+        let uncommitted = self.draft.events.get(&index).map(|(event, _)| event.clone());
+        uncommitted.map_or_else(|| self.archive.event(index), Ok)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {

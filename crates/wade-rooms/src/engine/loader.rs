@@ -1,7 +1,8 @@
 //! Building a room from events in a file. See [`crate::Import`].
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
+use ruma::events::TimelineEventType;
 use wade_graph::{Edits, Event, State, Verified};
 use wade_store::rooms::{LogIndex, OutboxIndex, Verdict};
 
@@ -20,7 +21,7 @@ const RUN_LIMIT: usize = 1000;
 /// them would write a state for each, which nobody could ask for.
 pub(crate) struct Loader {
     engine: Engine,
-    /// State events that each follow the one before, since the last absent parent.
+    /// State events that each follow an earlier one, since the last absent parent.
     run: Vec<Arc<Event>>,
     /// The effect of the runs that led nowhere.
     skipped: Edits,
@@ -38,17 +39,17 @@ impl Loader {
         }
         let event = self.engine.hold(event)?;
         let is_in_run = |id| self.run.iter().any(|earlier| earlier.id() == id);
-        let continues_run = event.prev_events().iter().any(is_in_run);
-        let is_chained =
-            matches!((event.prev_events(), self.run.last()), ([p], Some(l)) if p == l.id());
-
-        if !continues_run {
-            self.skip_run()?;
+        if !event.prev_events().iter().any(is_in_run) {
+            if is_chain(&self.run) || commute(&self.run) {
+                self.skip_run()?
+            } else {
+                self.place_run()?
+            }
             if self.skipped.is_empty() && self.is_rooted(&event)? {
                 return self.place(&event);
             }
         }
-        let may_be_skipped = event.state_key().is_some() && (is_chained || !continues_run);
+        let may_be_skipped = event.state_key().is_some();
         self.run.push(event);
         if !may_be_skipped || self.run.len() == RUN_LIMIT { self.place_run() } else { Ok(()) }
     }
@@ -124,4 +125,22 @@ impl Loader {
         engine.commit()?;
         Ok((state, self.rejected))
     }
+}
+
+fn is_chain(events: &[Arc<Event>]) -> bool {
+    events
+        .windows(2)
+        .all(|pair| matches!(pair[1].prev_events(), [parent] if parent == pair[0].id()))
+}
+
+/// Whether no event can undo another, so that resolving their forks would keep them all.
+fn commute(events: &[Arc<Event>]) -> bool {
+    let (mut slots, mut senders) = (HashSet::new(), HashSet::new());
+    let about_others = events.iter().filter(|event| event.target() != Some(event.sender()));
+    about_others.count() <= 1
+        && events.iter().all(|event| {
+            *event.kind() != TimelineEventType::RoomJoinRules
+                && slots.insert(event.slot())
+                && senders.insert(event.sender())
+        })
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::StdRng};
-use wade_store::{Sqlite, Store};
+use wade_store::{Limits, Sqlite, Store};
 
 /// Seeds that have failed in some test. They run beside the usual ones.
 const ONCE_FAILED: &[u64] = &[4629, 29_733];
@@ -66,7 +66,7 @@ pub(super) fn for_seeds(usual: u64, test: impl Fn(&Case) + Sync) {
 /// `None` if the seed passes. Otherwise leaves out every step that the failure does not need.
 fn shrunk(seed: u64, test: &impl Fn(&Case)) -> Option<String> {
     let failure = |left_out: &BTreeSet<u32>| {
-        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
         let case = Case { seed, store, left_out: left_out.clone(), steps: Cell::new(0) };
         let panic = catch_unwind(AssertUnwindSafe(|| test(&case))).err()?;
         let text = panic.downcast_ref::<&str>().map(|&text| text.to_owned());

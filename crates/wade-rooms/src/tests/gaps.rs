@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{RngExt, seq::SliceRandom};
 use ruma::OwnedEventId;
 use wade_graph::{Graph, RoomVersion};
-use wade_store::Store;
+use wade_store::{Limits, Store};
 
 use super::{
     cases::for_seeds,
@@ -30,7 +30,7 @@ impl Story {
         let folder = tempfile::tempdir().unwrap();
         let mut model = Model::new(RoomVersion::V12, 1);
         (0..count).for_each(|n| _ = model.add(member(&user(n), &user(n), "join")));
-        let store = Store::open_in(folder.path()).unwrap();
+        let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
         let mut server = Server::founding(&store, "watcher", &model);
         model.order.iter().for_each(|id| server.push(&model, id));
         Self { model, server, _folder: folder }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ruma::{OwnedEventId, server_name, user_id};
 use wade_graph::{Membership, RoomVersion};
-use wade_store::Store;
+use wade_store::{Limits, Store};
 
 use super::{
     cases::for_seeds,
@@ -63,7 +63,7 @@ fn room_with_chatter() -> (Model, Vec<OwnedEventId>) {
 #[test]
 fn a_room_without_its_old_messages_has_its_state_and_a_gap_to_backfill() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+    let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
     let (mut model, chatter) = room_with_chatter();
 
     import(&store, lines(&model, |id| !chatter.contains(id))).unwrap();
@@ -81,7 +81,7 @@ fn a_room_without_its_old_messages_has_its_state_and_a_gap_to_backfill() {
 #[test]
 fn a_file_with_a_bad_line_imports_nothing_and_can_be_tried_again() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+    let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
     let (model, _) = room_with_chatter();
     let mut broken = lines(&model, |_| true);
     broken[7].pop();

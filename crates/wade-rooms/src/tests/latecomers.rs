@@ -3,7 +3,7 @@
 use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 use wade_graph::RoomVersion;
-use wade_store::{Sqlite, Store};
+use wade_store::{Limits, Sqlite, Store};
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
@@ -24,8 +24,11 @@ fn room() -> Model {
 
 fn ada_joins(model: &mut Model) -> Server {
     let join = model.add(member(ADA, ADA, "join"));
-    let mut server =
-        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", model);
+    let mut server = Server::new(
+        &Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY),
+        "newcomer",
+        model,
+    );
     server.join(model, &join);
     server
 }

@@ -3,7 +3,7 @@
 use ruma::{OwnedEventId, server_name, user_id};
 use serde_json::json;
 use wade_graph::{Membership, RoomVersion, Slot};
-use wade_store::{Store, StreamPosition, rooms::OutboxIndex};
+use wade_store::{Limits, Store, StreamPosition, rooms::OutboxIndex};
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
@@ -28,7 +28,12 @@ fn story() -> Story {
     let mallorys_join = model.add(member(MALLORY, MALLORY, "join"));
     model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
     model.add(topic(FOUNDER, "Soldering"));
-    Story { store: Store::open_in(folder.path()).unwrap(), model, mallorys_join, _folder: folder }
+    Story {
+        store: Store::open_in(folder.path()).unwrap().within(Limits::TINY),
+        model,
+        mallorys_join,
+        _folder: folder,
+    }
 }
 
 impl Story {

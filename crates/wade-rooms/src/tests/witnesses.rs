@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use ruma::EventId;
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
-use wade_store::{Store, StreamPosition};
+use wade_store::{Limits, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
@@ -73,7 +73,7 @@ fn whichever_of_resident_and_witness_omits_or_is_stale_the_room_ends_right() {
 #[test]
 fn a_ban_that_the_resident_hid_is_found_by_any_witness_and_the_spam_withdrawn() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+    let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
     let mut model = Model::new(RoomVersion::V11, 1);
     let old_join = model.add(member("@mallory:rogue", "@mallory:rogue", "join"));
     let ban = model.add(member(FOUNDER, "@mallory:rogue", "ban"));
@@ -96,7 +96,7 @@ fn a_ban_that_the_resident_hid_is_found_by_any_witness_and_the_spam_withdrawn() 
 #[test]
 fn a_stranger_can_neither_talk_its_way_in_nor_take_an_event_away() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+    let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
     let mut model = Model::new(RoomVersion::V11, 1);
     let while_public = model.order.last().unwrap().clone();
     // Resolution alone would drop this topic if a witness omitted it, since Bo has left.
@@ -128,7 +128,7 @@ fn a_stranger_can_neither_talk_its_way_in_nor_take_an_event_away() {
 #[test]
 fn a_stranger_can_use_neither_a_right_that_has_since_ended_nor_a_ban_that_came_later() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open_in(folder.path()).unwrap();
+    let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);
     let mut model = Model::new(RoomVersion::V11, 1);
     let while_public = model.order.last().unwrap().clone();
     model.add(member("@bo:far", "@bo:far", "join"));

@@ -25,7 +25,7 @@ impl View {
             visited |= &some;
             let indexes: Vec<_> = some.iter().map(EventIndex).collect();
             let summaries = self.archive.store.summaries(self.archive.number, &indexes)?;
-            for cited in summaries.into_iter().flat_map(|(_, summary)| summary.auth) {
+            for cited in summaries.into_iter().flat_map(|summary| summary.auth) {
                 if chain.insert(cited.0) && !visited.contains(cited.0) {
                     unvisited.insert(cited.0);
                 }
@@ -44,13 +44,13 @@ impl View {
             range.start = last.place.next();
             let events: RoaringBitmap = rows.iter().map(|row| row.event.0).collect();
             let events = Vec::from_iter(events.iter().map(EventIndex));
-            for (_, summary) in store.summaries(room, &events)? {
+            for summary in store.summaries(room, &events)? {
                 cited.extend(summary.auth.iter().map(|index| index.0));
             }
         }
         let mut members = Vec::new();
         for event in cited.iter().map(EventIndex) {
-            let slot = store.summaries(room, &[event])?.pop().and_then(|(_, summary)| summary.slot);
+            let slot = store.summary(room, event)?.slot;
             members.extend(slot.filter(Slot::is_member).map(|slot| (slot, event)));
         }
         Ok(members)
@@ -60,8 +60,7 @@ impl View {
     pub fn hashes(&self, events: impl IntoIterator<Item = EventIndex>) -> Result<Vec<EventHash>> {
         let mut hashes = Vec::new();
         for some in Vec::from_iter(events).chunks(BULK) {
-            let summaries = self.archive.store.summaries(self.archive.number, some)?;
-            hashes.extend(summaries.into_iter().map(|(hash, _)| hash));
+            hashes.extend(self.archive.store.hashes(self.archive.number, some)?);
         }
         Ok(hashes)
     }

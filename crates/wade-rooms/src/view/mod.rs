@@ -14,7 +14,7 @@ use std::{ops::Range, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, api::Direction};
 use wade_graph::{
-    Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
+    Body, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
 };
 use wade_store::{
     StreamPosition,
@@ -126,17 +126,19 @@ impl View {
 
     /// A held event, whatever its standing.
     pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
-        self.archive.find(id)?.map(|found| self.event(found.index)).transpose()
+        self.archive.find(id)?.map(|index| self.event(index)).transpose()
     }
 
     /// Whether any copy is held.
     pub fn has(&self, event: EventHash) -> Result<bool> {
-        Ok(self.archive.store.find_event(self.archive.number, event)?.is_some())
+        Ok(self.archive.store.index_of(self.archive.number, event)?.is_some())
     }
 
     /// Whether an intact copy is held, so that another need not be verified.
     pub fn holds(&self, id: &EventId) -> Result<bool> {
-        Ok(self.archive.find(id)?.is_some_and(|found| found.summary.intact))
+        self.archive
+            .find(id)?
+            .map_or(Ok(false), |index| Ok(self.archive.body(index)? == Body::Intact))
     }
 
     pub fn standing(&self, event: EventIndex) -> Result<Standing> {

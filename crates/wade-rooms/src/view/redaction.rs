@@ -42,7 +42,8 @@ impl View {
         let mut indexes = indexes.into_iter().peekable();
         while indexes.peek().is_some() {
             let some: Vec<_> = indexes.by_ref().take(BULK).collect();
-            let records = self.archive.store.events(self.archive.number, &some);
+            let records =
+                self.archive.store.event_records(self.archive.number, &self.archive.id, &some);
             for record in records.map_err(crate::Error::from)? {
                 let event = Arc::new(record.event);
                 visit(match record.is_targeted {

@@ -1,30 +1,25 @@
 //! Events and state nodes: the parts of a room that never change.
 
-use ruma::ServerName;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::{RoomId, ServerName, api::Direction};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Body, Event, EventHash, EventIndex, Membership, Node, NodeId, Pdu, Slot};
+use wade_graph::{
+    Body, Event, EventHash, EventIndex, Membership, Node, NodeId, PackedPdu, Pdu, Slot,
+};
 
 use super::{RoomNumber, Standing, index_of};
 use crate::{
-    Batch, Error, Result, Store, Value,
-    value::{Packed, Row, params},
+    Batch, Error, Result, Store,
+    shelves::Shelf,
+    value::{Row, pack, params, unpack},
 };
 
-/// How many events a bulk read asks for in one query.
-const BULK: usize = 32;
-
-macro_rules! in_bulk {
-    ($select:literal) => {
-        concat!(
-            $select,
-            " WHERE key IN (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15, ?16,
-            ?17, ?18, ?19, ?20, ?21, ?22, ?23, ?24, ?25, ?26, ?27, ?28, ?29, ?30, ?31, ?32)"
-        )
-    };
-}
+/// How many events a search reads at once, and finds before it stops.
+const SEARCH_STEP: usize = 256;
 
 /// What can be known of an event without parsing it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Summary {
     pub auth: Vec<EventIndex>,
     pub slot: Option<Slot>,
@@ -46,98 +41,154 @@ pub struct EventRecord {
     pub is_targeted: bool,
 }
 
-fn prefix(hash: EventHash) -> i64 {
-    i64::from_be_bytes(*hash.0.first_chunk().expect("a hash is longer than its prefix"))
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    intact: bool,
+    membership: Option<Membership>,
+    auth: Vec<EventIndex>,
+    /// How many of `auth` the packing needs: not the create event that a room ID implies.
+    cited: usize,
+    parents: Vec<Parent>,
+    rest: &'a [u8],
 }
 
-fn event(key: u64, hash: EventHash, summary: Summary, json: String) -> Result<Event> {
-    let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
-    Ok(Event::new(index_of(key), pdu, summary.auth))
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Parent {
+    /// Its number is so much below the event's.
+    Back(u32),
+    Unheld(EventHash),
 }
 
-fn summary(event: &Event, body: Body) -> Packed<Summary> {
-    let (auth, intact) = (event.auth.clone(), body == Body::Intact);
-    Packed(Summary { auth, slot: event.slot(), membership: event.membership(), intact })
+impl Record<'_> {
+    fn summary(self) -> Result<Summary> {
+        let Self { intact, membership, auth, rest, .. } = self;
+        Ok(Summary { auth, slot: PackedPdu::slot(rest).ok_or_else(garbled)?, membership, intact })
+    }
+
+    /// The events whose hashes it takes to bring back this one, `index`.
+    fn mentions(&self, index: EventIndex) -> impl Iterator<Item = EventIndex> {
+        let parents = self.parents.iter().filter_map(move |parent| match parent {
+            Parent::Back(distance) => Some(EventIndex(index.0.wrapping_sub(*distance))),
+            Parent::Unheld(_) => None,
+        });
+        self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
+    }
+
+    fn event(self, room: &RoomId, index: EventIndex, hashes: &Records) -> Result<Event> {
+        let parent = |parent: &Parent| match *parent {
+            Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
+            Parent::Unheld(hash) => Ok(hash),
+        };
+        let packed = PackedPdu {
+            auth: self
+                .auth
+                .iter()
+                .take(self.cited)
+                .map(|&cited| hashes.hash(cited))
+                .collect::<Result<_>>()?,
+            parents: self.parents.iter().map(parent).collect::<Result<_>>()?,
+            rest: self.rest.to_vec(),
+        };
+        let json = packed.unpack(room).ok_or_else(garbled)?;
+        let pdu = Pdu::from_storage(hashes.hash(index)?, json).map_err(Error::damaged)?;
+        Ok(Event::new(index, pdu, self.auth))
+    }
+}
+
+/// What one shelf has for some events.
+struct Records(BTreeMap<u64, Vec<u8>>);
+
+impl Records {
+    fn get(&self, index: EventIndex) -> Result<&[u8]> {
+        self.0.get(&index.0.into()).map(Vec::as_slice).ok_or_else(gone)
+    }
+
+    fn hash(&self, index: EventIndex) -> Result<EventHash> {
+        self.get(index)?.try_into().map(EventHash).map_err(Error::damaged)
+    }
+}
+
+fn gone() -> Error {
+    Error::damaged("an event is gone")
+}
+
+fn garbled() -> Error {
+    Error::damaged("an event cannot be unpacked")
 }
 
 impl Store {
-    pub fn event(&self, room: RoomNumber, index: EventIndex) -> Result<Event> {
-        let key = room.key(index.0);
-        let row =
-            self.row("SELECT hash, summary, json FROM events WHERE key = ?1", params![key])?;
-        let (hash, Packed(summary), json) =
-            row.ok_or_else(|| Error::damaged("an event is gone"))?;
-        event(key, hash, summary, json)
+    /// Many events, in the order asked for. `id` is the room's.
+    pub fn events(
+        &self,
+        room: RoomNumber,
+        id: &RoomId,
+        indexes: &[EventIndex],
+    ) -> Result<Vec<Event>> {
+        let bytes = self.of_events(Shelf::Events, room, indexes.iter().copied())?;
+        let records =
+            indexes.iter().map(|&index| Ok((index, unpack::<Record<'_>>(bytes.get(index)?)?)));
+        let records = records.collect::<Result<Vec<_>>>()?;
+        let mentioned = records.iter().flat_map(|(index, record)| record.mentions(*index));
+        let hashes = self.of_events(Shelf::Hashes, room, mentioned)?;
+        records.into_iter().map(|(index, record)| record.event(id, index, &hashes)).collect()
+    }
+
+    pub fn event(&self, room: RoomNumber, id: &RoomId, index: EventIndex) -> Result<Event> {
+        self.events(room, id, &[index])?.pop().ok_or_else(gone)
+    }
+
+    /// [`Self::events`], for showing them.
+    pub fn event_records(
+        &self,
+        room: RoomNumber,
+        id: &RoomId,
+        indexes: &[EventIndex],
+    ) -> Result<Vec<EventRecord>> {
+        let events = self.events(room, id, indexes)?;
+        let each = Vec::from_iter(events.iter().map(|event| params![event.hash()]));
+        let rows = self
+            .database
+            .query_each("SELECT target FROM redactions WHERE target = ?1 LIMIT 1", &each)?;
+        let targets =
+            rows.into_iter().map(Row::read).collect::<Result<BTreeSet<(EventHash,)>>>()?;
+        let record =
+            |event: Event| EventRecord { is_targeted: targets.contains(&(event.hash(),)), event };
+        Ok(events.into_iter().map(record).collect())
+    }
+
+    /// In the order asked for.
+    pub fn hashes(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<EventHash>> {
+        let hashes = self.of_events(Shelf::Hashes, room, indexes.iter().copied())?;
+        indexes.iter().map(|&index| hashes.hash(index)).collect()
+    }
+
+    /// In the order asked for.
+    pub fn summaries(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<Summary>> {
+        let bytes = self.of_events(Shelf::Events, room, indexes.iter().copied())?;
+        indexes.iter().map(|&index| unpack::<Record<'_>>(bytes.get(index)?)?.summary()).collect()
+    }
+
+    pub fn summary(&self, room: RoomNumber, index: EventIndex) -> Result<Summary> {
+        let bytes = self.record(Shelf::Events, room, index.0.into())?.ok_or_else(gone)?;
+        unpack::<Record<'_>>(&bytes)?.summary()
     }
 
     pub fn find_event(&self, room: RoomNumber, hash: EventHash) -> Result<Option<Found>> {
-        let row = self.row::<(_, _, Option<Packed<Standing>>)>(
-            "SELECT e.key, e.summary, s.standing
-             FROM event_ids i JOIN events e ON e.key = i.key LEFT JOIN standings s ON s.key = i.key
-             WHERE i.prefix = ?1 AND i.key >= ?3 AND i.key < ?4 AND e.hash = ?2",
-            params![prefix(hash), hash, room.keys().start, room.keys().end],
-        )?;
-        Ok(row.map(|(key, Packed(summary), standing)| {
-            let standing = standing.map(|Packed(standing)| standing).unwrap_or_default();
-            Found { index: index_of(key), summary, standing }
+        let Some(index) = self.index_of(room, hash)? else { return Ok(None) };
+        Ok(Some(Found {
+            index,
+            summary: self.summary(room, index)?,
+            standing: self.standing(room, index)?,
         }))
     }
 
-    /// The rooms that may hold the event.
-    pub fn rooms_with_event(&self, hash: EventHash) -> Result<Vec<RoomNumber>> {
-        let keys =
-            self.values("SELECT key FROM event_ids WHERE prefix = ?1", params![prefix(hash)]);
-        Ok(keys?.into_iter().map(RoomNumber::of_key).collect())
-    }
-
-    /// Many events, in no particular order.
-    pub fn events(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<EventRecord>> {
-        let sql = in_bulk!(
-            "SELECT key, hash, summary, json,
-                (SELECT COUNT(*) FROM redactions WHERE target = hash) FROM events"
-        );
-        let record = |(key, hash, Packed(summary), json, is_targeted)| {
-            Ok(EventRecord { event: event(key, hash, summary, json)?, is_targeted })
-        };
-        self.bulk(sql, room, indexes)?.into_iter().map(record).collect()
-    }
-
-    /// Many events' hashes and summaries, in no particular order.
-    pub fn summaries(
+    fn of_events(
         &self,
+        shelf: Shelf,
         room: RoomNumber,
-        indexes: &[EventIndex],
-    ) -> Result<Vec<(EventHash, Summary)>> {
-        let rows = self.bulk(in_bulk!("SELECT hash, summary FROM events"), room, indexes)?;
-        Ok(rows.into_iter().map(|(hash, Packed(summary))| (hash, summary)).collect())
-    }
-
-    /// `indexes` must be distinct.
-    fn bulk<R: Row>(
-        &self,
-        sql: &'static str,
-        room: RoomNumber,
-        indexes: &[EventIndex],
-    ) -> Result<Vec<R>> {
-        let mut rows = Vec::with_capacity(indexes.len());
-        for chunk in indexes.chunks(BULK) {
-            let keys =
-                (0..BULK).map(|at| Value::from(chunk.get(at).map(|index| room.key(index.0))));
-            rows.extend(self.rows(sql, keys.collect())?);
-        }
-        if rows.len() == indexes.len() { Ok(rows) } else { Err(Error::damaged("an event is gone")) }
-    }
-
-    /// See [`wade_graph::Graph::citers`].
-    pub fn citers(
-        &self,
-        room: RoomNumber,
-        cited: EventIndex,
-        after: EventIndex,
-    ) -> Result<Vec<EventIndex>> {
-        let sql =
-            "SELECT citer FROM auth_edges WHERE key = ?1 AND citer > ?2 ORDER BY citer LIMIT 32";
-        self.values(sql, params![room.key(cited.0), after])
+        events: impl Iterator<Item = EventIndex>,
+    ) -> Result<Records> {
+        self.records(shelf, room, events.map(|index| index.0.into())).map(Records)
     }
 
     /// The next few events, starting at `from`, that may bear `server`'s signature. It reads the
@@ -148,11 +199,17 @@ impl Store {
         server: &ServerName,
         from: EventIndex,
     ) -> Result<Vec<EventIndex>> {
-        let sql = "SELECT key FROM events WHERE key >= ?1 AND key < ?2 AND json LIKE ?3
-                   ORDER BY key LIMIT 256";
-        let pattern = format!("%\"{server}\":{{%");
-        let keys = self.values(sql, params![room.key(from.0), room.keys().end, pattern])?;
-        Ok(keys.into_iter().map(index_of).collect())
+        let (mut unread, mut found) = (from.0.into()..1 << u32::BITS, Vec::new());
+        while !unread.is_empty() && found.len() < SEARCH_STEP {
+            for (index, bytes) in
+                self.stretch(Shelf::Events, room, &mut unread, Direction::Forward, SEARCH_STEP)?
+            {
+                let rest = unpack::<Record<'_>>(&bytes)?.rest;
+                let may_be = PackedPdu::may_be_signed_by(rest, server).ok_or_else(garbled)?;
+                found.extend(may_be.then(|| index_of(index)));
+            }
+        }
+        Ok(found)
     }
 
     /// The redactions that name `target`, valid or not.
@@ -170,29 +227,54 @@ impl Store {
     }
 
     pub fn state_node(&self, room: RoomNumber, id: NodeId) -> Result<Node> {
-        let node =
-            self.value("SELECT node FROM state_nodes WHERE key = ?1", params![room.key(id.0)]);
-        node?.map(|Packed(node)| node).ok_or_else(|| Error::damaged("a state node is gone"))
+        let node = self.record(Shelf::Nodes, room, id.0.get())?;
+        unpack(&node.ok_or_else(|| Error::damaged("a state node is gone"))?)
     }
 }
 
 impl Batch {
-    pub fn add_event(&mut self, room: RoomNumber, event: &Event, body: Body) {
-        let (key, hash) = (room.key(event.index.0), event.hash());
-        let params = params![key, hash, summary(event, body), event.json().get()];
-        self.push("INSERT INTO events VALUES (?1, ?2, ?3, ?4)", params);
-        self.push("INSERT INTO event_ids VALUES (?1, ?2)", params![prefix(hash), key]);
+    /// `parents` has the numbers of those of its `prev_events` that are held, in their order.
+    pub fn add_event(
+        &mut self,
+        room: RoomNumber,
+        event: &Event,
+        body: Body,
+        parents: &[Option<EventIndex>],
+    ) {
+        self.changes.put(Shelf::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
+        self.put_event(room, event, body, parents);
     }
 
     /// Swaps a stripped copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
-        let params =
-            params![room.key(event.index.0), summary(event, Body::Intact), event.json().get()];
-        self.push("UPDATE events SET summary = ?2, json = ?3 WHERE key = ?1", params);
+        self.put_event(room, event, Body::Intact, &[]);
+    }
+
+    fn put_event(
+        &mut self,
+        room: RoomNumber,
+        event: &Event,
+        body: Body,
+        parents: &[Option<EventIndex>],
+    ) {
+        let packed = PackedPdu::of(event);
+        let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
+            Some(parent) => Parent::Back(event.index.0.wrapping_sub(parent.0)),
+            None => Parent::Unheld(hash),
+        };
+        let record = Record {
+            intact: body == Body::Intact,
+            membership: event.membership(),
+            auth: event.auth.clone(),
+            cited: packed.auth.len(),
+            parents: packed.parents.iter().enumerate().map(parent).collect(),
+            rest: &packed.rest,
+        };
+        self.changes.put(Shelf::Events, room, event.index.0.into(), pack(&record));
     }
 
     pub fn add_auth_edge(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {
-        self.push("INSERT INTO auth_edges VALUES (?1, ?2)", params![room.key(cited.0), citer]);
+        self.changes.cite(room, cited, citer);
     }
 
     pub fn add_redaction(&mut self, room: RoomNumber, target: EventHash, redaction: EventIndex) {
@@ -201,6 +283,6 @@ impl Batch {
     }
 
     pub fn add_state_node(&mut self, room: RoomNumber, id: NodeId, node: &Node) {
-        self.push("INSERT INTO state_nodes VALUES (?1, ?2)", params![room.key(id.0), Packed(node)]);
+        self.changes.put(Shelf::Nodes, room, id.0.get(), pack(node));
     }
 }

@@ -9,10 +9,12 @@ use wade_graph::{EventIndex, RoomState};
 use super::RoomNumber;
 use crate::{
     Batch, Result, Store, StreamPosition,
-    value::{Packed, column_type, params},
+    shelves::Shelf,
+    value::{column_type, pack, params, unpack},
 };
 
 const STAY_BITS: u32 = 40;
+const ROWS_AT_ONCE: usize = 1024;
 
 /// A place in a room's log. It serves clients as a pagination token.
 ///
@@ -52,7 +54,7 @@ impl LogIndex {
 }
 
 /// Where an event in the log is shown, from least to most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Display {
     /// Nowhere: it is rejected, soft-failed, withdrawn, or history that nobody has scrolled to.
     Hidden,
@@ -63,9 +65,6 @@ pub enum Display {
 
 column_type!(LogIndex as Integer:
     |index| index.0.try_into().unwrap_or(i64::MAX), |n| n.try_into().ok().map(Self));
-column_type!(Display as Integer:
-    |display| display as i64,
-    |n| [Self::Hidden, Self::Quiet, Self::Live].into_iter().find(|&display| display as i64 == n));
 
 #[derive(Clone, Copy, Debug)]
 pub struct LogRow {
@@ -87,6 +86,10 @@ pub struct Mark {
     pub withdrawals: u64,
 }
 
+fn log_row(place: LogIndex, bytes: &[u8]) -> Result<LogRow> {
+    unpack(bytes).map(|(event, display, state)| LogRow { place, event, display, state })
+}
+
 impl Store {
     /// Up to `limit` rows shown at least as widely as `display`, from one end of `range`.
     pub fn log(
@@ -97,28 +100,22 @@ impl Store {
         display: Display,
         limit: usize,
     ) -> Result<Vec<LogRow>> {
-        macro_rules! ordered {
-            ($order:literal) => {
-                concat!(
-                    "SELECT place, event, display, state FROM log
-                     WHERE room = ?1 AND place >= ?2 AND place < ?3 AND display >= ?4
-                     ORDER BY place ",
-                    $order,
-                    " LIMIT ?5"
-                )
-            };
+        let (mut unread, mut rows) = (range.start.0..range.end.0, Vec::new());
+        let mut step = limit.min(ROWS_AT_ONCE);
+        while rows.len() < limit && !unread.is_empty() {
+            for (place, bytes) in self.stretch(Shelf::Log, room, &mut unread, direction, step)? {
+                rows.extend(
+                    Some(log_row(LogIndex(place), &bytes)?).filter(|row| row.display >= display),
+                );
+            }
+            step = ROWS_AT_ONCE.min(2 * step);
         }
-        let sql = match direction {
-            Direction::Forward => ordered!("ASC"),
-            Direction::Backward => ordered!("DESC"),
-        };
-        let rows = self.rows(sql, params![room, range.start, range.end, display, limit as u64])?;
-        let row = |(place, event, display, Packed(state))| LogRow { place, event, display, state };
-        Ok(rows.into_iter().map(row).collect())
+        rows.truncate(limit);
+        Ok(rows)
     }
 
     pub fn log_row(&self, room: RoomNumber, place: LogIndex) -> Result<Option<LogRow>> {
-        Ok(self.log(room, place..place.next(), Direction::Forward, Display::Hidden, 1)?.pop())
+        self.record(Shelf::Log, room, place.0)?.map(|bytes| log_row(place, &bytes)).transpose()
     }
 
     /// The last mark at or before `position`, and where it was made.
@@ -127,9 +124,11 @@ impl Store {
         room: RoomNumber,
         position: StreamPosition,
     ) -> Result<Option<(StreamPosition, Mark)>> {
-        let sql = "SELECT position, mark FROM marks WHERE room = ?1 AND position <= ?2
-                   ORDER BY position DESC LIMIT 1";
-        Ok(self.row(sql, params![room, position])?.map(|(position, Packed(mark))| (position, mark)))
+        let earlier = &mut (0..position.0.saturating_add(1));
+        let last = self.stretch(Shelf::Marks, room, earlier, Direction::Backward, 1)?.pop();
+        let Some((position, mark)) = last else { return Ok(None) };
+        self.committer.catch_up_with(StreamPosition(position));
+        Ok(Some((StreamPosition(position), unpack(&mark)?)))
     }
 
     /// The events withdrawn after `since` and up to `until`.
@@ -147,15 +146,11 @@ impl Store {
 
 impl Batch {
     pub fn set_log_row(&mut self, room: RoomNumber, row: &LogRow) {
-        self.push(
-            "INSERT INTO log VALUES (?1, ?2, ?3, ?4, ?5)
-             ON CONFLICT (room, place) DO UPDATE SET display = excluded.display",
-            params![room, row.place, row.event, row.display, Packed(row.state)],
-        );
+        self.changes.put(Shelf::Log, room, row.place.0, pack(&(row.event, row.display, row.state)));
     }
 
     pub fn add_mark(&mut self, room: RoomNumber, mark: Mark) {
-        self.push_at_position("INSERT INTO marks VALUES (?1, ?2, ?3)", params![room, Packed(mark)]);
+        self.marks.push((room, pack(&mark)));
     }
 
     pub fn add_withdrawal(&mut self, room: RoomNumber, event: &EventId) {

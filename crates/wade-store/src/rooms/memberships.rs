@@ -48,24 +48,38 @@ type Columns = (
     Option<StreamPosition>,
 );
 
-fn record(columns: Columns) -> MembershipRecord {
-    let (room_id, Packed(membership), event_id, outside, departure, position, forgotten) = columns;
-    let is_forgotten = forgotten == Some(position);
-    let departure = departure.map(|Packed(mark)| mark);
-    MembershipRecord { room_id, membership, event_id, outside, departure, position, is_forgotten }
-}
-
 impl Store {
+    fn membership_record(&self, columns: Columns) -> MembershipRecord {
+        let (room_id, Packed(membership), event_id, outside, departure, position, forgotten) =
+            columns;
+        self.committer.catch_up_with(position);
+        let is_forgotten = forgotten == Some(position);
+        let departure = departure.map(|Packed(mark)| mark);
+        MembershipRecord {
+            room_id,
+            membership,
+            event_id,
+            outside,
+            departure,
+            position,
+            is_forgotten,
+        }
+    }
+
     pub fn memberships(&self, user: &UserId) -> Result<Vec<MembershipRecord>> {
         let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
                    FROM memberships WHERE user_id = ?1";
-        Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
+        Ok(self
+            .rows(sql, params![user])?
+            .into_iter()
+            .map(|row| self.membership_record(row))
+            .collect())
     }
 
     pub fn membership(&self, user: &UserId, room: &RoomId) -> Result<Option<MembershipRecord>> {
         let sql = "SELECT room_id, membership, event_id, outside, departure, position, forgotten
                    FROM memberships WHERE user_id = ?1 AND room_id = ?2";
-        Ok(self.row(sql, params![user, room])?.map(record))
+        Ok(self.row(sql, params![user, room])?.map(|row| self.membership_record(row)))
     }
 }
 

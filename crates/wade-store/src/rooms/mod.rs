@@ -26,14 +26,15 @@ pub use self::{
     transactions::ClientTransaction,
 };
 use crate::{
-    Batch, Error, Result, Store,
-    value::{Packed, column_type, params},
+    Batch, Error, Limits, Result, Store,
+    shelves::Drawer,
+    value::{column_type, pack, params, unpack},
 };
 
-const KEY_BITS: u32 = 40;
+pub(crate) const KEY_BITS: u32 = 40;
 
 /// A room's number on this server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoomNumber(pub u32);
 
 column_type!(RoomNumber as Integer: |room| room.0.into(), |n| n.try_into().ok().map(Self));
@@ -41,7 +42,7 @@ column_type!(EventIndex as Integer: |index| index.0.into(), |n| n.try_into().ok(
 column_type!(EventHash as Blob: |hash| hash.0.into(), |bytes| bytes.try_into().ok().map(Self));
 
 impl RoomNumber {
-    fn key(self, within: impl Into<u64>) -> u64 {
+    pub(crate) fn key(self, within: impl Into<u64>) -> u64 {
         u64::from(self.0) << KEY_BITS | within.into()
     }
 
@@ -49,13 +50,13 @@ impl RoomNumber {
         self.key(0_u64)..self.key(0_u64) + (1 << KEY_BITS)
     }
 
-    fn of_key(key: u64) -> Self {
+    pub(crate) fn of_key(key: u64) -> Self {
         Self((key >> KEY_BITS) as u32)
     }
 }
 
 /// The low half of an event's key.
-fn index_of(key: u64) -> EventIndex {
+pub(crate) fn index_of(key: u64) -> EventIndex {
     EventIndex(key as u32)
 }
 
@@ -77,10 +78,7 @@ impl Store {
 
     /// A number above every room's, and above whatever an interrupted import left behind.
     pub fn unused_room_number(&self) -> Result<RoomNumber> {
-        let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
-        let listed = highest("SELECT MAX(room) FROM rooms")?.unwrap_or(0) as u32;
-        let used = RoomNumber::of_key(highest("SELECT MAX(key) FROM events")?.unwrap_or(0));
-        Ok(RoomNumber(listed.max(used.0) + 1))
+        Ok(RoomNumber(self.highest_room_in_use()?.map_or(0, |room| room.0) + 1))
     }
 
     pub fn room_note<T: DeserializeOwned>(
@@ -88,8 +86,37 @@ impl Store {
         room: RoomNumber,
         name: &str,
     ) -> Result<Option<T>> {
-        let sql = "SELECT note FROM room_notes WHERE room = ?1 AND name = ?2";
-        Ok(self.value(sql, params![room, name])?.map(|Packed(note)| note))
+        self.named(Drawer::Notes, room, name.as_bytes())?.map(|note| unpack(&note)).transpose()
+    }
+
+    /// Removes the graph of a room that no user or peer has been told about. Nothing else may be
+    /// committing meanwhile.
+    pub fn erase_unannounced_room(&self, room: RoomNumber) -> Result<()> {
+        self.within(Limits { unfiled_bytes: 0, ..Limits::SERVING })
+            .commit_blocking(Batch::default())?;
+        let mut batch = Batch::default();
+        for sql in [
+            "DELETE FROM events WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM event_hashes WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM event_ids WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM citers WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM standings WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM state_nodes WHERE key >= ?1 AND key < ?2",
+            "DELETE FROM redactions WHERE key >= ?1 AND key < ?2",
+        ] {
+            batch.push(sql, params![room.keys().start, room.keys().end]);
+        }
+        for sql in [
+            "DELETE FROM log WHERE room = ?1",
+            "DELETE FROM room_notes WHERE room = ?1",
+            "DELETE FROM speakers WHERE room = ?1",
+            "DELETE FROM swept WHERE room = ?1",
+        ] {
+            batch.push(sql, params![room]);
+        }
+        self.commit_blocking(batch)?;
+        self.committer.reload();
+        Ok(())
     }
 }
 
@@ -100,26 +127,6 @@ impl Batch {
     }
 
     pub fn set_room_note(&mut self, room: RoomNumber, name: &str, note: &impl Serialize) {
-        self.push(
-            "INSERT INTO room_notes VALUES (?1, ?2, ?3)
-             ON CONFLICT (room, name) DO UPDATE SET note = excluded.note",
-            params![room, name, Packed(note)],
-        );
-    }
-
-    /// Removes the graph of a room that no user or peer has been told about.
-    pub fn erase_unannounced_room(&mut self, room: RoomNumber) {
-        for sql in [
-            "DELETE FROM events WHERE key >= ?1 AND key < ?2",
-            "DELETE FROM event_ids WHERE key >= ?1 AND key < ?2",
-            "DELETE FROM auth_edges WHERE key >= ?1 AND key < ?2",
-            "DELETE FROM standings WHERE key >= ?1 AND key < ?2",
-            "DELETE FROM state_nodes WHERE key >= ?1 AND key < ?2",
-            "DELETE FROM redactions WHERE key >= ?1 AND key < ?2",
-        ] {
-            self.push(sql, params![room.keys().start, room.keys().end]);
-        }
-        self.push("DELETE FROM log WHERE room = ?1", params![room]);
-        self.push("DELETE FROM room_notes WHERE room = ?1", params![room]);
+        self.changes.set(Drawer::Notes, room, name.as_bytes(), Some(pack(note)));
     }
 }

@@ -6,7 +6,8 @@ use wade_graph::{EventIndex, FullState, PartialState, RoomState, State};
 use super::{LogIndex, RoomNumber};
 use crate::{
     Batch, Result, Store,
-    value::{Packed, params},
+    shelves::Shelf,
+    value::{pack, unpack},
 };
 
 /// The default, which takes no row, is an outlier that its own auth events allow.
@@ -76,18 +77,13 @@ impl Standing {
 
 impl Store {
     pub fn standing(&self, room: RoomNumber, event: EventIndex) -> Result<Standing> {
-        let sql = "SELECT standing FROM standings WHERE key = ?1";
-        let standing = self.value(sql, params![room.key(event.0)])?;
-        Ok(standing.map(|Packed(standing)| standing).unwrap_or_default())
+        let standing = self.record(Shelf::Standings, room, event.0.into())?;
+        standing.map_or(Ok(Standing::default()), |standing| unpack(&standing))
     }
 }
 
 impl Batch {
     pub fn set_standing(&mut self, room: RoomNumber, event: EventIndex, standing: &Standing) {
-        self.push(
-            "INSERT INTO standings VALUES (?1, ?2)
-             ON CONFLICT (key) DO UPDATE SET standing = excluded.standing",
-            params![room.key(event.0), Packed(standing)],
-        );
+        self.changes.put(Shelf::Standings, room, event.0.into(), pack(standing));
     }
 }

@@ -10,71 +10,60 @@ CREATE TABLE rooms (
     UNIQUE (room_id, version)
 );
 
+-- The drawers. Like the shelves below, they lack what is still in `recent`.
 -- What a room's writer needs in order to carry on after a restart.
 CREATE TABLE room_notes (
     room INTEGER NOT NULL,
-    name TEXT NOT NULL,
-    note BLOB NOT NULL,
+    name BLOB NOT NULL,
+    record BLOB NOT NULL,
     PRIMARY KEY (room, name)
 ) WITHOUT ROWID;
 
-CREATE TABLE events (
-    key INTEGER PRIMARY KEY,
-    hash BLOB NOT NULL,
-    summary BLOB NOT NULL,
-    json TEXT NOT NULL
+-- Events that were acknowledged to a peer, and still wait for others.
+CREATE TABLE pending (
+    room INTEGER NOT NULL,
+    name BLOB NOT NULL,
+    record BLOB NOT NULL,
+    PRIMARY KEY (room, name)
 );
 
--- Only the first eight bytes of the hash, which keeps the one randomly ordered index small.
+-- The shelves. A block holds one record, or a few with neighbouring numbers.
+CREATE TABLE events (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+CREATE TABLE event_hashes (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+CREATE TABLE standings (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+CREATE TABLE state_nodes (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+CREATE TABLE marks (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
+-- Its places are too wide to share an integer with the room.
+CREATE TABLE log (
+    room INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    block BLOB NOT NULL,
+    PRIMARY KEY (room, number)
+) WITHOUT ROWID;
+
+-- Events by the first four bytes of their hash. It is sure to have only the first so many events
+-- of each room, and `swept` says how many.
 CREATE TABLE event_ids (
-    prefix INTEGER NOT NULL,
+    fingerprint INTEGER NOT NULL,
     key INTEGER NOT NULL,
-    PRIMARY KEY (prefix, key)
+    PRIMARY KEY (fingerprint, key)
 ) WITHOUT ROWID;
 
--- Which state events cite which, for searching the auth graph upwards.
-CREATE TABLE auth_edges (
+CREATE TABLE swept (room INTEGER PRIMARY KEY, events INTEGER NOT NULL);
+
+-- Some of the state events that cite an event, for searching the auth graph upwards.
+CREATE TABLE citers (
     key INTEGER NOT NULL,
-    citer INTEGER NOT NULL,
-    PRIMARY KEY (key, citer)
+    last INTEGER NOT NULL,
+    steps_back BLOB NOT NULL,
+    PRIMARY KEY (key, last)
 ) WITHOUT ROWID;
-
-CREATE TABLE standings (key INTEGER PRIMARY KEY, standing BLOB NOT NULL);
-
-CREATE TABLE state_nodes (key INTEGER PRIMARY KEY, node BLOB NOT NULL);
 
 -- A redaction may come before its target, and may be withdrawn, so it is applied when reading.
 CREATE TABLE redactions (
     target BLOB NOT NULL,
     key INTEGER NOT NULL,
     PRIMARY KEY (target, key)
-) WITHOUT ROWID;
-
--- Events that were acknowledged to a peer, and still wait for others.
-CREATE TABLE pending (
-    room INTEGER NOT NULL,
-    hash BLOB NOT NULL,
-    origin TEXT NOT NULL,
-    intact INTEGER NOT NULL,
-    json TEXT NOT NULL,
-    PRIMARY KEY (room, hash)
-);
-
-CREATE TABLE log (
-    room INTEGER NOT NULL,
-    place INTEGER NOT NULL,
-    event INTEGER NOT NULL,
-    display INTEGER NOT NULL,
-    state BLOB NOT NULL,
-    PRIMARY KEY (room, place)
-) WITHOUT ROWID;
-
--- How far each room had come at each stream position at which it changed.
-CREATE TABLE marks (
-    room INTEGER NOT NULL,
-    mark BLOB NOT NULL,
-    position INTEGER NOT NULL,
-    PRIMARY KEY (room, position)
 ) WITHOUT ROWID;
 
 CREATE TABLE withdrawals (

@@ -1,3 +1,4 @@
--- The position of the last batch that was committed.
-CREATE TABLE stream (position INTEGER NOT NULL);
-INSERT INTO stream VALUES (0);
+-- A row for each commit since the last filing, with what it put on the shelves and into the
+-- drawers. There is always one, which has the position of the last batch.
+CREATE TABLE recent (position INTEGER PRIMARY KEY, changes BLOB);
+INSERT INTO recent VALUES (0, NULL);

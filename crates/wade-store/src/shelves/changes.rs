@@ -1,0 +1,70 @@
+//! What some commits have put on the shelves and into the drawers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wade_graph::EventIndex;
+
+use super::{Drawer, Shelf};
+use crate::rooms::RoomNumber;
+
+/// About what a key costs, in the row of a commit.
+const KEY_BYTES: usize = 8;
+
+/// Its layout is part of the schema.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    pub(super) records: BTreeMap<(Shelf, RoomNumber, u64), Vec<u8>>,
+    /// `None` removes the record.
+    pub(super) named: BTreeMap<(Drawer, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
+    /// An event, and a state event that cites it.
+    pub(super) citations: BTreeSet<(RoomNumber, EventIndex, EventIndex)>,
+}
+
+impl Changes {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.named.is_empty() && self.citations.is_empty()
+    }
+
+    pub(crate) fn put(&mut self, shelf: Shelf, room: RoomNumber, number: u64, record: Vec<u8>) {
+        self.records.insert((shelf, room, number), record);
+    }
+
+    pub(crate) fn set(
+        &mut self,
+        drawer: Drawer,
+        room: RoomNumber,
+        name: &[u8],
+        record: Option<Vec<u8>>,
+    ) {
+        self.named.insert((drawer, room, name.to_vec()), record);
+    }
+
+    pub(crate) fn cite(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {
+        self.citations.insert((room, cited, citer));
+    }
+
+    pub(crate) fn extend(&mut self, later: Self) {
+        if self.is_empty() {
+            *self = later;
+        } else {
+            self.records.extend(later.records);
+            self.named.extend(later.named);
+            self.citations.extend(later.citations);
+        }
+    }
+
+    /// Roughly its bytes, and never none, since a commit that changes nothing still takes a row.
+    pub(super) fn weight(&self) -> usize {
+        let records = self.records.values().chain(self.named.values().flatten());
+        let keys = 1 + self.records.len() + self.named.len() + self.citations.len();
+        keys * KEY_BYTES + records.map(Vec::len).sum::<usize>()
+    }
+
+    /// The hashes of the events that it adds.
+    pub(super) fn hashes(&self) -> impl Iterator<Item = (RoomNumber, u64, &[u8])> {
+        let (first, last) =
+            ((Shelf::Hashes, RoomNumber(0), 0), (Shelf::Hashes, RoomNumber(u32::MAX), u64::MAX));
+        self.records.range(first..=last).map(|(&(_, room, number), hash)| (room, number, &**hash))
+    }
+}

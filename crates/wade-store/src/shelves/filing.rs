@@ -1,0 +1,75 @@
+//! Writing changes to their own tables.
+
+use std::collections::BTreeMap;
+
+use super::{Changes, Shelf, block};
+use crate::{
+    Result, Transaction,
+    rooms::RoomNumber,
+    value::{Packed, Row, params},
+};
+
+/// How many of an event's citers share a row.
+const CITERS_PER_ROW: usize = 128;
+
+/// `newer` prevails over `older`.
+pub(super) fn file(older: &Changes, newer: &Changes, to: &mut dyn Transaction) -> Result<()> {
+    let records = older.records.iter().chain(&newer.records);
+    let records =
+        Vec::from_iter(BTreeMap::from_iter(records.map(|(&key, record)| (key, &**record))));
+    let block_of = |(shelf, room, number): (Shelf, RoomNumber, u64)| {
+        (shelf, room, shelf.layout().block_of(number))
+    };
+    for records in records.chunk_by(|(a, _), (b, _)| block_of(*a) == block_of(*b)) {
+        let (shelf, room, number) = block_of(records[0].0);
+        let records = records.iter().map(|&((.., number), record)| (number, record));
+        let block = updated_block(shelf, room, number, records, to)?;
+        to.execute(shelf.layout().put, &[room.into(), number.into(), block.into()])?;
+    }
+
+    for ((drawer, room, name), record) in older.named.iter().chain(&newer.named) {
+        match record {
+            Some(record) => to.execute(
+                drawer.handles().put,
+                &[(*room).into(), (&**name).into(), (&**record).into()],
+            )?,
+            None => to.execute(drawer.handles().remove, &[(*room).into(), (&**name).into()])?,
+        }
+    }
+
+    let citations = Vec::from_iter(older.citations.union(&newer.citations).copied());
+    let by_cited = citations.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    for row in by_cited.flat_map(|citations| citations.chunks(CITERS_PER_ROW)) {
+        let (room, cited, last) = row[row.len() - 1];
+        let steps_back = Vec::from_iter(row.windows(2).rev().map(|pair| pair[1].2.0 - pair[0].2.0));
+        let params = params![room.key(cited.0), last, Packed(steps_back)];
+        to.execute("INSERT INTO citers VALUES (?1, ?2, ?3)", &params)?;
+    }
+    Ok(())
+}
+
+fn updated_block<'a>(
+    shelf: Shelf,
+    room: RoomNumber,
+    number: u64,
+    records: impl ExactSizeIterator<Item = (u64, &'a [u8])>,
+    transaction: &mut dyn Transaction,
+) -> Result<Vec<u8>> {
+    let layout = shelf.layout();
+    if layout.records_per_block == 1 {
+        return Ok(records.last().map(|(_, record)| record.to_vec()).unwrap_or_default());
+    }
+    let offset = |number: u64| (number % layout.records_per_block) as u8;
+    let mut old = Vec::new();
+    if (records.len() as u64) < layout.records_per_block {
+        for row in transaction.query(layout.get, &[room.into(), number.into()])? {
+            let (_, block): (u64, Vec<u8>) = Row::read(row)?;
+            layout.open(number, &block, |number, record| {
+                old.push((offset(number), record.to_vec()))
+            })?;
+        }
+    }
+    let old = old.iter().map(|(offset, record)| (*offset, &**record));
+    let new = records.map(|(number, record)| (offset(number), record));
+    Ok(block::write(BTreeMap::from_iter(old.chain(new))))
+}

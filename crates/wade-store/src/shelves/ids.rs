@@ -1,0 +1,128 @@
+//! From an event's hash to its number: the one index whose order is random.
+//!
+//! On disk, each new entry would cost a page. So the newest entries are only in memory, and are
+//! worked out again from the hashes at a start. When there are too many, a *sweep* moves them to
+//! the table `event_ids` in order, a few with each filing (journal/172).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wade_graph::EventIndex;
+
+use super::Shelf;
+use crate::{
+    Database, Result, Transaction,
+    rooms::RoomNumber,
+    value::{Row, params},
+};
+
+/// How many blocks of hashes a start reads at once.
+const BLOCKS_AT_ONCE: u64 = 1024;
+
+/// The first four bytes of a hash. Whoever finds an event by it must compare the rest.
+pub(super) type Fingerprint = i32;
+
+type Entry = (Fingerprint, RoomNumber, EventIndex);
+
+pub(super) fn fingerprint(hash: &[u8]) -> Fingerprint {
+    Fingerprint::from_be_bytes(hash.first_chunk().copied().unwrap_or_default())
+}
+
+pub(super) struct Ids {
+    entries: BTreeSet<Entry>,
+    /// How many events each room has.
+    ends: BTreeMap<RoomNumber, u64>,
+    sweep: Option<Sweep>,
+    /// Whether `event_ids` has anything.
+    pub(super) has_swept: bool,
+}
+
+#[derive(Clone)]
+struct Sweep {
+    from: Fingerprint,
+    /// Once it is over, all events before these are on disk.
+    ends: BTreeMap<RoomNumber, u64>,
+}
+
+/// What one filing has swept.
+pub(super) struct Stroke {
+    entries: Vec<Entry>,
+    rest: Option<Sweep>,
+}
+
+impl Ids {
+    pub(super) fn load(database: &dyn Database) -> Result<Self> {
+        let (mut entries, mut ends) = (Vec::new(), BTreeMap::new());
+        let layout = Shelf::Hashes.layout();
+        let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";
+        for row in database.query(sql, &[])? {
+            let (room, swept): (RoomNumber, u64) = Row::read(row)?;
+            let mut from = Some(layout.block_of(swept));
+            while let Some(first) = from.take() {
+                let params = params![room, first, layout.last_block, BLOCKS_AT_ONCE];
+                for row in database.query(layout.forward, &params)? {
+                    let (number, block): (u64, Vec<u8>) = Row::read(row)?;
+                    from = Some(number + 1);
+                    layout.open(number, &block, |index, hash| {
+                        entries.push((fingerprint(hash), room, EventIndex(index as u32)));
+                    })?;
+                }
+            }
+            let last = entries.last().filter(|entry| entry.1 == room);
+            ends.insert(room, last.map_or(swept, |entry| u64::from(entry.2.0) + 1));
+        }
+        entries.sort_unstable();
+        let has_swept = !database.query("SELECT key FROM event_ids LIMIT 1", &[])?.is_empty();
+        Ok(Self { entries: entries.into_iter().collect(), ends, sweep: None, has_swept })
+    }
+
+    pub(super) fn add(&mut self, room: RoomNumber, index: u64, hash: &[u8]) {
+        self.entries.insert((fingerprint(hash), room, EventIndex(index as u32)));
+        self.ends.insert(room, index + 1);
+    }
+
+    pub(super) fn with(
+        &self,
+        wanted: Fingerprint,
+    ) -> impl Iterator<Item = (RoomNumber, EventIndex)> {
+        let from = self.entries.range((wanted, RoomNumber(0), EventIndex(0))..);
+        from.take_while(move |entry| entry.0 == wanted).map(|&(_, room, index)| (room, index))
+    }
+
+    pub(super) fn highest_room(&self) -> Option<RoomNumber> {
+        self.ends.keys().next_back().copied()
+    }
+
+    /// Goes on with a sweep, twice as fast as events are `added`, or begins one beyond `limit`.
+    pub(super) fn sweep(
+        &self,
+        added: usize,
+        limit: usize,
+        to: &mut dyn Transaction,
+    ) -> Result<Option<Stroke>> {
+        let begin = || Sweep { from: Fingerprint::MIN, ends: self.ends.clone() };
+        let Some(sweep) = self.sweep.clone().or_else(|| (self.entries.len() > limit).then(begin))
+        else {
+            return Ok(None);
+        };
+        let mut ahead = self.entries.range((sweep.from, RoomNumber(0), EventIndex(0))..).copied();
+        let entries = Vec::from_iter(ahead.by_ref().take(2 * added));
+        for &(fingerprint, room, index) in &entries {
+            let sql = "INSERT INTO event_ids VALUES (?1, ?2) ON CONFLICT DO NOTHING";
+            to.execute(sql, &[i64::from(fingerprint).into(), room.key(index.0).into()])?;
+        }
+        let next = ahead.next();
+        for (&room, &events) in sweep.ends.iter().filter(|_| next.is_none()) {
+            let sql = "INSERT INTO swept VALUES (?1, ?2) ON CONFLICT (room) DO UPDATE SET events = excluded.events";
+            to.execute(sql, &[room.into(), events.into()])?;
+        }
+        Ok(Some(Stroke { entries, rest: next.map(|(from, ..)| Sweep { from, ..sweep }) }))
+    }
+
+    /// The stroke is on disk.
+    pub(super) fn swept(&mut self, stroke: Stroke) {
+        for entry in &stroke.entries {
+            self.entries.remove(entry);
+        }
+        (self.sweep, self.has_swept) = (stroke.rest, true);
+    }
+}

@@ -1,0 +1,88 @@
+//! What is on disk but not yet in its own tables. It only ever follows the disk.
+
+use super::{
+    Changes, filing,
+    ids::{Ids, Stroke},
+};
+use crate::{
+    Database, Result, StreamPosition, Transaction,
+    value::{Packed, Row},
+};
+
+/// How much may wait in memory, which is also how much a start must read.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Changes are filed beyond this many bytes.
+    pub unfiled_bytes: usize,
+    /// The index of event IDs is swept beyond this many entries, of about 18 bytes each.
+    pub unswept_ids: usize,
+}
+
+impl Limits {
+    pub const SERVING: Self = Self { unfiled_bytes: 512 << 10, unswept_ids: 1 << 19 };
+    /// A sweep rewrites most of the index, so a long import must not make many.
+    pub const IMPORTING: Self = Self { unswept_ids: 1 << 22, ..Self::SERVING };
+    /// So that a test of a small room meets all that a large one does.
+    pub const TINY: Self = Self { unfiled_bytes: 4 << 10, unswept_ids: 16 };
+}
+
+pub(crate) struct Memory {
+    pub(super) changes: Changes,
+    /// Of the rows of `recent`.
+    weight: usize,
+    pub(super) ids: Ids,
+}
+
+/// How a commit's changes were written.
+pub(crate) struct Written {
+    /// `None` if everything was filed.
+    weight: Option<usize>,
+    stroke: Option<Stroke>,
+}
+
+impl Memory {
+    /// No commit may be under way.
+    pub(crate) fn load(database: &dyn Database) -> Result<Self> {
+        let mut memory = Self { changes: Changes::default(), weight: 0, ids: Ids::load(database)? };
+        for row in database.query("SELECT changes FROM recent ORDER BY position", &[])? {
+            let (changes,): (Option<Packed<Changes>>,) = Row::read(row)?;
+            let changes = changes.map(|Packed(changes)| changes).unwrap_or_default();
+            let weight = Some(memory.weight + changes.weight());
+            memory.follow(changes, Written { weight, stroke: None });
+        }
+        Ok(memory)
+    }
+
+    /// Writes a commit's row, or else files its changes and all before them.
+    pub(crate) fn write(
+        &self,
+        changes: &Changes,
+        position: StreamPosition,
+        limits: Limits,
+        to: &mut dyn Transaction,
+    ) -> Result<Written> {
+        let weight =
+            Some(self.weight + changes.weight()).filter(|&all| all <= limits.unfiled_bytes);
+        let mut stroke = None;
+        if weight.is_none() {
+            to.execute("DELETE FROM recent", &[])?;
+            filing::file(&self.changes, changes, to)?;
+            let added = self.changes.hashes().chain(changes.hashes()).count();
+            stroke = self.ids.sweep(added, limits.unswept_ids, to)?;
+        }
+        let unfiled = weight.map(|_| Packed(changes));
+        to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unfiled.into()])?;
+        Ok(Written { weight, stroke })
+    }
+
+    /// What was written is on disk.
+    pub(crate) fn follow(&mut self, changes: Changes, written: Written) {
+        written.stroke.into_iter().for_each(|stroke| self.ids.swept(stroke));
+        changes.hashes().for_each(|(room, index, hash)| self.ids.add(room, index, hash));
+        self.weight = written.weight.unwrap_or(0);
+        match written.weight {
+            Some(_) => self.changes.extend(changes),
+            None => self.changes = Changes::default(),
+        }
+    }
+}

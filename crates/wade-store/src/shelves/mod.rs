@@ -1,0 +1,136 @@
+//! The tables that nearly every event writes to, which a commit does not touch.
+//!
+//! A commit appends its [`Changes`] to the table `recent` as one row, and they are kept in
+//! [`Memory`], where readers look first. Once enough have gathered they are *filed*: written to
+//! their own tables in order, many to a row where they are small (journal/171).
+
+mod block;
+mod changes;
+mod filing;
+mod ids;
+mod memory;
+mod reading;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::memory::Limits;
+pub(crate) use self::{changes::Changes, memory::Memory};
+use crate::{Error, Result};
+
+/// A table of records that each room numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Shelf {
+    Events,
+    Hashes,
+    Standings,
+    Nodes,
+    Log,
+    Marks,
+}
+
+/// A table of records that each room names, and may remove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Drawer {
+    Notes,
+    Pending,
+}
+
+/// Every statement takes the room first, and then the numbers of blocks.
+struct Layout {
+    records_per_block: u64,
+    last_block: u64,
+    put: &'static str,
+    get: &'static str,
+    forward: &'static str,
+    backward: &'static str,
+}
+
+macro_rules! layout {
+    ($table:literal in blocks of $records:literal) => {
+        layout!(@ $table, $records, (1 << crate::rooms::KEY_BITS) - 1, "key", "?1 * 1099511627776 + ?2",
+            "key = ?1 * 1099511627776 + ?2", "key - ?1 * 1099511627776",
+            "key BETWEEN ?1 * 1099511627776 + ?2 AND ?1 * 1099511627776 + ?3", "key")
+    };
+    (wide $table:literal in blocks of $records:literal) => {
+        layout!(@ $table, $records, u64::MAX, "room, number", "?1, ?2", "room = ?1 AND number = ?2",
+            "number", "room = ?1 AND number BETWEEN ?2 AND ?3", "number")
+    };
+    (@ $table:literal, $records:literal, $last:expr, $key:literal, $values:literal, $one:literal,
+        $number:literal, $range:literal, $order:literal) => {
+        &Layout {
+            records_per_block: $records,
+            last_block: $last,
+            put: concat!("INSERT INTO ", $table, " VALUES (", $values, ", ?3) ON CONFLICT (", $key,
+                ") DO UPDATE SET block = excluded.block"),
+            get: concat!("SELECT ?2, block FROM ", $table, " WHERE ", $one),
+            forward: concat!("SELECT ", $number, ", block FROM ", $table, " WHERE ", $range,
+                " ORDER BY ", $order, " LIMIT ?4"),
+            backward: concat!("SELECT ", $number, ", block FROM ", $table, " WHERE ", $range,
+                " ORDER BY ", $order, " DESC LIMIT ?4"),
+        }
+    };
+}
+
+impl Shelf {
+    fn layout(self) -> &'static Layout {
+        match self {
+            Self::Events => layout!("events" in blocks of 1),
+            Self::Hashes => layout!("event_hashes" in blocks of 16),
+            Self::Standings => layout!("standings" in blocks of 32),
+            Self::Nodes => layout!("state_nodes" in blocks of 1),
+            Self::Log => layout!(wide "log" in blocks of 32),
+            Self::Marks => layout!("marks" in blocks of 32),
+        }
+    }
+}
+
+impl Layout {
+    fn block_of(&self, record: u64) -> u64 {
+        (record / self.records_per_block).min(self.last_block)
+    }
+
+    /// Visits a block's records with their numbers.
+    fn open(&self, number: u64, block: &[u8], mut visit: impl FnMut(u64, &[u8])) -> Result<()> {
+        if self.records_per_block == 1 {
+            visit(number, block);
+            return Ok(());
+        }
+        let first = number * self.records_per_block;
+        let read = block::read(block, |offset, record| visit(first + u64::from(offset), record));
+        read.ok_or_else(|| Error::damaged("a block of records is cut short"))
+    }
+}
+
+/// Every statement takes the room first, and then a name.
+struct Handles {
+    put: &'static str,
+    remove: &'static str,
+    get: &'static str,
+    all: &'static str,
+}
+
+macro_rules! handles {
+    ($table:literal) => {
+        &Handles {
+            put: concat!(
+                "INSERT INTO ",
+                $table,
+                " VALUES (?1, ?2, ?3) ON CONFLICT (room, name) DO UPDATE SET record = excluded.record"
+            ),
+            remove: concat!("DELETE FROM ", $table, " WHERE room = ?1 AND name = ?2"),
+            get: concat!("SELECT record FROM ", $table, " WHERE room = ?1 AND name = ?2"),
+            all: concat!("SELECT name, record FROM ", $table, " WHERE room = ?1"),
+        }
+    };
+}
+
+impl Drawer {
+    fn handles(self) -> &'static Handles {
+        match self {
+            Self::Notes => handles!("room_notes"),
+            Self::Pending => handles!("pending"),
+        }
+    }
+}

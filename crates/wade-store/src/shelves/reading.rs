@@ -1,0 +1,238 @@
+//! Reading the shelves and drawers. Memory is always asked before the tables: whatever leaves it
+//! in between has been filed by then.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use ruma::api::Direction;
+use wade_graph::{EventHash, EventIndex};
+
+use super::{Drawer, Shelf, ids::fingerprint};
+use crate::{
+    Result, Store,
+    rooms::{RoomNumber, index_of},
+    value::{Packed, Row, params},
+};
+
+/// How many blocks are asked for at once, which is how long a connection is kept.
+const BLOCKS_AT_ONCE: usize = 64;
+const CITERS_AT_ONCE: usize = 32;
+
+impl Store {
+    pub(crate) fn record(
+        &self,
+        shelf: Shelf,
+        room: RoomNumber,
+        number: u64,
+    ) -> Result<Option<Vec<u8>>> {
+        let mut found =
+            self.remembered(|memory| memory.changes.records.get(&(shelf, room, number)).cloned())?;
+        let layout = shelf.layout();
+        if found.is_none()
+            && let Some((at, block)) =
+                self.row::<(u64, Vec<u8>)>(layout.get, params![room, layout.block_of(number)])?
+        {
+            layout.open(at, &block, |its, record| {
+                if its == number {
+                    found = Some(record.to_vec())
+                }
+            })?;
+        }
+        Ok(found)
+    }
+
+    /// Those of `numbers` that there are.
+    pub(crate) fn records(
+        &self,
+        shelf: Shelf,
+        room: RoomNumber,
+        numbers: impl IntoIterator<Item = u64>,
+    ) -> Result<BTreeMap<u64, Vec<u8>>> {
+        let (mut wanted, mut found) = (BTreeSet::from_iter(numbers), BTreeMap::new());
+        self.remembered(|memory| {
+            wanted.retain(|&number| {
+                let record = memory.changes.records.get(&(shelf, room, number));
+                record.map(|record| found.insert(number, record.clone())).is_none()
+            });
+        })?;
+        let layout = shelf.layout();
+        let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));
+        blocks.dedup();
+        for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+            let each = Vec::from_iter(blocks.iter().map(|&block| params![room, block]));
+            for row in self.database.query_each(layout.get, &each)? {
+                let (at, block): (u64, Vec<u8>) = Row::read(row)?;
+                layout.open(at, &block, |number, record| {
+                    found.extend(wanted.contains(&number).then(|| (number, record.to_vec())));
+                })?;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Takes up to `most` records off one end of `range`, in order, and none only if none is left.
+    pub(crate) fn stretch(
+        &self,
+        shelf: Shelf,
+        room: RoomNumber,
+        range: &mut Range<u64>,
+        direction: Direction,
+        most: usize,
+    ) -> Result<Vec<(u64, Vec<u8>)>> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (layout, Range { start, end }) = (shelf.layout(), range.clone());
+        let (sql, distance): (_, &dyn Fn(u64) -> u64) = match direction {
+            Direction::Forward => (layout.forward, &|number| number - start),
+            Direction::Backward => (layout.backward, &|number| end - 1 - number),
+        };
+        let mut found: Vec<_> = self.remembered(|memory| {
+            let within = memory.changes.records.range((shelf, room, start)..(shelf, room, end));
+            let within = within.map(|(&(.., number), record)| (number, record.clone()));
+            match direction {
+                Direction::Forward => within.take(most).collect(),
+                Direction::Backward => within.rev().take(most).collect(),
+            }
+        })?;
+
+        // The table is spared if it can have nothing nearer. Marks are only ever appended.
+        let are_newest = (shelf, direction) == (Shelf::Marks, Direction::Backward);
+        let nearest = (0..)
+            .zip(&found)
+            .take_while(|(n, found)| are_newest || distance(found.0) == *n)
+            .count();
+        if nearest > 0 {
+            found.truncate(nearest);
+        } else {
+            let limit = most as u64 / layout.records_per_block + 2;
+            let params = params![room, layout.block_of(start), layout.block_of(end - 1), limit];
+            let (blocks, mut filed) = (self.rows::<(u64, Vec<u8>)>(sql, params)?, Vec::new());
+            for (at, block) in &blocks {
+                layout.open(*at, block, |number, record| {
+                    filed.extend(range.contains(&number).then(|| (number, record.to_vec())));
+                })?;
+            }
+            let read_until = filed.iter().map(|filed| distance(filed.0)).max();
+            if let Some(until) = read_until.filter(|_| blocks.len() as u64 == limit) {
+                found.retain(|found| distance(found.0) <= until);
+            }
+            // The sort is stable, so what is in memory prevails.
+            found.extend(filed);
+            found.sort_by_key(|found| distance(found.0));
+            found.dedup_by_key(|found| found.0);
+            found.truncate(most);
+        }
+        *range = match (found.last(), direction) {
+            (None, _) => end..end,
+            (Some((last, _)), Direction::Forward) => last + 1..end,
+            (Some((last, _)), Direction::Backward) => start..*last,
+        };
+        Ok(found)
+    }
+
+    pub(crate) fn named(
+        &self,
+        drawer: Drawer,
+        room: RoomNumber,
+        name: &[u8],
+    ) -> Result<Option<Vec<u8>>> {
+        let key = (drawer, room, name.to_vec());
+        let recent = self.remembered(|memory| memory.changes.named.get(&key).cloned())?;
+        recent.map_or_else(|| self.value(drawer.handles().get, params![room, name]), Ok)
+    }
+
+    pub(crate) fn all_named(
+        &self,
+        drawer: Drawer,
+        room: RoomNumber,
+    ) -> Result<impl Iterator<Item = Vec<u8>>> {
+        let mut all: BTreeMap<_, _> = self.remembered(|memory| {
+            let from = memory.changes.named.range((drawer, room, Vec::new())..);
+            let within = from.take_while(|(key, _)| (key.0, key.1) == (drawer, room));
+            within.map(|((.., name), record)| (name.clone(), record.clone())).collect()
+        })?;
+        for (name, record) in self.rows(drawer.handles().all, params![room])? {
+            all.entry(name).or_insert(Some(record));
+        }
+        Ok(all.into_values().flatten())
+    }
+
+    /// See [`wade_graph::Graph::citers`].
+    pub fn citers(
+        &self,
+        room: RoomNumber,
+        cited: EventIndex,
+        after: EventIndex,
+    ) -> Result<Vec<EventIndex>> {
+        let recent = self.remembered(|memory| {
+            let later =
+                (room, cited, EventIndex(after.0 + 1))..=(room, cited, EventIndex(u32::MAX));
+            memory
+                .changes
+                .citations
+                .range(later)
+                .take(CITERS_AT_ONCE)
+                .map(|&(.., citer)| citer)
+                .collect()
+        })?;
+        let sql = "SELECT last, steps_back FROM citers WHERE key = ?1 AND last > ?2 ORDER BY last LIMIT 1";
+        let row =
+            self.row::<(EventIndex, Packed<Vec<u32>>)>(sql, params![room.key(cited.0), after])?;
+        let Some((last, Packed(steps_back))) = row else { return Ok(recent) };
+        let mut citers = vec![last];
+        for step in steps_back {
+            citers.push(EventIndex(citers[citers.len() - 1].0.saturating_sub(step)));
+        }
+        Ok(citers.into_iter().rev().filter(|&citer| citer > after).collect())
+    }
+
+    /// The event's number, if the room holds it.
+    pub fn index_of(&self, room: RoomNumber, hash: EventHash) -> Result<Option<EventIndex>> {
+        let has_it = |candidates: Vec<(RoomNumber, EventIndex)>| {
+            for (_, index) in candidates.into_iter().filter(|candidate| candidate.0 == room) {
+                if self
+                    .record(Shelf::Hashes, room, index.0.into())?
+                    .is_some_and(|its| its == hash.0)
+                {
+                    return Ok(Some(index));
+                }
+            }
+            Ok(None)
+        };
+        let (unswept, has_swept) = self.unswept_like(hash)?;
+        match has_it(unswept)? {
+            None if has_swept => has_it(self.swept_like(hash)?),
+            found => Ok(found),
+        }
+    }
+
+    /// The rooms that may hold the event.
+    pub fn rooms_with_event(&self, hash: EventHash) -> Result<BTreeSet<RoomNumber>> {
+        let (unswept, _) = self.unswept_like(hash)?;
+        Ok(unswept.into_iter().chain(self.swept_like(hash)?).map(|(room, _)| room).collect())
+    }
+
+    fn unswept_like(&self, hash: EventHash) -> Result<(Vec<(RoomNumber, EventIndex)>, bool)> {
+        self.remembered(|memory| {
+            (memory.ids.with(fingerprint(&hash.0)).collect(), memory.ids.has_swept)
+        })
+    }
+
+    fn swept_like(&self, hash: EventHash) -> Result<Vec<(RoomNumber, EventIndex)>> {
+        let sql = "SELECT key FROM event_ids WHERE fingerprint = ?1";
+        let keys = self.values(sql, params![i64::from(fingerprint(&hash.0))])?;
+        Ok(keys.into_iter().map(|key| (RoomNumber::of_key(key), index_of(key))).collect())
+    }
+
+    /// The highest number of a room that is listed or has any events.
+    pub(crate) fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
+        let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
+        let unfiled = self.remembered(|memory| memory.ids.highest_room())?;
+        let filed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
+        let listed = highest("SELECT MAX(room) FROM rooms")?.map(|room| RoomNumber(room as u32));
+        Ok(unfiled.max(filed).max(listed))
+    }
+}

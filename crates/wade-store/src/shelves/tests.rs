@@ -1,0 +1,107 @@
+#![allow(clippy::unwrap_used)]
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use ruma::api::Direction;
+use wade_graph::{EventHash, EventIndex, RoomVersion};
+
+use super::{Drawer, Shelf};
+use crate::{Batch, Limits, Store, rooms::RoomNumber};
+
+const ROOMS: [RoomNumber; 2] = [RoomNumber(1), RoomNumber(2)];
+
+/// What one room should have.
+#[derive(Default)]
+struct Model {
+    log: BTreeMap<u64, Vec<u8>>,
+    pending: BTreeMap<u8, Vec<u8>>,
+    hashes: Vec<EventHash>,
+    citers: BTreeSet<(EventIndex, EventIndex)>,
+}
+
+impl Model {
+    fn change(&mut self, room: RoomNumber, batch: &mut Batch, rng: &mut StdRng) {
+        let record = Vec::from_iter((0..rng.random_range(9..11)).map(|_| rng.random_range(0..2)));
+        let (place, name) =
+            (rng.random_range(0..200) * [1, 7][rng.random_range(0..2)], rng.random_range(0..9));
+        batch.changes.put(Shelf::Log, room, place, record.clone());
+        self.log.insert(place, record.clone());
+        let record = rng.random_bool(0.5).then_some(record);
+        batch.changes.set(Drawer::Pending, room, &[name], record.clone());
+        self.pending.remove(&name);
+        self.pending.extend(record.map(|record| (name, record)));
+
+        // Many share their fingerprint.
+        let (mut hash, index) = (EventHash(rng.random()), EventIndex(self.hashes.len() as u32 + 3));
+        hash.0[1..4].fill(0);
+        batch.changes.put(Shelf::Hashes, room, index.0.into(), hash.0.to_vec());
+        self.hashes.push(hash);
+        let cited = EventIndex(rng.random_range(0..3));
+        batch.add_auth_edge(room, cited, index);
+        self.citers.insert((cited, index));
+    }
+
+    fn assert_is_in(&self, store: &Store, room: RoomNumber, rng: &mut StdRng) {
+        let start = rng.random_range(0..300);
+        let range = start..start + rng.random_range(0..1200);
+        let mut expected =
+            Vec::from_iter(self.log.range(range.clone()).map(|(&n, r)| (n, r.clone())));
+        assert_eq!(
+            Vec::from_iter(store.records(Shelf::Log, room, range.clone()).unwrap()),
+            expected
+        );
+        for direction in [Direction::Forward, Direction::Backward] {
+            let (mut unread, mut found) = (range.clone(), Vec::new());
+            while !unread.is_empty() {
+                let most = rng.random_range(1..40);
+                found
+                    .extend(store.stretch(Shelf::Log, room, &mut unread, direction, most).unwrap());
+            }
+            assert_eq!(found, expected);
+            expected.reverse();
+        }
+        assert!(store.all_named(Drawer::Pending, room).unwrap().eq(self.pending.values().cloned()));
+        for (index, &hash) in (3..).zip(&self.hashes).filter(|_| rng.random_bool(0.1)) {
+            assert_eq!(store.index_of(room, hash).unwrap(), Some(EventIndex(index)));
+            assert_eq!(store.index_of(RoomNumber(3 - room.0), hash).unwrap(), None);
+        }
+        let mut citers = BTreeSet::new();
+        for cited in (0..3).map(EventIndex) {
+            let mut after = Some(cited);
+            while let Some(some) = after.map(|after| store.citers(room, cited, after).unwrap()) {
+                after = some.last().copied();
+                citers.extend(some.into_iter().map(|citer| (cited, citer)));
+            }
+        }
+        assert_eq!(citers, self.citers);
+    }
+}
+
+#[test]
+fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
+    for seed in 0..8 {
+        let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
+        let open = || Store::open_in(folder.path()).unwrap().within(Limits::TINY);
+        let (mut store, mut batch, mut models) =
+            (open(), Batch::default(), ROOMS.map(|_| Model::default()));
+        for (room, version) in ROOMS.into_iter().zip(RoomVersion::ALL) {
+            batch.add_room(room, ruma::room_id!("!room:hub"), version);
+        }
+        for _ in 0..100 {
+            let which = rng.random_range(0..2);
+            for _ in 0..[3, 3, 3, 80][rng.random_range(0..4)] {
+                models[which].change(ROOMS[which], &mut batch, rng);
+            }
+            store.commit_blocking(std::mem::take(&mut batch)).unwrap();
+            if rng.random_bool(0.1) {
+                store = open();
+            }
+            ROOMS
+                .iter()
+                .zip(&models)
+                .for_each(|(&room, model)| model.assert_is_in(&store, room, rng));
+        }
+        assert!(store.remembered(|memory| memory.ids.has_swept).unwrap());
+    }
+}
