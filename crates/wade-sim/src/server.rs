@@ -17,6 +17,7 @@ use tokio::{
 };
 use wade::Embedded;
 use wade_graph::Identity;
+use wade_store::{Limits, Store};
 
 use crate::{
     disk::Disk,
@@ -131,7 +132,8 @@ impl Server {
         let disk = self.disk();
         let starting = runtime.spawn(async move {
             let access = network.access(Some(host), process);
-            let server = Embedded::start(&settings, disk.mount(process), access).await?;
+            let store = Store::new(disk.mount(process))?.within(Limits::TINY);
+            let server = Embedded::start(&settings, store, access).await?;
             tokio::spawn(accept(Arc::new(server), network.listen(host, process)));
             Ok(())
         });

@@ -1,4 +1,4 @@
-//! A whole server inside another program, which supplies its database and its network.
+//! A whole server inside another program, which supplies its store and its network.
 
 use std::{net::SocketAddr, path::Path, sync::Arc};
 
@@ -6,7 +6,7 @@ use anyhow::Result;
 use axum::Router;
 use tokio_util::sync::CancellationToken;
 use wade_net::{Network, Stream};
-use wade_store::{Database, Store};
+use wade_store::Store;
 
 use crate::{
     data_dir::DataDir, home::Home, listener::Connection, serve::assemble, settings::Settings,
@@ -22,13 +22,13 @@ pub struct Embedded {
 impl Embedded {
     pub async fn start(
         settings_file: &Path,
-        database: impl Database,
+        store: Store,
         network: Arc<dyn Network>,
     ) -> Result<Self> {
         let mut settings = Settings::load(Some(settings_file))?;
         settings.federation.outgoing.network = Some(network);
         let folder = DataDir::open(&settings.data_dir)?;
-        let home = Home::open_with(folder, &settings.server_name, |_| Store::new(database)).await?;
+        let home = Home::open_with(folder, &settings.server_name, |_| Ok(store)).await?;
         let (client_api, federation_api) = assemble(settings, &home).await?;
         Ok(Self { client_api, federation_api, _home: home })
     }
