@@ -1,5 +1,7 @@
 use std::{fs, path::PathBuf};
 
+use wade_store::Limits;
+
 use super::complaint;
 use crate::harness::{Server, User, World};
 
@@ -13,6 +15,13 @@ fn compact(world: &World, server: &mut Server) -> PathBuf {
     fs::remove_dir_all(server.data_dir()).unwrap();
     fs::rename(backup, server.data_dir()).unwrap();
     server.data_dir().join("wade.sqlite")
+}
+
+/// What was said last is read at the start, and damage there keeps the server from starting.
+async fn bury(user: &User, room: &str) {
+    for _ in 0..=Limits::SERVING.unfiled_bytes / 60_000 {
+        user.say(room, &"=".repeat(60_000)).await;
+    }
 }
 
 #[tokio::test]
@@ -41,6 +50,7 @@ async fn a_bad_page_deep_in_history_is_not_backed_up_and_stops_the_server_that_m
     for n in 0..20 {
         events.push(ada.say(&room, &format!("message {n}: {}", "-".repeat(2000))).await);
     }
+    bury(&ada, &room).await;
     let path = compact(&world, &mut server);
     let mut bytes = fs::read(&path).unwrap();
     let has_it = |page: &&mut [u8]| page.windows(11).any(|bytes| bytes == b"message 10:");
@@ -76,6 +86,7 @@ async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_back
         for _ in 0..20 {
             ada.say(&room, &"-".repeat(2000)).await;
         }
+        bury(&ada, &room).await;
         let path = compact(&world, &mut server);
         let mut bytes = fs::read(&path).unwrap();
         let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
