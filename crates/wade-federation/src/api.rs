@@ -19,7 +19,7 @@ use crate::{
     relay::Relay,
     repair::Repair,
     serve::{
-        Streams, chunk, events, heads, invite,
+        Outlooks, Streams, chunk, events, feed, heads, invite,
         membership::{self, Resident},
         query, relay, state,
     },
@@ -56,6 +56,7 @@ parts! {
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
+    outlooks: Outlooks,
     relay: Relay,
     repair: Repair,
     rooms: Rooms,
@@ -116,6 +117,7 @@ impl Api {
                 .serve(heads::missed)
                 .serve(state::states)
                 .serve(chunk::chunk)
+                .serve(feed::feed)
                 .serve(relay::stream),
             Dialect::Plain => routes,
         }

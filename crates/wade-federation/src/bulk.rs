@@ -120,6 +120,7 @@ impl Bulk {
         search: &KeySearch,
     ) -> Result<Vec<Listed>> {
         self.examiner.find_keys(answer.index.keys(), search).await;
+        tracing::debug!("the keys are found");
 
         let places = &answer.index.places;
         let examine = |start: usize| {

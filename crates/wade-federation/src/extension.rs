@@ -4,6 +4,8 @@
 //! fetched anyway. So nobody is probed, and a plain peer is sent nothing but plain requests.
 
 pub mod chunk;
+pub(crate) mod express;
+pub mod feed;
 pub mod heads;
 pub mod missed;
 pub mod relay;
@@ -11,7 +13,7 @@ pub mod states;
 
 use std::collections::BTreeSet;
 
-use http::Uri;
+use http::{HeaderName, HeaderValue, Uri};
 use ruma::api::{Metadata, OutgoingRequest, error::IntoHttpError, path_builder::PathBuilder};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,8 @@ pub(crate) enum Extension {
     Heads,
     /// See [`crate::checkpoint`].
     Checkpoints,
+    /// An [`express`] `make_join`, and the endpoint [`feed`].
+    Express,
     /// The endpoint [`relay`]. See [`crate::relay`].
     Relay,
 }
@@ -46,6 +50,7 @@ impl Dialect {
                 Extension::Checkpoints,
                 Extension::StateDigests,
                 Extension::Heads,
+                Extension::Express,
                 Extension::Relay,
             ]
             .into(),
@@ -54,11 +59,15 @@ impl Dialect {
     }
 }
 
+pub(crate) const PREFER: HeaderName = HeaderName::from_static("prefer");
+
 /// A standard request, perhaps with one more `name=value` in its query, where it is signed too.
 #[derive(Clone)]
 pub(crate) struct Extended<R> {
     pub(crate) request: R,
     pub(crate) parameter: Option<String>,
+    /// For a `Prefer` header, which any server may ignore (RFC 7240).
+    pub(crate) preference: Option<&'static str>,
 }
 
 impl<R: Metadata> Metadata for Extended<R> {
@@ -85,6 +94,9 @@ impl<R: OutgoingRequest> OutgoingRequest for Extended<R> {
             let uri = Uri::try_from(format!("{}{separator}{parameter}", request.uri()));
             *request.uri_mut() = uri.map_err(http::Error::from)?;
         }
+        request
+            .headers_mut()
+            .extend(self.preference.map(|it| (PREFER, HeaderValue::from_static(it))));
         Ok(request)
     }
 }

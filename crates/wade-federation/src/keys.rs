@@ -188,7 +188,17 @@ impl KeyRing {
     /// Whether both `server` and we have announced `extension`.
     pub(crate) fn shares(&self, server: &ServerName, extension: Extension) -> bool {
         let is_theirs = self.0.ring.read(server, |held| Some(held.extensions.contains(&extension)));
-        is_theirs == Some(true) && self.0.extensions.contains(&extension)
+        is_theirs == Some(true) && self.announces(extension)
+    }
+
+    /// Whether we have announced `extension`.
+    pub(crate) fn announces(&self, extension: Extension) -> bool {
+        self.0.extensions.contains(&extension)
+    }
+
+    /// Whether we have ever had a key document from `server` itself.
+    pub(crate) fn has_met(&self, server: &ServerName) -> bool {
+        self.0.ring.read(server, |held| held.announced().map(drop)).is_some()
     }
 
     pub(crate) fn announced(&self) -> watch::Receiver<Announced> {

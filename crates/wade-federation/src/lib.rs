@@ -40,12 +40,24 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::{
-    about::Delegation, api::Api, checkpoint::Checkpoints, checks::Checks, delivery::Delivery,
-    digests::Digests, examine::Examiner, inbox::Inbox, peer::Peer, relay::Relay, remote::Joins,
-    repair::Repair, roster::Rosters, serve::Streams, source::Retrieval,
+    about::Delegation,
+    api::Api,
+    checkpoint::Checkpoints,
+    checks::Checks,
+    delivery::Delivery,
+    digests::Digests,
+    examine::Examiner,
+    inbox::Inbox,
+    peer::Peer,
+    relay::Relay,
+    remote::Joins,
+    repair::Repair,
+    roster::Rosters,
+    serve::{Outlooks, Streams},
+    source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, chunk, heads, missed, relay as stream, states},
+    extension::{Dialect, chunk, feed, heads, missed, relay as stream, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -139,6 +151,7 @@ impl Federation {
                 identity,
                 inbox,
                 keys,
+                outlooks: Outlooks::new(),
                 relay,
                 repair,
                 rooms,

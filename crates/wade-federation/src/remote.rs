@@ -1,6 +1,8 @@
 //! What our own users ask of other servers.
 
 mod backfill;
+mod express;
+mod feed;
 mod handshake;
 mod invite;
 mod join;

@@ -7,11 +7,13 @@
 mod bulk;
 pub(crate) mod chunk;
 pub(crate) mod events;
+pub(crate) mod feed;
 mod gate;
 pub(crate) mod heads;
 pub(crate) mod invite;
 pub(crate) mod membership;
 mod offer;
+mod outlook;
 pub(crate) mod query;
 pub(crate) mod relay;
 mod restricted;
@@ -19,4 +21,4 @@ pub(crate) mod state;
 mod welcome;
 
 pub use self::restricted::{AUTHORISER, vouch_for};
-pub(crate) use self::{bulk::Streams, welcome::preview};
+pub(crate) use self::{bulk::Streams, outlook::Outlooks, welcome::preview};

@@ -11,7 +11,7 @@ use wade_rooms::{Result, Room};
 use crate::{KeyRing, extension::Extension};
 
 const MAX_CHOSEN: usize = 6;
-const MAX_MODERATORS: usize = 10;
+pub(crate) const MAX_MODERATORS: usize = 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Witnesses {

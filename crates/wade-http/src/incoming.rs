@@ -22,7 +22,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct RemoteAddress(pub SocketAddr);
 
 /// A request with its whole body and its decoded path arguments.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Incoming {
     http: http::Request<Bytes>,
     path_args: Vec<String>,

@@ -39,7 +39,7 @@ impl Error {
         Self::Unreachable(cause.to_string())
     }
 
-    pub(crate) fn bad_answer(cause: impl fmt::Display) -> Self {
+    pub fn bad_answer(cause: impl fmt::Display) -> Self {
         Self::BadAnswer(cause.to_string())
     }
 

@@ -123,6 +123,13 @@ impl KeyRing {
         slow.filter_map(std::future::ready).collect().await
     }
 
+    /// Starts asking those of `owners` that we have never met, and expect to have business with.
+    pub(crate) fn meet<'a>(&self, owners: impl Iterator<Item = &'a OwnedServerName>) {
+        for owner in owners.filter(|owner| !self.has_met(owner)) {
+            self.ask_owner(owner, LONGEST_REST);
+        }
+    }
+
     /// Starts asking a server that has never answered us, and says whether that was due. We have no
     /// other business with it, so the connection is not kept.
     pub(crate) fn ask_ahead(&self, owner: &ServerName) -> bool {

@@ -15,6 +15,10 @@ use wade_graph::{Citations, Draft, Membership, RoomVersion, Unverified, Verified
 
 use super::Remote;
 use crate::{
+    extension::{
+        Extension,
+        express::{Offer, Outlook},
+    },
     failure::{Failure, Result},
     outside::outside_event,
 };
@@ -22,7 +26,10 @@ use crate::{
 /// A cold request and the resident's fetch of our key, at 80 ms a round trip. A server that has
 /// not answered by then keeps its chance, but the next one is asked too.
 const HEAD_START: Duration = Duration::from_millis(700);
-/// Likewise for the first byte of the answer to our event. The next server is then sent an event of
+/// A cold request alone. It is all that a server gets which has not even served its keys by then,
+/// when the next is a Wade server that has.
+const SHORT_HEAD_START: Duration = Duration::from_millis(350);
+/// Likewise for the answer to our event. The next server is then sent an event of
 /// its own, since it may lack the first one's parents.
 const SECOND_HEAD_START: Duration = Duration::from_secs(1);
 /// Each may end up in the room's history, and costs a resident a whole answer.
@@ -40,17 +47,13 @@ pub(super) struct Wish {
     pub(super) content: CanonicalJsonObject,
 }
 
-/// A server's answer to `make_join`, `make_knock` or `make_leave`.
-pub(super) struct Offer {
-    pub(super) version: Option<RoomVersionId>,
-    pub(super) template: Box<RawValue>,
-}
-
 /// What came of an offer: our event, to be sent to the server that made it.
+#[derive(Clone)]
 pub(super) struct Signed {
     pub(super) server: OwnedServerName,
     pub(super) version: RoomVersion,
     pub(super) event: Verified,
+    pub(super) outlook: Option<Outlook>,
 }
 
 #[derive(Deserialize)]
@@ -153,13 +156,14 @@ impl Remote {
             let offer = make(server.clone());
             async move { (server, offer.await) }
         };
-        let mut unasked = servers.iter().cloned();
+        let mut unasked = servers.iter().cloned().peekable();
         let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut most_telling = Failure::NoServers;
+        let (mut most_telling, mut last_asked) = (Failure::NoServers, None);
         loop {
             let may_send = sent.len() < MAX_SENT_AT_ONCE;
             if may_send {
-                offers.extend(unasked.next().map(ask));
+                last_asked = unasked.next();
+                offers.extend(last_asked.clone().map(ask));
             }
             if offers.is_empty() && sent.is_empty() {
                 return Err(most_telling);
@@ -179,7 +183,7 @@ impl Remote {
                         Err(failure) => Err(failure),
                     }
                 }
-                () = time::sleep(HEAD_START) => continue,
+                () = self.head_start(last_asked.as_ref(), unasked.peek()) => continue,
             };
             let outcome = match answer {
                 Ok(answer) => conclude(answer).await,
@@ -197,13 +201,22 @@ impl Remote {
         }
     }
 
+    async fn head_start(&self, asked: Option<&OwnedServerName>, next: Option<&OwnedServerName>) {
+        time::sleep(SHORT_HEAD_START).await;
+        let keys = &self.retrieval.keys;
+        let is_silent = asked.is_some_and(|asked| !keys.has_met(asked));
+        if !(is_silent && next.is_some_and(|next| keys.shares(next, Extension::Express))) {
+            time::sleep(HEAD_START - SHORT_HEAD_START).await;
+        }
+    }
+
     fn sign(&self, wish: &Wish, server: OwnedServerName, offer: Offer) -> Result<Signed> {
-        let version = RoomVersion::try_from(&offer.version.unwrap_or(RoomVersionId::V1))?;
-        let filled = wish.fill_in(&offer.template);
+        let version = RoomVersion::try_from(&offer.room_version.unwrap_or(RoomVersionId::V1))?;
+        let filled = wish.fill_in(&offer.event);
         let (draft, citations) = filled.map_err(|why| Failure::bad_answer(&server, why))?;
         let event = draft.sign(version, Some(&wish.room), &citations, &self.identity);
         let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
-        Ok(Signed { server, version, event })
+        Ok(Signed { server, version, event, outlook: offer.outlook })
     }
 }
 

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use ruma::{
     CanonicalJsonObject, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
-    api::federation::membership::{create_join_event, prepare_join_event},
-    events::StateEventType,
+    api::federation::membership::create_join_event, events::StateEventType,
 };
 use serde::Deserialize;
 use tokio::time;
@@ -16,7 +15,8 @@ use wade_store::joins::BegunJoin;
 
 use super::{
     Remote,
-    handshake::{Offer, Signed, Wish, countersigned},
+    feed::Feed,
+    handshake::{Signed, Wish, countersigned},
 };
 use crate::{
     bulk::{Listed, Spooled},
@@ -42,6 +42,20 @@ const VITAL: [StateEventType; 3] = [
     StateEventType::RoomServerAcl,
 ];
 const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
+
+/// A join that a resident has taken.
+struct Sent {
+    signed: Signed,
+    answer: Answer,
+    feed: Option<Feed>,
+}
+
+/// Until this much is here, another resident may be tried.
+enum Answer {
+    /// A plain resident's may have every member, and two such would share our link for minutes.
+    Begun(Begun),
+    Whole(Spooled),
+}
 
 /// The joins under way.
 #[derive(Clone, Default)]
@@ -106,38 +120,49 @@ impl Remote {
         // The others are in the room by the word of an earlier resident.
         let via =
             Vec::from_iter(servers.iter().filter(|server| join.via.contains(server)).cloned());
-        let make = async |server: OwnedServerName| {
-            let mut request =
-                prepare_join_event::v1::Request::new(wish.room.clone(), wish.user.clone());
-            request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-            let answer = self.retrieval.transport.send(&server, request).await?;
-            Ok(Offer { version: answer.room_version, template: answer.event })
-        };
-        let conclude = |(signed, answer)| self.enter(signed, answer, &via);
-        self.handshake(&wish, &servers, make, |join| self.send_join(join), conclude).await
+        tracing::debug!(room = %join.room, user = %join.user, "joining");
+        self.greet(&via);
+        let make = async |server: OwnedServerName| self.make_join(&wish, &server).await;
+        let conclude = |sent| self.enter(sent, &via);
+        self.handshake(&wish, &servers, make, |join| self.send_join(join, &via), conclude).await
     }
 
-    async fn send_join(&self, signed: Signed) -> Result<(Signed, Begun)> {
-        let join = &signed.event;
+    async fn send_join(&self, mut signed: Signed, via: &[OwnedServerName]) -> Result<Sent> {
+        tracing::debug!(resident = %signed.server, "sending the join");
+        let (is_brief, feed) = (signed.outlook.is_some(), self.look_ahead(&mut signed, via));
+        let (join, bulk) = (&signed.event, &self.retrieval.bulk);
         let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
         let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
         request.omit_members = true;
-        let answer = self.retrieval.bulk.begin(&signed.server, request, FIRST_BYTE).await?;
-        Ok((signed, answer))
+        let begun = bulk.begin(&signed.server, request, FIRST_BYTE).await?;
+        tracing::debug!(resident = %signed.server, "the answer has begun");
+        let answer = if is_brief {
+            Answer::Whole(bulk.finish(&signed.server, begun, Spooled::read).await?)
+        } else {
+            Answer::Begun(begun)
+        };
+        Ok(Sent { signed, answer, feed })
     }
 
-    async fn enter(&self, signed: Signed, answer: Begun, via: &[OwnedServerName]) -> Result<()> {
-        let Signed { server: resident, version, event: join } = signed;
+    async fn enter(&self, sent: Sent, via: &[OwnedServerName]) -> Result<()> {
+        let Sent { signed: Signed { server: resident, version, event: join, .. }, answer, feed } =
+            sent;
         let blame = |failure| match failure {
             Failure::Room(Error::Store(_)) => failure,
             Failure::Room(error) => Failure::bad_answer(&resident, error),
             _ => failure,
         };
-        let (room, answer) = tokio::join!(
-            self.rooms.prepare(join.room_id(), version),
-            self.retrieval.bulk.finish(&resident, answer, Spooled::read),
-        );
+        let answer = async {
+            match answer {
+                Answer::Begun(rest) => {
+                    self.retrieval.bulk.finish(&resident, rest, Spooled::read).await
+                }
+                Answer::Whole(answer) => Ok(answer),
+            }
+        };
+        let (room, answer) = tokio::join!(self.rooms.prepare(join.room_id(), version), answer);
         let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
+        tracing::debug!(%resident, events = answer.index.len(), "the answer is here");
         // A second user's `via` has no say in a room that the first is in.
         let witnesses = match room.status().local_members {
             // A resident that came after a server died has no key of it to pass on. It gains
@@ -154,6 +179,7 @@ impl Remote {
 
         let enter = async |patience| {
             let (listed, members) = self.take_in(&room, &join, &answer, search(patience)).await?;
+            tracing::debug!(%resident, "the answer is held");
             let members = match members {
                 Members::Included if self.can_test(&room, &listed, &resident, via).await? => {
                     Members::Doubted
@@ -170,6 +196,7 @@ impl Remote {
         }
         .map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
+        feed.into_iter().for_each(|feed| feed.pour_into(room.clone()));
 
         // If another of our users is in the room, the join waits for its parents like any event.
         let shown = time::timeout(WAIT_TO_SHOW, until_joined(&room, join.sender())).await;

@@ -8,8 +8,9 @@ use wade_graph::{Membership, RoomVersion};
 
 use super::{
     Remote,
-    handshake::{Offer, Signed, Wish, sent_singly},
+    handshake::{Signed, Wish, sent_singly},
 };
+use crate::extension::express::Offer;
 use crate::{
     failure::{Failure, RemoteError},
     serve::invite::stripped_state,
@@ -30,7 +31,11 @@ impl Remote {
             let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
             request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
             let answer = transport.send(&server, request).await?;
-            Ok(Offer { version: Some(answer.room_version), template: answer.event })
+            Ok(Offer {
+                room_version: Some(answer.room_version),
+                event: answer.event,
+                outlook: None,
+            })
         };
         let send = |Signed { server, event, .. }| async move {
             let (id, pdu) = (event.id().to_owned(), event.json().to_owned());

@@ -11,8 +11,9 @@ use wade_net::Limits;
 
 use super::{
     Remote,
-    handshake::{Offer, Signed, Wish, sent_singly},
+    handshake::{Signed, Wish, sent_singly},
 };
+use crate::extension::express::Offer;
 use crate::failure::{Failure, RemoteError, Result};
 
 /// The user gets their way whatever the answer, so it is not worth a long wait.
@@ -34,7 +35,7 @@ impl Remote {
         let make = |server: OwnedServerName| async move {
             let request = prepare_leave_event::v1::Request::new(room.into(), user.into());
             let answer = transport.send_within(&server, request, LIMITS).await?;
-            Ok(Offer { version: answer.room_version, template: answer.event })
+            Ok(Offer { room_version: answer.room_version, event: answer.event, outlook: None })
         };
         let send = |Signed { server, event, .. }| async move {
             let (id, pdu) = (event.id().to_owned(), event.json().to_owned());

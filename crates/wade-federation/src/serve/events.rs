@@ -83,7 +83,7 @@ pub(crate) async fn backfill(
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.
 ///
 /// Rejected ones are included: others cite them, so the peer must judge them too.
-fn walk_back(
+pub(super) fn walk_back(
     view: &View,
     from: &[OwnedEventId],
     mut seen: HashSet<OwnedEventId>,
@@ -103,7 +103,11 @@ fn walk_back(
 }
 
 /// What a server may not read it gets redacted, so that its graph still has no hole.
-fn as_seen_by(view: &View, server: &ServerName, event: Arc<Event>) -> Result<Box<RawValue>> {
+pub(super) fn as_seen_by(
+    view: &View,
+    server: &ServerName,
+    event: Arc<Event>,
+) -> Result<Box<RawValue>> {
     Ok(if view.server_may_see(server, &event)? {
         view.shown(event)?.event.json().to_owned()
     } else {

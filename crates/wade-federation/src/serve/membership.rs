@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use ruma::{
     CanonicalJsonObject, RoomId, RoomVersionId, ServerName, UserId,
     api::{
@@ -26,10 +27,11 @@ use super::{
     Streams,
     gate::{Denial, Result, as_resident},
     offer::Offer,
+    outlook::{Applicant, Outlooks, is_open_to_all},
     restricted::{self, AUTHORISER},
     welcome::{self, Welcome},
 };
-use crate::{KeyRing, Peer};
+use crate::{KeyRing, Peer, extension::express};
 
 /// What it takes to let another server's user in or out.
 #[derive(Clone)]
@@ -40,19 +42,27 @@ pub(crate) struct Resident {
 }
 
 pub(crate) async fn make_join(
-    resident: Resident,
-    Peer(origin): Peer,
+    (resident, outlooks): (Resident, Outlooks),
+    mut applicant: Applicant,
     request: make_join::Request,
-) -> wade_http::Result<make_join::Response> {
-    let user = &request.user_id;
-    let room = resident.room_for(&origin, &request.room_id, user).await?;
-    check_version(&room, &request.ver)?;
-    let us = &resident.identity.server_name;
-    let content = restricted::vouch_for(&resident.rooms, &room, user, us).await?;
-    let template = resident.template(&room, user, Membership::Join, content).await?;
-    let mut response = make_join::Response::new(template);
-    response.room_version = Some(room.version().id());
-    Ok(response)
+) -> wade_http::Result<Json<express::Offer>> {
+    let room = resident.rooms.get(&request.room_id).filter(|_| applicant.is_express);
+    let is_open = OptionFuture::from(room.as_ref().map(|room| room.read(is_open_to_all))).await;
+    // A template changes nothing, and `send_join` will wait for the proof.
+    if is_open.transpose().map_err(Denial::from)? != Some(true) {
+        applicant.prove().await?;
+    }
+    match resident.join_template(&applicant.claims_to_be, &request).await {
+        Ok(offer) => {
+            let outlook = OptionFuture::from(room.as_ref().map(|room| outlooks.of(room))).await;
+            Ok(Json(express::Offer {
+                outlook: outlook.transpose().map_err(Denial::from)?,
+                ..offer
+            }))
+        }
+        // The reason may be that this user is banned, which is for their own server to hear.
+        Err(denial) => applicant.prove().await.and(Err(denial.into())),
+    }
 }
 
 pub(crate) async fn make_leave(
@@ -141,6 +151,19 @@ impl Resident {
             return Err(MatrixError::forbidden("That user is not on your server").into());
         }
         as_resident(&self.rooms, room, origin).await
+    }
+
+    async fn join_template(
+        &self,
+        origin: &ServerName,
+        request: &make_join::Request,
+    ) -> Result<express::Offer> {
+        let (user, us) = (&request.user_id, &self.identity.server_name);
+        let room = self.room_for(origin, &request.room_id, user).await?;
+        check_version(&room, &request.ver)?;
+        let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
+        let event = self.template(&room, user, Membership::Join, content).await?;
+        Ok(express::Offer { room_version: Some(room.version().id()), event, outlook: None })
     }
 
     async fn template(

@@ -94,7 +94,10 @@ impl Source {
     ) -> Result<Answer> {
         let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
         let read = |file| serde_json::from_reader(BufReader::new(file));
-        self.means.bulk.spool(&self.server, Extended { request, parameter }, patience, read).await
+        self.means
+            .bulk
+            .spool(&self.server, Extended { request, parameter, preference: None }, patience, read)
+            .await
     }
 
     fn ids_in(&self, answer: Answer, base: Option<FullState>) -> Result<StateIds> {

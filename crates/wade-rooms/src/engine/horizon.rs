@@ -12,6 +12,11 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// That of a stay which begins with `join`.
+    pub fn at(join: &Pdu) -> Self {
+        Self { depth: join.depth(), time: Some(join.origin_server_ts()) }
+    }
+
     /// Moves it up to `event`.
     pub(super) fn reach(&mut self, event: &Pdu) {
         self.depth = self.depth.max(event.depth());

@@ -118,8 +118,7 @@ impl Engine {
     pub(super) fn begin_stay(&mut self, first: &Event, state: State) -> Result<()> {
         let stay = self.progress.log_end.stay() + 1;
         self.progress.log_end = LogIndex::start_of(stay);
-        self.progress.horizon = Horizon::default();
-        self.progress.horizon.reach(first);
+        self.progress.horizon = Horizon::at(first);
         self.progress.floor = self.progress.log_end;
         self.progress.outbox_floor = self.progress.outbox_end;
         (self.progress.review_start, self.review) = (None, None);

@@ -4,6 +4,7 @@ mod checkpoints;
 mod crashes;
 mod doors;
 mod edges;
+mod express;
 mod false_keys;
 mod history;
 mod keys;

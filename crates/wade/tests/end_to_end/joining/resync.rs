@@ -59,6 +59,8 @@ async fn a_resync_resumes_after_a_crash() {
     let world = World::new();
     let ((hub, gate), mut newcomer) = tokio::join!(world.gated_wade(), world.wade());
     let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    // In so small a room the feed would bring every member.
+    gate.hold(".feed/");
     gate.hold("/state/");
     bob.join(&room, hub.name()).await;
     gate.is_asked("/state/").await;

@@ -19,7 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{chunk, heads, missed, states, stream};
+use wade_federation::{chunk, feed, heads, missed, states, stream};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -193,6 +193,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "POST /org.riverbendcommons.missed" => {
             (Acts, peer.ask(us, missed::Request::new(room, vec![id], Default::default())).await)
+        }
+        "POST /org.riverbendcommons.feed" => {
+            (Same, peer.ask(us, feed::Request::new(room, id, 0)).await)
         }
         "POST /org.riverbendcommons.states" => {
             let landmark = json!({ "event": id, "digest": "A".repeat(43) });

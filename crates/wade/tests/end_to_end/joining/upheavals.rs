@@ -85,8 +85,10 @@ async fn a_second_user_carries_on_when_the_first_is_banned() {
 
 #[tokio::test]
 async fn a_crash_while_any_request_of_a_join_is_open_ends_in_the_right_state() {
-    for step in ["/make_join/", "/send_join/", "/event/", "/state_ids/", "/state/"] {
+    for step in ["/make_join/", "/send_join/", ".feed/", "/event/", "/state_ids/", "/state/"] {
         let (hub, gate, mut newcomer, ada, bob, room) = scene().await;
+        // In so small a room the feed would leave nothing to ask for.
+        gate.hold(".feed/");
         gate.hold(step);
         let (client, path) = (bob.clone(), format!("/join/{room}?via={}", hub.name()));
         let joining = tokio::spawn(async move { client.post(&path, json!({})).await });

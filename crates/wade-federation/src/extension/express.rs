@@ -1,0 +1,33 @@
+//! A `make_join` that lets the three waits of a cold join run side by side: the resident's for our
+//! key, ours for the keys of the room, and the handshake's own round trips.
+//!
+//! The joiner asks for it with a [`PREFERENCE`], which a plain resident ignores.
+
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomVersionId};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+pub(crate) const PREFERENCE: &str = "org.riverbendcommons.express";
+
+/// Of each list in an [`Outlook`].
+pub(crate) const MAX_LISTED: usize = 256;
+
+/// Any server's answer to `make_join`, `make_knock` or `make_leave`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) room_version: Option<RoomVersionId>,
+    pub(crate) event: Box<RawValue>,
+    #[serde(rename = "org.riverbendcommons.outlook", skip_serializing_if = "Option::is_none")]
+    pub(crate) outlook: Option<Outlook>,
+}
+
+/// Whose keys the joiner is about to need. It says whom to ask, and vouches for nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outlook {
+    /// For the answer to `send_join`: a server, the IDs of its keys, and when it last used them.
+    pub(crate) signers: Vec<(OwnedServerName, Vec<String>, Timestamp)>,
+    /// Those who can bear witness to the keys of the dead among them.
+    pub(crate) moderators: Vec<OwnedServerName>,
+    /// For the [feed](super::feed): the servers of the latest events.
+    pub(crate) speakers: Vec<OwnedServerName>,
+}

@@ -1,0 +1,53 @@
+//! `POST /_matrix/federation/unstable/org.riverbendcommons.feed/{roomId}`: the events beside a join.
+//!
+//! Whoever makes an event that descends from a join knows of the newcomer, and pushes to it. The
+//! others never will, yet everything later rests on what they sent. So a resident hands over those
+//! events, with what it takes to place them, until the whole room has heard of the join.
+
+use ruma::{
+    OwnedEventId, OwnedRoomId,
+    api::{federation::authentication::ServerSignatures, request, response},
+    metadata,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+metadata! {
+    method: POST,
+    rate_limited: false,
+    authentication: ServerSignatures,
+    path: "/_matrix/federation/unstable/org.riverbendcommons.feed/{room_id}",
+}
+
+#[request]
+pub struct Request {
+    #[ruma_api(path)]
+    pub room_id: OwnedRoomId,
+    /// The asker's own, which may still be on its way.
+    pub join: OwnedEventId,
+    /// The `next` of the page before, or 0.
+    pub from: usize,
+}
+
+impl Request {
+    pub fn new(room_id: OwnedRoomId, join: OwnedEventId, from: usize) -> Self {
+        Self { room_id, join, from }
+    }
+}
+
+#[response]
+pub struct Response {
+    #[ruma_api(body)]
+    pub page: Page,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    /// To be taken as if they were pushed. Parents come first.
+    pub news: Vec<Box<RawValue>>,
+    /// To be held: edges, history, and the member events that any of these cite.
+    pub support: Vec<Box<RawValue>>,
+    /// The last events before the join, on the first page.
+    pub history: Vec<OwnedEventId>,
+    pub next: usize,
+}

@@ -1,0 +1,68 @@
+//! The joiner's side of an [express](crate::extension::express) `make_join`.
+
+use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
+use wade_graph::RoomVersion;
+use wade_net::Limits;
+
+use super::{
+    Remote,
+    feed::Feed,
+    handshake::{Signed, Wish},
+};
+use crate::{
+    Need,
+    extension::{
+        Extended, Extension,
+        express::{MAX_LISTED, Offer, Outlook, PREFERENCE},
+    },
+    witnesses::Witnesses,
+};
+
+/// The resident, and those that are first asked for keys or may have to take its place.
+const GREETED: usize = 3;
+
+impl Remote {
+    /// Their keys are needed anyway. Asking now opens connections, and shows who is up.
+    pub(super) fn greet(&self, via: &[OwnedServerName]) {
+        self.retrieval.keys.meet(via.iter().take(GREETED));
+    }
+
+    pub(super) async fn make_join(
+        &self,
+        wish: &Wish,
+        server: &ServerName,
+    ) -> Result<Offer, wade_net::Error> {
+        let mut request =
+            prepare_join_event::v1::Request::new(wish.room.clone(), wish.user.clone());
+        request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+        let is_express = self.retrieval.keys.announces(Extension::Express);
+        let request =
+            Extended { request, parameter: None, preference: is_express.then_some(PREFERENCE) };
+        let answer = self.retrieval.transport.send_raw(server, request, Limits::default()).await?;
+        let offer = serde_json::from_slice::<Offer>(answer.body());
+        let offer = offer.map_err(wade_net::Error::bad_answer)?;
+        Ok(Offer { outlook: offer.outlook.filter(|_| is_express), ..offer })
+    }
+
+    /// Starts on what a Wade resident has said that we will need, before it has taken the join.
+    pub(super) fn look_ahead(&self, join: &mut Signed, via: &[OwnedServerName]) -> Option<Feed> {
+        let Outlook { signers, moderators, speakers } = join.outlook.take()?;
+        let room = join.event.room_id();
+        // Then the room has its own witnesses, and everybody pushes to us already.
+        if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
+            return None;
+        }
+        let chosen = [&join.server].into_iter().chain(via).cloned();
+        let witnesses = Witnesses::new(room, chosen, moderators);
+        let needs = signers.iter().take(MAX_LISTED);
+        let needs =
+            needs.map(|(server, ids, at)| Need::new(server, ids.iter().map(|id| &**id), *at));
+        let (keys, needs, among) =
+            (self.retrieval.keys.clone(), needs.collect(), witnesses.clone());
+        tokio::spawn(async move {
+            let speakers = async { keys.meet(speakers.iter().take(MAX_LISTED)) };
+            tokio::join!(biased; keys.fetch(needs, &among), speakers)
+        });
+        Some(Feed::open(self.retrieval.clone(), join.clone(), witnesses))
+    }
+}

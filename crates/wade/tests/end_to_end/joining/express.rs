@@ -1,0 +1,111 @@
+//! The short cuts of a join between Wade servers, and what strangers and liars get out of them.
+
+use serde_json::json;
+use wade_federation::feed;
+
+use super::{converge, public_room};
+use crate::harness::{Gate, Puppet, User, World, texts};
+
+/// Ada speaks after the hub has made its offer, so that the join does not cite her message, and
+/// nobody pushes it to Bob.
+async fn a_message_beside_the_join(gate: &Gate, ada: &User, bob: &User, room: &str) -> String {
+    gate.hold("/send_join/");
+    let via = gate.address().to_string();
+    let speak = async {
+        gate.is_asked("/send_join/").await;
+        let beside = ada.say(room, "Beside").await;
+        gate.stop_holding("/send_join/");
+        beside
+    };
+    tokio::join!(bob.join(room, &via), speak).1
+}
+
+#[tokio::test]
+async fn a_newcomer_is_fed_what_was_said_beside_its_join_and_just_before() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob, gus) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), hub.user("gus"));
+    gus.join(&room, hub.name()).await;
+    for number in 0..30 {
+        ada.say(&room, &format!("Earlier {number}")).await;
+    }
+    for other_way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        gate.hold(other_way);
+    }
+
+    let beside = a_message_beside_the_join(&gate, &gus, &bob, &room).await;
+
+    bob.sees(&room, &beside).await;
+    let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=5")).await.ok();
+    let screen = ["Beside", "Earlier 29", "Earlier 28", "Earlier 27"];
+    assert_eq!(texts(&page["chunk"], "/content/body"), screen);
+}
+
+#[tokio::test]
+async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
+    let spoil: [fn(&Gate); 2] = [
+        |gate| gate.hold(".feed/"),
+        |gate| {
+            gate.falsify(".feed/", |page| {
+                let news = page["news"].as_array_mut().unwrap();
+                news.iter_mut().for_each(|event| event["depth"] = 999.into());
+                page["support"] = json!([{}, 7]);
+            });
+        },
+    ];
+    for spoil in spoil {
+        let world = World::new();
+        let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+        spoil(&gate);
+
+        a_message_beside_the_join(&gate, &ada, &bob, &room).await;
+
+        bob.sees(&room, &ada.say(&room, "After").await).await;
+        converge(&bob, &ada, &room).await;
+        assert_eq!(super::scroll_back(&bob, &room).await, ["Beside", "After"]);
+    }
+}
+
+#[tokio::test]
+async fn a_feed_is_for_the_server_that_joined_and_shows_only_what_it_may_see() {
+    let world = World::new();
+    let (hub, member, other) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let strict = json!({ "history_visibility": "joined" });
+    ada.set_state(&room, "m.room.history_visibility", strict).await;
+    ada.say(&room, "A secret").await;
+    let template = member.make_join(&room, hub.name()).await.ok();
+    ada.say(&room, "Another secret").await;
+    let join = member.send_join(&room, &template);
+    let request = |from| feed::Request::new(join.room_id.clone(), join.event_id.clone(), from);
+    member.ask(hub.name(), join.clone()).await.ok();
+
+    let page = member.ask(hub.name(), request(0)).await.ok();
+    assert_eq!(texts(&page["news"], "/type"), ["m.room.message"]);
+    assert!(!page.to_string().contains("secret"), "{page}");
+    other.ask(hub.name(), request(1)).await.refused(403, "M_FORBIDDEN");
+    other.join(&room, hub.name()).await;
+    other.ask(hub.name(), request(0)).await.refused(404, "M_NOT_FOUND");
+}
+
+/// Whether a server that cannot prove its name gets as far as sending a join.
+async fn an_impostor_is_made_an_offer(allow: &str) -> bool {
+    let world = World::new();
+    let ((hub, gate), (impostor, keys)) = tokio::join!(world.gated_wade(), world.gated_wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), impostor.user("bob"));
+    ada.set_state(&room, "m.room.server_acl", json!({ "allow": [allow] })).await;
+    keys.falsify("/key/v2/server", |document| *document = json!({}));
+
+    assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+
+    ada.content(&room, &format!("m.room.member/{}", bob.id)).await.refused(404, "M_NOT_FOUND");
+    gate.requests().iter().any(|request| request.contains("/send_join/"))
+}
+
+#[tokio::test]
+async fn an_offer_goes_ahead_of_the_proof_only_where_anyone_could_join() {
+    assert!(an_impostor_is_made_an_offer("*").await);
+    assert!(!an_impostor_is_made_an_offer("127.0.0.1").await);
+}
