@@ -59,6 +59,7 @@ impl Server {
     pub(crate) fn new(
         host: Host,
         extensions: Extensions,
+        relay_above: usize,
         network: &Network,
         folder: &Path,
     ) -> Result<Self> {
@@ -72,6 +73,7 @@ impl Server {
             data_dir = '{name}'
             registration.mode = 'open'
             limits.rate_limits = false
+            federation.relay_above = {relay_above}
             federation.extensions = {}",
             extensions == Extensions::On
         );

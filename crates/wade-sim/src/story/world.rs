@@ -47,12 +47,15 @@ impl World {
     pub(super) async fn found(rng: &mut StdRng, folder: &Path) -> Result<Self> {
         let (network, count) = (Network::new(rng.random()), rng.random_range(3..=8));
         let plain_share = [0.0, 0.25, 0.6][rng.random_range(..3_usize)];
+        // The room is relayed always, or as servers come and go, or never.
+        let relay_above = [0, count - 2, 32][rng.random_range(..3_usize)];
+        tracing::info!("a room is relayed among more than {relay_above} other servers");
         let (mut servers, mut people) = (Vec::new(), Vec::new());
         for host in 0..count {
             let is_plain = host != FOUNDER && rng.random_bool(plain_share);
             let extensions = if is_plain { Extensions::Off } else { Extensions::On };
             tracing::info!("s{host} has its extensions {extensions:?}");
-            servers.push(Server::new(host, extensions, &network, folder)?);
+            servers.push(Server::new(host, extensions, relay_above, &network, folder)?);
             for name in ["ada", "bob"].into_iter().take(1 + usize::from(rng.random_bool(0.3))) {
                 let role = match people.is_empty() {
                     true => Role::Creator,
@@ -62,7 +65,7 @@ impl World {
                 people.push(Person::new(Client::new(name, host, &network), role));
             }
         }
-        let latecomer = Server::new(count, Extensions::On, &network, folder)?;
+        let latecomer = Server::new(count, Extensions::On, relay_above, &network, folder)?;
         try_join_all(servers.iter().map(Server::start)).await?;
         try_join_all(people.iter().map(|person| person.client.register())).await?;
 
