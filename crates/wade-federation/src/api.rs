@@ -12,7 +12,7 @@ use crate::{
     Dialect, KeyRing,
     about::{self, Delegation},
     checkpoint::Checkpoints,
-    delivery::Delivery,
+    delivery::{self, Delivery, Depot},
     digests::{self, Digests},
     inbox::Inbox,
     keys,
@@ -51,6 +51,7 @@ parts! {
     checkpoints: Checkpoints,
     delegation: Delegation,
     delivery: Delivery,
+    depot: Depot,
     dialect: Dialect,
     digests: Digests,
     identity: Arc<Identity>,
@@ -113,6 +114,7 @@ impl Api {
             .serve(state::event_auth);
         match dialect {
             Dialect::Extended => routes
+                .serve(delivery::carry)
                 .serve(heads::heads)
                 .serve(heads::missed)
                 .serve(state::states)

@@ -1,12 +1,17 @@
 //! Getting each room's outbox to every server that is entitled to it.
 //!
 //! All that is kept is a cursor for each peer in each room. The [`Machine`] decides; this driver
-//! gives it the time and the news, and carries out its effects. In a large room only a few of the
-//! Wade servers are sent anything, and the [relay](crate::relay) reaches the rest.
+//! gives it the time and the news, and carries out its effects. In a large room we send little
+//! ourselves: the [relay](crate::relay) reaches the Wade servers, and others [`carry`] to the rest.
 
+mod carry;
 mod courier;
+mod doubts;
 mod link;
+mod links;
+mod load;
 mod machine;
+mod outbox;
 mod pace;
 mod stretches;
 #[cfg(test)]
@@ -20,19 +25,30 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::OptionFuture;
-use ruma::{OwnedServerName, ServerName};
-use tokio::{sync::mpsc, time};
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesOrdered};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+    time,
+};
 use wade_net::Transport;
-use wade_rooms::{Rooms, Status};
+use wade_rooms::Rooms;
 use wade_store::{Batch, Store};
 
 use self::{
+    carry::Carriers,
     courier::Courier,
-    machine::{Effect, Input, Intervals, Machine},
+    links::Intervals,
+    machine::{Effect, Input, Machine},
+    outbox::{Consignment, News},
 };
-pub(crate) use self::{link::MAX_PDUS, transaction::Transaction};
-use crate::{digests::Digests, relay::Relay};
+pub(crate) use self::{
+    carry::{Depot, carry},
+    link::MAX_PDUS,
+    transaction::Transaction,
+};
+use crate::{digests::Digests, inbox::Inbox, relay::Relay, roster::Rosters};
 
 const MAX_INPUTS: usize = 1024;
 
@@ -40,27 +56,38 @@ const MAX_INPUTS: usize = 1024;
 #[derive(Clone)]
 pub(crate) struct Delivery(mpsc::Sender<Input>);
 
+pub(crate) struct Means {
+    pub(crate) us: OwnedServerName,
+    pub(crate) store: Store,
+    pub(crate) rooms: Rooms,
+    pub(crate) transport: Transport,
+    pub(crate) digests: Digests,
+    pub(crate) relay: Relay,
+    pub(crate) rosters: Rosters,
+    pub(crate) inbox: Inbox,
+}
+
 impl Delivery {
-    /// Resumes from the cursors in `store`.
-    pub(crate) async fn start(
-        origin: OwnedServerName,
-        store: Store,
-        rooms: Rooms,
-        transport: Transport,
-        digests: Digests,
-        relay: Relay,
-    ) -> wade_store::Result<Self> {
+    /// Resumes from the cursors in the store. The depot is for what others have us deliver.
+    pub(crate) async fn start(means: Means) -> wade_store::Result<(Self, Depot)> {
+        let Means { us, store, rooms, transport, digests, relay, rosters, inbox } = means;
         let cursors = store.read(Store::delivery_cursors).await?;
-        let (inputs, inbox) = mpsc::channel(MAX_INPUTS);
-        tokio::spawn(follow(rooms.clone(), relay, inputs.clone()));
+        let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
+        let carriers = Carriers::new(us.clone(), rosters, transport.clone(), inputs.clone());
+        tokio::spawn(follow(rooms.clone(), relay, carriers.clone(), inputs.clone()));
         let driver = Driver {
-            machine: Machine::new(origin.clone(), cursors, intervals(), Instant::now()),
-            courier: Arc::new(Courier::new(origin, rooms, transport, digests)),
+            machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
+            courier: Arc::new(Courier::new(us, rooms.clone(), transport.clone(), digests)),
+            carriers: carriers.clone(),
+            consignments: FuturesOrdered::new(),
+            last_queued: None,
             inputs: inputs.clone(),
+            rooms,
             store,
+            transport,
         };
-        tokio::spawn(driver.run(inbox));
-        Ok(Self(inputs))
+        tokio::spawn(driver.run(incoming));
+        Ok((Self(inputs), Depot::new(carriers, inbox)))
     }
 
     /// Ends any rest that `peer` has earned by failing.
@@ -80,12 +107,13 @@ fn intervals() -> Intervals {
     }
 }
 
-async fn follow(rooms: Rooms, relay: Relay, inputs: mpsc::Sender<Input>) {
+async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Sender<Input>) {
     loop {
         for room in rooms.awaiting_delivery().await {
-            let Status { outbox_end: end, audience, .. } = room.status();
-            let (route, room) = (relay.route(&room), room.id().to_owned());
-            if inputs.send(Input::Room { room, end, audience, route }).await.is_err() {
+            let status = room.status();
+            let (route, carriage) = (relay.route(&room), carriers.carriage(&room, &status));
+            let news = News { end: status.outbox_end, audience: status.audience, route, carriage };
+            if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }
         }
@@ -95,16 +123,23 @@ async fn follow(rooms: Rooms, relay: Relay, inputs: mpsc::Sender<Input>) {
 struct Driver {
     machine: Machine,
     courier: Arc<Courier>,
+    carriers: Carriers,
+    consignments: FuturesOrdered<JoinHandle<Input>>,
+    /// Ends when the latest consignment is on its way, which the next must not overtake.
+    last_queued: Option<oneshot::Receiver<()>>,
     inputs: mpsc::Sender<Input>,
+    rooms: Rooms,
     store: Store,
+    transport: Transport,
 }
 
 impl Driver {
-    async fn run(mut self, mut inbox: mpsc::Receiver<Input>) {
+    async fn run(mut self, mut incoming: mpsc::Receiver<Input>) {
         loop {
             let alarm = self.machine.wake_at().map(|at| time::sleep_until(at.into()));
             tokio::select! {
-                Some(input) = inbox.recv() => self.machine.handle(Instant::now(), input),
+                Some(input) = incoming.recv() => self.machine.handle(Instant::now(), input),
+                Some(Ok(input)) = self.consignments.next() => self.machine.handle(Instant::now(), input),
                 Some(()) = OptionFuture::from(alarm) => {}
                 else => return,
             }
@@ -115,26 +150,63 @@ impl Driver {
         }
     }
 
-    fn carry_out(&self, effect: Effect) {
+    fn carry_out(&mut self, effect: Effect) {
         match effect {
-            Effect::Send(peer, parcel) => {
-                let (courier, inputs) = (self.courier.clone(), self.inputs.clone());
-                tokio::spawn(async move {
-                    let outcome = courier.carry(&peer, parcel).await;
-                    inputs.send(Input::Ended(peer, outcome)).await.ok();
+            Effect::Send(peer, contents) => {
+                let courier = self.courier.clone();
+                self.report(async move {
+                    let outcome = courier.send(&peer, contents).await;
+                    Input::Ended(peer, outcome)
                 });
             }
             Effect::Save(room, cursors) => {
-                let (store, inputs) = (self.store.clone(), self.inputs.clone());
-                tokio::spawn(async move {
+                let store = self.store.clone();
+                self.report(async move {
                     let mut batch = Batch::default();
                     batch.set_delivery_cursors(&room, &cursors);
                     if let Err(error) = store.commit(batch).await {
                         tracing::warn!(%error, "some events will be delivered again after a restart");
                     }
-                    inputs.send(Input::Saved(room)).await.ok();
+                    Input::Saved(room)
                 });
             }
+            Effect::Consign(room, consignment) => self.consign(room, consignment),
+            Effect::Inquire(subject, range) => {
+                let Some(room) = self.rooms.get(&subject.0) else { return };
+                let transport = self.transport.clone();
+                self.report(async move {
+                    let finding =
+                        carry::inquire(&transport, &room, &subject.1, range.clone()).await;
+                    Input::Inquired(subject, range, finding)
+                });
+            }
+            Effect::Dismiss(room, carrier) => {
+                self.rooms.get(&room).inspect(|room| self.carriers.dismiss(room, &carrier));
+            }
         }
+    }
+
+    fn consign(&mut self, id: OwnedRoomId, consignment: Consignment) {
+        let Some(room) = self.rooms.get(&id) else { return };
+        let (courier, carriers) = (self.courier.clone(), self.carriers.clone());
+        let (queued, latest) = oneshot::channel();
+        let earlier = OptionFuture::from(self.last_queued.replace(latest));
+        self.consignments.push_back(tokio::spawn(async move {
+            let stretch = courier.stretches.get(&room, consignment.range.clone()).await;
+            earlier.await;
+            let fates = match stretch {
+                Ok(stretch) => Some(carriers.consign(&room, &stretch, &consignment).await),
+                // The peers are then pushed to directly, which reports the failure.
+                Err(_) => None,
+            };
+            drop(queued);
+            let fates = OptionFuture::from(fates).await.unwrap_or_default();
+            Input::Consigned(id, consignment, fates)
+        }));
+    }
+
+    fn report(&self, work: impl Future<Output = Input> + Send + 'static) {
+        let inputs = self.inputs.clone();
+        tokio::spawn(async move { inputs.send(work.await).await.ok() });
     }
 }

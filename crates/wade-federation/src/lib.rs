@@ -57,7 +57,7 @@ use self::{
     source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, chunk, feed, heads, missed, relay as stream, states},
+    extension::{Dialect, carry, chunk, feed, heads, missed, relay as stream, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,
@@ -120,7 +120,7 @@ impl Federation {
             Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
         let relay = Relay::new(relay::Means {
             rooms: rooms.clone(),
-            rosters,
+            rosters: rosters.clone(),
             retrieval: retrieval.clone(),
             inbox: inbox.clone(),
             repair: repair.clone(),
@@ -131,21 +131,24 @@ impl Federation {
         }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         remote.resume_joins().await?;
-        let delivery = Delivery::start(
+        let means = delivery::Means {
             us,
-            store.clone(),
-            rooms.clone(),
+            store: store.clone(),
+            rooms: rooms.clone(),
             transport,
-            digests.clone(),
-            relay.clone(),
-        )
-        .await?;
+            digests: digests.clone(),
+            relay: relay.clone(),
+            rosters,
+            inbox: inbox.clone(),
+        };
+        let (delivery, depot) = Delivery::start(means).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
             api: Api {
                 checkpoints,
                 delegation,
                 delivery,
+                depot,
                 dialect,
                 digests,
                 identity,

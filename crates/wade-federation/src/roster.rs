@@ -27,6 +27,8 @@ pub(crate) struct Roster {
     pub(crate) unknown: Servers,
     /// Whether the room has too many servers for each to push to all. Never without extensions.
     pub(crate) is_large: bool,
+    /// Whether it has too many even without those that are known to speak Wade.
+    pub(crate) has_many_plain: bool,
 }
 
 /// Clones share their rosters.
@@ -64,7 +66,7 @@ impl Rosters {
             | DiffItem::Update { new: (server, _), .. }
             | DiffItem::Remove(server, _) => server,
         });
-        let Roster { wade, plain, unknown, is_large } = &mut kept.roster;
+        let Roster { wade, plain, unknown, is_large, has_many_plain } = &mut kept.roster;
         for server in audience.changed_since(&kept.audience).chain(heard) {
             let mut lists = [&mut *wade, &mut *plain, &mut *unknown];
             lists.iter_mut().for_each(|list| drop(list.remove(server)));
@@ -77,6 +79,7 @@ impl Rosters {
             }
         }
         *is_large = wade.len() + plain.len() + unknown.len() > self.largest_small;
+        *has_many_plain = plain.len() + unknown.len() > self.largest_small;
         (kept.audience, kept.announced) = (audience, announced);
         kept.roster.clone()
     }

@@ -8,7 +8,7 @@ mod bulk;
 pub(crate) mod chunk;
 pub(crate) mod events;
 pub(crate) mod feed;
-mod gate;
+pub(crate) mod gate;
 pub(crate) mod heads;
 pub(crate) mod invite;
 pub(crate) mod membership;

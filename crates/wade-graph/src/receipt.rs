@@ -2,7 +2,7 @@
 
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName,
-    RoomId, ServerName,
+    RoomId, ServerName, UserId,
     serde::{Base64, base64::Standard},
 };
 use serde_json::value::{RawValue, to_raw_value};
@@ -124,6 +124,10 @@ impl Unverified {
     /// The copy to keep while a key is missing.
     pub fn json(&self) -> &RawValue {
         self.pdu.json()
+    }
+
+    pub fn claimed_sender(&self) -> &UserId {
+        self.pdu.sender()
     }
 
     /// Where it would go in the state.

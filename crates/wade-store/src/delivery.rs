@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Result, Store,
@@ -10,8 +11,14 @@ use crate::{
     value::{Packed, params},
 };
 
-/// Each peer has taken all of a room's outbox before its index that it is entitled to.
-pub type Cursors = HashMap<OwnedServerName, OutboxIndex>;
+/// Where a room's peers are in its outbox.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cursors {
+    /// A peer has taken all before this that it is entitled to.
+    pub taken: HashMap<OwnedServerName, OutboxIndex>,
+    /// From here on we have only another server's word for that.
+    pub hearsay: HashMap<OwnedServerName, OutboxIndex>,
+}
 
 impl Store {
     pub fn delivery_cursors(&self) -> Result<Vec<(OwnedRoomId, Cursors)>> {

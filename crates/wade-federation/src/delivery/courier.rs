@@ -1,9 +1,10 @@
-//! Turning a parcel into a transaction, and the peer's answer into an outcome.
+//! Turning events into a transaction, and the peer's answer into an outcome.
 
 use std::sync::Arc;
 
 use http::StatusCode;
 use ruma::{OwnedServerName, ServerName};
+use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use wade_graph::Event;
 use wade_net::{Refusal, Transport};
@@ -12,6 +13,8 @@ use wade_rooms::Rooms;
 use super::{
     Transaction,
     link::{Outcome, Parcel},
+    links::Contents,
+    load::Share,
     stretches::Stretches,
 };
 use crate::digests::Digests;
@@ -23,7 +26,7 @@ pub(super) struct Courier {
     rooms: Rooms,
     transport: Transport,
     digests: Digests,
-    stretches: Stretches,
+    pub(super) stretches: Stretches,
     bytes: Semaphore,
 }
 
@@ -38,7 +41,25 @@ impl Courier {
         Self { origin, rooms, transport, digests, stretches, bytes }
     }
 
-    pub(super) async fn carry(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
+    pub(super) async fn send(&self, peer: &ServerName, contents: Contents) -> Outcome {
+        match contents {
+            Contents::Own(parcel) => self.send_own(peer, parcel).await,
+            Contents::Carried(shares) => self.send_carried(peer, shares).await,
+        }
+    }
+
+    async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
+        let pdus = || shares.iter().flat_map(|share| share.cargo().iter());
+        let _memory = self.bytes.acquire_many(bytes_of(pdus().map(|(_, json)| &**json))).await;
+        let pdus = pdus().map(|(hash, json)| (*hash, &**json));
+        match Transaction::new(&self.origin, pdus).send(&self.transport, peer).await {
+            Ok(_) => shares.into_iter().for_each(Share::was_taken),
+            Err(error) => return failure(peer, &error),
+        }
+        Outcome::Taken
+    }
+
+    async fn send_own(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
         let mut events = match self.load(peer, parcel).await {
             Ok(events) => events,
             Err(error) => {
@@ -52,8 +73,8 @@ impl Courier {
             return Outcome::Taken;
         }
         let landmark = self.digests.landmark_for(peer, &events).await;
-        let size: usize = events.iter().map(|event| event.json().get().len()).sum();
-        let _memory = self.bytes.acquire_many(size as u32).await;
+        let _memory =
+            self.bytes.acquire_many(bytes_of(events.iter().map(|event| event.json()))).await;
 
         let pdus = events.iter().map(|event| (event.hash(), event.json()));
         let mut transaction = Transaction::new(&self.origin, pdus);
@@ -62,21 +83,12 @@ impl Courier {
             transaction = transaction.with(&landmark.parameter());
         }
         // What the peer says of single events is not read: sending them again would not change it.
-        let error = match transaction.send(&self.transport, peer).await {
-            Ok(answer) => {
-                if let Some(landmark) = landmark {
-                    self.digests.hear(peer, landmark, answer.body()).await;
-                }
-                return Outcome::Taken;
-            }
-            Err(error) => error,
-        };
-        if error.refusal().is_some_and(is_about_the_body) {
-            tracing::warn!(%peer, %error, "a peer cannot take some of our events");
-            return Outcome::Indigestible;
+        match (transaction.send(&self.transport, peer).await, landmark) {
+            (Ok(answer), Some(landmark)) => self.digests.hear(peer, landmark, answer.body()).await,
+            (Ok(_), None) => {}
+            (Err(error), _) => return failure(peer, &error),
         }
-        tracing::debug!(%peer, %error, "a transaction failed");
-        Outcome::Failed { retry_after: error.refusal().and_then(|refusal| refusal.retry_after) }
+        Outcome::Taken
     }
 
     async fn load(&self, peer: &ServerName, parcel: Parcel) -> wade_rooms::Result<Vec<Arc<Event>>> {
@@ -87,6 +99,19 @@ impl Courier {
         }
         Ok(events)
     }
+}
+
+fn bytes_of<'a>(pdus: impl Iterator<Item = &'a RawValue>) -> u32 {
+    pdus.map(|json| json.get().len() as u32).sum()
+}
+
+fn failure(peer: &ServerName, error: &wade_net::Error) -> Outcome {
+    if error.refusal().is_some_and(is_about_the_body) {
+        tracing::warn!(%peer, %error, "a peer cannot take some of our events");
+        return Outcome::Indigestible;
+    }
+    tracing::debug!(%peer, %error, "a transaction failed");
+    Outcome::Failed { retry_after: error.refusal().and_then(|refusal| refusal.retry_after) }
 }
 
 fn is_about_the_body(refusal: &Refusal) -> bool {

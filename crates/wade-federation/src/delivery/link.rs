@@ -90,10 +90,8 @@ pub(super) struct Ending {
 impl Link {
     /// The queue to join, unless the peer is in one already, busy or resting.
     pub(super) fn queue_up(&mut self, now: Instant) -> Option<Queue> {
-        match self.phase {
-            Phase::Idle => {}
-            Phase::Resting { until, .. } if until <= now => {}
-            _ => return None,
+        if !self.is_free(now) {
+            return None;
         }
         self.phase = Phase::Queued;
         let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + STAYS_WARM);
@@ -103,6 +101,18 @@ impl Link {
             None if is_recent(self.answered) => Queue::Warm,
             _ => Queue::Cold,
         })
+    }
+
+    pub(super) fn is_free(&self, now: Instant) -> bool {
+        match self.phase {
+            Phase::Idle => true,
+            Phase::Resting { until, .. } => until <= now,
+            Phase::Queued | Phase::Sending => false,
+        }
+    }
+
+    pub(super) fn is_failing(&self) -> bool {
+        self.failing_since.is_some()
     }
 
     pub(super) fn converse(&mut self, now: Instant) {
@@ -117,6 +127,11 @@ impl Link {
         self.is_alive = false;
         self.phase = if self.parcel.is_empty() { Phase::Idle } else { Phase::Sending };
         Some(self.parcel.clone()).filter(|parcel| !parcel.is_empty())
+    }
+
+    /// For a transaction that is not to be repeated, when [`Self::start`] has found nothing.
+    pub(super) fn start_without_a_parcel(&mut self) {
+        self.phase = Phase::Sending;
     }
 
     pub(super) fn end(&mut self, now: Instant, outcome: Outcome) -> Ending {

@@ -1,101 +1,85 @@
 //! Whom to send what, and when: delivery's logic, without a clock, a socket or a disk.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     mem,
     ops::Range,
     time::{Duration, Instant},
 };
 
-use imbl::ordset::DiffItem;
 use ruma::{OwnedRoomId, OwnedServerName};
-use wade_rooms::{Audience, OutboxIndex};
+use wade_rooms::OutboxIndex;
 use wade_store::Cursors;
 
 use super::{
-    link::{Link, Outcome, Parcel, Queue},
-    pace::Paced,
+    carry::{Fate, Finding},
+    doubts::{Doubts, Subject},
+    link::{MAX_PDUS, Outcome},
+    links::{Contents, Intervals, Links},
+    load::Share,
+    outbox::{Consignment, Need, News, Outbox},
 };
-use crate::relay::Route;
-
-/// The most servers that a small room has.
-const SMALL_ROOM: usize = 32;
 
 /// A crash repeats what was delivered in this time. It grows with a room's servers, since their
 /// cursors are saved as one record.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
 
+/// A consignment costs time for each of its peers, so a busy outbox shares it among events.
+const CONSIGN_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Before a peer that did not answer is asked again about a stretch too long to push on suspicion.
+const INQUIRY_REST: Duration = Duration::from_mins(10);
+
 pub(super) enum Input {
-    /// A room's outbox ends at `end`, and `audience` is entitled to it.
-    Room {
-        room: OwnedRoomId,
-        end: OutboxIndex,
-        audience: Audience,
-        route: Route,
-    },
+    Room(OwnedRoomId, News),
     /// The transaction that was in flight to a peer has ended.
     Ended(OwnedServerName, Outcome),
     /// A peer made an authenticated request of us.
     Alive(OwnedServerName),
     Saved(OwnedRoomId),
+    /// Push a load that we have taken on as a carrier.
+    Carry(Vec<(OwnedServerName, Share)>),
+    /// The oldest open consignment has ended, with a fate for each of its peers.
+    Consigned(OwnedRoomId, Consignment, Vec<Fate>),
+    Inquired(Subject, Range<OutboxIndex>, Finding),
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub(super) enum Effect {
     /// Send one transaction, and report with [`Input::Ended`].
-    Send(OwnedServerName, Parcel),
+    Send(OwnedServerName, Contents),
     /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
     Save(OwnedRoomId, Cursors),
-}
-
-/// Transactions start at a steady rate rather than in a fixed number of slots, so a peer that
-/// hangs holds nothing that another needs.
-#[derive(Clone, Copy)]
-pub(super) struct Intervals {
-    pub(super) warm: Duration,
-    pub(super) cold: Duration,
-    pub(super) failing: Duration,
+    /// Report with [`Input::Consigned`].
+    Consign(OwnedRoomId, Consignment),
+    /// Ask a peer whether it has a stretch, and report with [`Input::Inquired`].
+    Inquire(Subject, Range<OutboxIndex>),
+    /// A carrier has reported deliveries that it did not make.
+    Dismiss(OwnedRoomId, OwnedServerName),
 }
 
 pub(super) struct Machine {
     us: OwnedServerName,
-    outboxes: HashMap<OwnedRoomId, Outbox>,
-    peers: HashMap<OwnedServerName, Peer>,
-    /// Indexed by [`Queue`].
-    queues: [Paced<OwnedServerName>; 4],
-    resting: BTreeSet<(Instant, OwnedServerName)>,
-    saves: BTreeSet<(Instant, OwnedRoomId)>,
+    rooms: HashMap<OwnedRoomId, Room>,
+    links: Links,
+    doubts: Doubts,
+    chores: BTreeSet<(Instant, Chore, OwnedRoomId)>,
+    effects: VecDeque<Effect>,
 }
 
-#[derive(Default)]
-struct Outbox {
-    end: OutboxIndex,
-    audience: Audience,
-    route: Route,
-    /// Under our own name is how far all the entries to the relay have taken the outbox.
-    cursors: Cursors,
-    saving: Saving,
-    /// The members that are owed nothing. A new event concerns only these, since the rest will
-    /// find it when their turn comes.
-    caught_up: HashSet<OwnedServerName>,
+struct Room {
+    outbox: Outbox,
+    /// One save at a time, so that a slow disk gathers cursors instead of commits.
+    is_saving: bool,
+    is_consigning: bool,
+    consigned_at: Option<Instant>,
 }
 
-/// One save at a time, so that a slow disk gathers cursors instead of commits.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Saving {
-    #[default]
-    Done,
-    Planned,
-    UnderWay,
-    Outdated,
-}
-
-#[derive(Default)]
-struct Peer {
-    link: Link,
-    /// Rooms in which it may be owed something, each once, the longest waiting first.
-    due: VecDeque<OwnedRoomId>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Consign,
+    Save,
 }
 
 impl Machine {
@@ -105,196 +89,183 @@ impl Machine {
         intervals: Intervals,
         now: Instant,
     ) -> Self {
-        let resume = |(room, cursors)| (room, Outbox { cursors, ..Outbox::default() });
-        let outboxes = saved.into_iter().map(resume).collect();
-        let Intervals { warm, cold, failing } = intervals;
-        Self {
-            us,
-            outboxes,
-            peers: HashMap::new(),
-            queues: [warm, warm, cold, failing].map(|interval| Paced::new(interval, now)),
-            resting: BTreeSet::new(),
-            saves: BTreeSet::new(),
-        }
+        let resume = |(id, cursors)| (id, Room::new(&us, cursors));
+        let rooms = saved.into_iter().map(resume).collect();
+        let (links, doubts) = (Links::new(intervals, now), Doubts::new(now));
+        Self { us, rooms, links, doubts, chores: BTreeSet::new(), effects: VecDeque::new() }
     }
 
     pub(super) fn handle(&mut self, now: Instant, input: Input) {
         match input {
-            Input::Room { room, end, audience, route } => {
-                let rerouted = self.reroute(now, &room, route);
-                self.room_changed(now, room.clone(), end, audience);
-                rerouted.into_iter().for_each(|name| self.review(now, &room, name));
+            Input::Room(id, news) => {
+                let new = || Room::new(&self.us, Cursors::default());
+                let outbox = &mut self.rooms.entry(id.clone()).or_insert_with(new).outbox;
+                let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
+                doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
+                self.review(now, &id, concerned);
             }
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
-            Input::Saved(room) => {
-                let saving = &mut self.outboxes.entry(room.clone()).or_default().saving;
-                if mem::take(saving) == Saving::Outdated {
-                    self.save_soon(now, &room);
+            Input::Alive(peer) => self.links.showed_life(peer),
+            Input::Saved(id) => {
+                if let Some(room) = self.rooms.get_mut(&id) {
+                    room.is_saving = false;
                 }
+                self.review(now, &id, []);
             }
-            Input::Alive(name) => {
-                let Some(peer) = self.peers.get_mut(&name) else { return };
-                if let Some(sooner) = peer.link.showed_life() {
-                    self.resting.insert((sooner, name));
-                }
+            Input::Carry(shares) => {
+                shares.into_iter().for_each(|(peer, share)| self.links.carry(now, peer, share));
             }
+            Input::Consigned(id, consignment, fates) => {
+                self.consigned(now, &id, consignment, fates)
+            }
+            Input::Inquired(subject, range, finding) => self.inquired(now, subject, range, finding),
         }
     }
 
     /// The next thing to do. After `None`, there is nothing until an input or [`Self::wake_at`].
     pub(super) fn poll(&mut self, now: Instant) -> Option<Effect> {
-        if self.saves.first().is_some_and(|(at, _)| *at <= now) {
-            let (_, room) = self.saves.pop_first()?;
-            let outbox = self.outboxes.get_mut(&room)?;
-            outbox.saving = Saving::UnderWay;
-            return Some(Effect::Save(room, outbox.cursors.clone()));
+        while self.chores.first().is_some_and(|(at, ..)| *at <= now) {
+            let (_, chore, id) = self.chores.pop_first()?;
+            self.do_chore(now, chore, id);
         }
-        while self.resting.first().is_some_and(|(until, _)| *until <= now) {
-            let (_, name) = self.resting.pop_first()?;
-            self.enqueue(now, name);
+        if let Some(effect) = self.effects.pop_front() {
+            return Some(effect);
         }
-        for queue in [Queue::Close, Queue::Warm, Queue::Cold, Queue::Failing] {
-            while let Some(name) = self.queues[queue as usize].pop(now) {
-                if let Some(parcel) = self.start(&name) {
-                    return Some(Effect::Send(name, parcel));
-                }
-            }
+        let owed = |id: &_, peer: &_| self.rooms.get_mut(id)?.outbox.next_for(peer);
+        if let Some((peer, contents)) = self.links.poll(now, owed) {
+            return Some(Effect::Send(peer, contents));
         }
-        None
+        let doubt = |(id, peer): &Subject| self.rooms.get_mut(id)?.outbox.doubt(peer);
+        self.doubts.poll(now, doubt).map(|(subject, range)| Effect::Inquire(subject, range))
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
-        let rest_ends = self.resting.first().map(|(until, _)| *until);
-        let save = self.saves.first().map(|(at, _)| *at);
-        self.queues.iter().filter_map(Paced::wake_at).chain(rest_ends).chain(save).min()
+        let chore = self.chores.first().map(|(at, ..)| *at);
+        [chore, self.links.wake_at(), self.doubts.wake_at()].into_iter().flatten().min()
     }
 
-    fn save_soon(&mut self, now: Instant, room: &OwnedRoomId) {
-        let Some(Outbox { saving, cursors, .. }) = self.outboxes.get_mut(room) else { return };
-        *saving = match saving {
-            Saving::Done => {
-                let interval = SAVE_INTERVAL + SAVE_INTERVAL_PER_PEER * cursors.len() as u32;
-                self.saves.insert((now + interval, room.clone()));
-                Saving::Planned
+    fn do_chore(&mut self, now: Instant, chore: Chore, id: OwnedRoomId) {
+        let Some(room) = self.rooms.get_mut(&id) else { return };
+        match chore {
+            Chore::Save => {
+                room.outbox.take_has_moved();
+                self.effects.push_back(Effect::Save(id, room.outbox.cursors().clone()));
             }
-            Saving::Planned => Saving::Planned,
-            Saving::UnderWay | Saving::Outdated => Saving::Outdated,
-        };
-    }
-
-    fn room_changed(&mut self, now: Instant, room: OwnedRoomId, end: OutboxIndex, new: Audience) {
-        let outbox = self.outboxes.entry(room.clone()).or_default();
-        let mut concerned: Vec<_> = new.changed_since(&outbox.audience).cloned().collect();
-        if end != outbox.end {
-            concerned.extend(outbox.caught_up.drain());
+            Chore::Consign => {
+                (room.is_consigning, room.consigned_at) = (false, Some(now));
+                let (consignments, waited) = room.outbox.consign();
+                let consign = |consignment| Effect::Consign(id.clone(), consignment);
+                self.effects.extend(consignments.into_iter().map(consign));
+                self.review(now, &id, waited);
+            }
         }
-        (outbox.end, outbox.audience) = (end, new);
-        concerned.into_iter().for_each(|name| self.review(now, &room, name));
     }
 
-    /// Gives the peers that are now to be sent to directly, from where the relay left off.
-    fn reroute(&mut self, now: Instant, room: &OwnedRoomId, route: Route) -> Vec<OwnedServerName> {
-        let outbox = self.outboxes.entry(room.clone()).or_default();
-        let old = mem::replace(&mut outbox.route, route);
-        let dropped = old.relayed.diff(&outbox.route.relayed).filter_map(|change| match change {
-            DiffItem::Remove(name) => Some(name),
-            DiffItem::Add(_) => None,
-        });
-        let entries = outbox.route.entries.iter().filter(|name| !old.entries.contains(name));
-        let direct = Vec::from_iter(dropped.chain(entries).cloned());
-        let relayed = outbox.cursor(&self.us);
-        direct.iter().for_each(|name| self.advance(now, room, name.clone(), relayed));
-        direct
-    }
-
-    fn advance(
+    /// Sees to whatever `peers` need, and to saving the cursors if any has moved.
+    fn review(
         &mut self,
         now: Instant,
-        room: &OwnedRoomId,
-        name: OwnedServerName,
-        to: OutboxIndex,
+        id: &OwnedRoomId,
+        peers: impl IntoIterator<Item = OwnedServerName>,
     ) {
-        let outbox = self.outboxes.entry(room.clone()).or_default();
-        if outbox.cursor(&name) < to {
-            outbox.cursors.insert(name, to);
-            self.save_soon(now, room);
+        let Some(room) = self.rooms.get_mut(id) else { return };
+        for peer in peers {
+            match room.outbox.review(&peer, self.links.is_delicate(now, &peer)) {
+                Need::Nothing => {}
+                Need::Transaction => {
+                    if room.outbox.is_small() {
+                        self.links.converse(now, peer.clone());
+                    }
+                    self.links.owe(now, peer, id);
+                }
+                Need::Carrier if mem::replace(&mut room.is_consigning, true) => {}
+                Need::Carrier => {
+                    let at = room.consigned_at.map_or(now, |last| last + CONSIGN_INTERVAL);
+                    self.chores.insert((at, Chore::Consign, id.clone()));
+                }
+            }
+        }
+        if !room.is_saving && room.outbox.take_has_moved() {
+            room.is_saving = true;
+            let peers = room.outbox.cursors().taken.len() as u32;
+            let at = now + SAVE_INTERVAL + SAVE_INTERVAL_PER_PEER * peers;
+            self.chores.insert((at, Chore::Save, id.clone()));
         }
     }
 
-    /// Files a peer as either caught up in `room` or due.
-    fn review(&mut self, now: Instant, room: &OwnedRoomId, name: OwnedServerName) {
-        let Some(outbox) = self.outboxes.get_mut(room) else { return };
-        if outbox.owed(&name).is_some() {
-            let Peer { link, due } = self.peers.entry(name.clone()).or_default();
-            if outbox.audience.servers().nth(SMALL_ROOM).is_none() {
-                link.converse(now);
+    fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
+        let ending = self.links.end(now, &peer, outcome);
+        for (id, range) in &ending.done {
+            if let Some(room) = self.rooms.get_mut(id) {
+                room.outbox.was_taken(&peer, range.clone());
             }
-            if !due.contains(room) {
-                due.push_back(room.clone());
-            }
-            self.enqueue(now, name);
-        } else if outbox.audience.contains(&name) && !outbox.route.relayed.contains(&name) {
-            outbox.caught_up.insert(name);
+        }
+        for (id, _) in ending.done.iter().chain(&ending.returned) {
+            self.review(now, id, [peer.clone()]);
         }
     }
 
-    fn enqueue(&mut self, now: Instant, name: OwnedServerName) {
-        let queue: Option<Queue> = self.peers.get_mut(&name).and_then(|p| p.link.queue_up(now));
-        if let Some(queue) = queue {
-            self.queues[queue as usize].push(name);
+    fn consigned(
+        &mut self,
+        now: Instant,
+        id: &OwnedRoomId,
+        Consignment { range, mut peers }: Consignment,
+        fates: Vec<Fate>,
+    ) {
+        let Some(Room { outbox, .. }) = self.rooms.get_mut(id) else { return };
+        for (peer, fate) in peers.iter().zip(fates) {
+            match fate {
+                Fate::Missed => {}
+                Fate::Taken => outbox.was_taken(peer, range.clone()),
+                Fate::Reported(carrier) => {
+                    outbox.is_said_to_be_taken(peer, range.clone());
+                    self.doubts.raise(now, (id.clone(), peer.clone()), Some(&carrier));
+                }
+            }
         }
+        peers.retain(|peer| outbox.is_back(peer, range.end));
+        self.review(now, id, peers);
     }
 
-    fn start(&mut self, name: &OwnedServerName) -> Option<Parcel> {
-        let Peer { link, due } = self.peers.get_mut(name)?;
-        link.start(|mut room_left| {
-            let mut parcel = Parcel::new();
-            while room_left > 0
-                && let Some(room) = due.pop_front()
-            {
-                let Some(outbox) = self.outboxes.get_mut(&room) else { continue };
-                let Some(Range { start, end }) = outbox.owed(name) else {
-                    outbox.caught_up.insert(name.clone());
-                    continue;
-                };
-                let count = (end.0 - start.0).min(room_left);
-                room_left -= count;
-                parcel.push((room, start..OutboxIndex(start.0 + count)));
+    fn inquired(
+        &mut self,
+        now: Instant,
+        subject: Subject,
+        range: Range<OutboxIndex>,
+        finding: Finding,
+    ) {
+        let (id, peer) = subject.clone();
+        let Some(Room { outbox, .. }) = self.rooms.get_mut(&id) else { return };
+        let disbelieved = match finding {
+            Finding::HasAll => {
+                outbox.confirm(&peer, range.end);
+                self.doubts.put_off(subject, now);
+                None
             }
-            parcel
-        })
-    }
-
-    fn ended(&mut self, now: Instant, name: OwnedServerName, outcome: Outcome) {
-        let Some(peer) = self.peers.get_mut(&name) else { return };
-        let ending = peer.link.end(now, outcome);
-        let is_due = !peer.due.is_empty();
-        self.resting.extend(ending.rests_until.map(|until| (until, name.clone())));
-        for (room, range) in ending.done {
-            self.advance(now, &room, name.clone(), range.end);
-            if let Some(relayed) = self.outboxes.get(&room).and_then(Outbox::taken_by_all_entries) {
-                self.advance(now, &room, self.us.clone(), relayed);
+            Finding::Unanswered if range.end.0 - range.start.0 > MAX_PDUS => {
+                self.doubts.put_off(subject, now + INQUIRY_REST);
+                None
             }
-            self.review(now, &room, name.clone());
-        }
-        ending.returned.into_iter().for_each(|(room, _)| self.review(now, &room, name.clone()));
-        if is_due {
-            self.enqueue(now, name);
-        }
+            Finding::Unanswered => {
+                self.doubts.put_off(subject, now);
+                Some(peer)
+            }
+            Finding::HasOnly { before } => {
+                outbox.confirm(&peer, before);
+                self.links.was_wronged(now, peer.clone());
+                let culprit = self.doubts.contradict(&subject);
+                self.effects.extend(culprit.map(|carrier| Effect::Dismiss(id.clone(), carrier)));
+                Some(peer)
+            }
+        };
+        disbelieved.iter().for_each(|peer| outbox.disbelieve(peer));
+        self.review(now, &id, disbelieved);
     }
 }
 
-impl Outbox {
-    fn owed(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
-        let is_direct = !self.route.relayed.contains(peer);
-        self.audience.owed(peer, self.cursor(peer)..self.end).filter(|_| is_direct)
-    }
-
-    fn cursor(&self, peer: &OwnedServerName) -> OutboxIndex {
-        self.cursors.get(peer).copied().unwrap_or_default()
-    }
-
-    fn taken_by_all_entries(&self) -> Option<OutboxIndex> {
-        self.route.entries.iter().map(|entry| self.cursor(entry)).min()
+impl Room {
+    fn new(us: &OwnedServerName, cursors: Cursors) -> Self {
+        let outbox = Outbox::new(us.clone(), cursors);
+        Self { outbox, is_saving: false, is_consigning: false, consigned_at: None }
     }
 }

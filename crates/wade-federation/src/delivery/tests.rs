@@ -1,5 +1,7 @@
 //! The machine on a clock of our own.
 
+mod carried;
+
 use std::{
     ops::Range,
     time::{Duration, Instant},
@@ -11,7 +13,9 @@ use wade_store::{Cursors, rooms::Span};
 
 use super::{
     link::Outcome::{self, Indigestible, Taken},
-    machine::{Effect, Input, Intervals, Machine},
+    links::{Contents, Intervals},
+    machine::{Effect, Input, Machine},
+    outbox::{Carriage, News},
 };
 use crate::relay::Route;
 
@@ -27,6 +31,9 @@ struct Story {
     now: Instant,
     saved: Vec<(OwnedRoomId, Cursors)>,
     route: Route,
+    carriage: Carriage,
+    /// The effects that have to do with carriers.
+    others: Vec<Effect>,
 }
 
 fn name(name: &str) -> OwnedServerName {
@@ -51,6 +58,8 @@ impl Story {
             now,
             saved,
             route: Route::default(),
+            carriage: Carriage::ForNobody,
+            others: Vec::new(),
         }
     }
 
@@ -60,10 +69,13 @@ impl Story {
             (name(peer), vec![Span { start: OutboxIndex(start), end: end.map(OutboxIndex) }])
         });
         let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
-        self.machine.handle(
-            self.now,
-            Input::Room { room, end, audience: audience.collect(), route: self.route.clone() },
-        );
+        let news = News {
+            end,
+            audience: audience.collect(),
+            route: self.route.clone(),
+            carriage: self.carriage.clone(),
+        };
+        self.machine.handle(self.now, Input::Room(room, news));
     }
 
     fn outbox(&mut self, end: u32, peers: &[&str]) -> Vec<Sent> {
@@ -85,11 +97,12 @@ impl Story {
                     self.saved.push((room.clone(), cursors));
                     self.machine.handle(self.now, Input::Saved(room));
                 }
-                Some(Effect::Send(peer, parcel)) => {
+                Some(Effect::Send(peer, Contents::Own(parcel))) => {
                     let stretches =
                         parcel.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
                 }
+                Some(other) => self.others.push(other),
                 None => match self.machine.wake_at().filter(|at| *at <= deadline) {
                     Some(at) => self.now = at,
                     None => break,

@@ -21,7 +21,7 @@ use super::{
     gate::{Result, read_as_member},
     state::held,
 };
-use crate::Peer;
+use crate::{Peer, delivery::Depot};
 
 /// The most events in one answer, and the most that a request may start from.
 const MAX_EVENTS: usize = 100;
@@ -47,12 +47,13 @@ pub(crate) async fn event(
 }
 
 pub(crate) async fn missing_events(
-    rooms: Rooms,
+    (rooms, depot): (Rooms, Depot),
     Peer(origin): Peer,
     request: missing::Request,
 ) -> wade_http::Result<missing::Response> {
     let missing::Request { room_id, limit, min_depth, earliest_events, latest_events, .. } =
         request;
+    depot.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
     let read = move |view: &View, server: &_| {
         let mut parents = Vec::new();
         for id in latest_events.iter().take(MAX_EVENTS) {

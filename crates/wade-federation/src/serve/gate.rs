@@ -10,9 +10,9 @@ use wade_rooms::{Error, Farewell, Room, Rooms, View};
 const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
 
 /// Whatever stops a request, on its way to being a [`MatrixError`].
-pub(super) struct Denial(MatrixError);
+pub(crate) struct Denial(MatrixError);
 
-pub(super) type Result<T, E = Denial> = std::result::Result<T, E>;
+pub(crate) type Result<T, E = Denial> = std::result::Result<T, E>;
 
 impl From<Denial> for MatrixError {
     fn from(denial: Denial) -> Self {
@@ -45,7 +45,7 @@ impl From<Error> for Denial {
 }
 
 /// Runs `read` for a server that is in the room.
-pub(super) async fn read_as_member<T: Send + 'static>(
+pub(crate) async fn read_as_member<T: Send + 'static>(
     rooms: &Rooms,
     room: &RoomId,
     server: &ServerName,

@@ -1,0 +1,275 @@
+//! Having other Wade servers push our events to a large room's plain peers (journal/191).
+//!
+//! The origin shares its peers among a [`crew`] of carriers, each of which keeps warm connections
+//! to its few. A [`line`] takes commissions to a carrier's [`depot`] and brings back its reports.
+//! A carrier tries once and keeps nothing. The origin goes on answering for its events: it pushes
+//! for itself whatever is not reported as taken, and makes an [`inquiry`] into whatever is.
+
+mod books;
+mod crew;
+mod depot;
+mod inquiry;
+mod job;
+mod line;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use tokio::sync::mpsc;
+use wade_graph::Membership;
+use wade_net::Transport;
+use wade_rooms::{Room, Status};
+
+pub(crate) use self::depot::{Depot, carry};
+pub(super) use self::inquiry::{Finding, inquire, samples};
+use self::{
+    crew::{Crew, Lane},
+    line::Line,
+};
+use super::{
+    load::{self, Cargo},
+    machine::Input,
+    outbox::{Carriage, Consignment},
+    stretches::Stretch,
+};
+use crate::{
+    extension::carry::Role,
+    roster::{Rosters, Servers},
+};
+
+/// How many carriers a share is offered to before we push it ourselves.
+const ATTEMPTS: u8 = 2;
+
+/// A carrier that reaches none of so many peers is cut off from them.
+const TOO_MANY_TO_MISS: usize = 8;
+
+/// What became of events on their way to one peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    Missed,
+    /// We had the peer's own answer.
+    Taken,
+    /// On this carrier's word.
+    Reported(Arc<OwnedServerName>),
+}
+
+/// Clones share their crews.
+#[derive(Clone)]
+pub(super) struct Carriers {
+    us: OwnedServerName,
+    rosters: Rosters,
+    transport: Transport,
+    inputs: mpsc::Sender<Input>,
+    rooms: Arc<Mutex<HashMap<OwnedRoomId, Staff>>>,
+}
+
+#[derive(Default)]
+struct Staff {
+    crew: Crew,
+    lines: HashMap<OwnedServerName, Line>,
+}
+
+/// Events of one server, and who may carry them.
+#[derive(Clone)]
+struct Errand {
+    room: Room,
+    cargo: Cargo,
+    lane: Lane,
+    /// The Wade servers that may see them.
+    entitled: Servers,
+}
+
+impl Carriers {
+    pub(super) fn new(
+        us: OwnedServerName,
+        rosters: Rosters,
+        transport: Transport,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        Self { us, rosters, transport, inputs, rooms: Arc::default() }
+    }
+
+    /// Whom carriers are to serve. To be called at each change of the room's audience.
+    pub(super) fn carriage(&self, room: &Room, status: &Status) -> Carriage {
+        let roster = self.rosters.of(room);
+        if !roster.has_many_plain || status.local_members == 0 {
+            self.rooms.lock().remove(room.id());
+            return Carriage::ForNobody;
+        }
+        self.staff(room, |staff| staff.crew.watch(Instant::now(), &status.audience));
+        if roster.wade.is_empty() { Carriage::ForNobody } else { Carriage::ForAllBut(roster.wade) }
+    }
+
+    pub(super) fn dismiss(&self, room: &Room, carrier: &ServerName) {
+        tracing::warn!(room = %room.id(), %carrier, "peers lack what a carrier says they took");
+        self.staff(room, |staff| staff.crew.dismiss(Instant::now(), carrier));
+    }
+
+    /// Starts a stretch of our outbox on its way, behind whatever was started before.
+    pub(super) async fn consign(
+        &self,
+        room: &Room,
+        stretch: &Stretch,
+        Consignment { range, peers }: &Consignment,
+    ) -> BoxFuture<'static, Vec<Fate>> {
+        let (roster, status) = (self.rosters.of(room), room.status());
+        let is_entitled = |server: &ServerName| {
+            stretch.acl.allows(server)
+                && status.audience.owed(server, range.clone()).as_ref() == Some(range)
+        };
+        let entitled = only(&roster.wade, is_entitled);
+        let is_new_here = status.state.is_partial()
+            || roster.unknown.len() > roster.wade.len() + roster.plain.len();
+        let may_serve = |agent| self.staff(room, |it| it.crew.may_serve(Instant::now(), agent));
+        let agent =
+            status.via.iter().find(|&it| is_new_here && entitled.contains(it) && may_serve(it));
+
+        let mut runs = Vec::new();
+        for run in
+            stretch.events.chunk_by(|a, b| a.sender().server_name() == b.sender().server_name())
+        {
+            let sender = run[0].sender().server_name();
+            if sender != self.us && run.iter().any(|it| it.membership() == Some(Membership::Join)) {
+                self.staff(room, |staff| staff.crew.make_way_for(Instant::now(), sender));
+            }
+            let errand = Errand {
+                room: room.clone(),
+                cargo: run.iter().map(|event| (event.hash(), event.json().to_owned())).collect(),
+                lane: self.lane(room, sender),
+                entitled: entitled.clone(),
+            };
+            // We broadcast a peer's joins and leaves for it, and it has those already.
+            let known = |peer: &OwnedServerName| match peer {
+                _ if peer == sender => Some(Fate::Taken),
+                _ => (!stretch.acl.allows(peer)).then_some(Fate::Missed),
+            };
+            let known = Vec::from_iter(peers.iter().map(known));
+            let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
+            let rest = rest.map(|(peer, _)| peer.clone()).collect();
+            let fates = match agent {
+                Some(agent) => self.commission(errand, agent, Role::Agent, rest, ATTEMPTS),
+                None => self.share_out(errand, rest, ATTEMPTS).await,
+            };
+            runs.push(fates.map(|fates| fill(known, fates)));
+        }
+        let together = |all: Vec<Fate>, run| all.into_iter().zip(run).map(Fate::and).collect();
+        let fates = vec![Fate::Taken; peers.len()];
+        join_all(runs).map(move |runs| runs.into_iter().fold(fates, together)).boxed()
+    }
+
+    fn lane(&self, room: &Room, sender: &ServerName) -> Lane {
+        self.staff(room, |staff| staff.crew.lane(Instant::now(), sender))
+    }
+
+    /// Returns once every share is queued. The future gives a fate for each of `peers`.
+    async fn share_out(
+        &self,
+        errand: Errand,
+        peers: Vec<OwnedServerName>,
+        attempts: u8,
+    ) -> BoxFuture<'static, Vec<Fate>> {
+        let others = errand.entitled.iter().filter(|_| attempts > 0);
+        let shares = self.staff(&errand.room, |Staff { crew, .. }| {
+            crew.share(Instant::now(), &self.us, others, errand.lane, &peers)
+        });
+        let mut parts = Vec::new();
+        for (carrier, places) in shares {
+            let share = places.iter().map(|&place| peers[place].clone()).collect();
+            let fates = match *carrier == self.us {
+                true => self.push(errand.cargo.clone(), share).await,
+                false => {
+                    self.commission(errand.clone(), carrier, Role::Carrier, share, attempts - 1)
+                }
+            };
+            parts.push(fates.map(|fates| places.into_iter().zip(fates)));
+        }
+        let mut fates = vec![Fate::Missed; peers.len()];
+        let gather = async move {
+            join_all(parts).await.into_iter().flatten().for_each(|(at, fate)| fates[at] = fate);
+            fates
+        };
+        gather.boxed()
+    }
+
+    /// Asks one carrier. If it fails, it rests, and the share gets `attempts` more.
+    fn commission(
+        &self,
+        errand: Errand,
+        carrier: &OwnedServerName,
+        role: Role,
+        peers: Vec<OwnedServerName>,
+        attempts: u8,
+    ) -> BoxFuture<'static, Vec<Fate>> {
+        let open = || Line::open(self.transport.clone(), errand.room.id(), carrier);
+        let report = self.staff(&errand.room, |Staff { lines, .. }| {
+            lines.retain(|_, line| line.is_open());
+            lines.entry(carrier.clone()).or_insert_with(open).send(&errand.cargo, &peers, role)
+        });
+        let (this, carrier) = (self.clone(), Arc::new(carrier.clone()));
+        let outcome = async move {
+            let is_credible =
+                |taken: &Vec<bool>| taken.len() < TOO_MANY_TO_MISS || taken.contains(&true);
+            let taken = report.await.filter(is_credible);
+            this.staff(&errand.room, |Staff { crew, .. }| match taken {
+                Some(_) => crew.served(Instant::now(), &carrier),
+                None => crew.failed(Instant::now(), &carrier),
+            });
+            match taken {
+                Some(taken) => Fate::where_taken(taken, &Fate::Reported(carrier)),
+                None => this.share_out(errand, peers, attempts).await.await,
+            }
+        };
+        outcome.boxed()
+    }
+
+    /// Pushes `cargo` ourselves, once.
+    async fn push(
+        &self,
+        cargo: Cargo,
+        peers: Vec<OwnedServerName>,
+    ) -> BoxFuture<'static, Vec<Fate>> {
+        let (shares, taken) = load::divide(cargo, peers, Instant::now());
+        self.inputs.send(Input::Carry(shares)).await.ok();
+        taken.map(|taken| Fate::where_taken(taken, &Fate::Taken)).boxed()
+    }
+
+    fn staff<T>(&self, room: &Room, work: impl FnOnce(&mut Staff) -> T) -> T {
+        work(self.rooms.lock().entry(room.id().to_owned()).or_default())
+    }
+}
+
+impl Fate {
+    fn where_taken(taken: Vec<bool>, fate: &Self) -> Vec<Self> {
+        taken
+            .into_iter()
+            .map(|is_taken| if is_taken { fate.clone() } else { Self::Missed })
+            .collect()
+    }
+
+    /// Of two parts of one stretch, the less certain.
+    fn and(parts: (Self, Self)) -> Self {
+        match parts {
+            (Self::Missed, _) | (_, Self::Missed) => Self::Missed,
+            (Self::Taken, other) | (other, _) => other,
+        }
+    }
+}
+
+/// `known`, with its holes filled in order from `rest`.
+fn fill(known: Vec<Option<Fate>>, rest: Vec<Fate>) -> Vec<Fate> {
+    let mut rest = rest.into_iter();
+    known.into_iter().map(|fate| fate.or_else(|| rest.next()).unwrap_or(Fate::Missed)).collect()
+}
+
+/// Costs little when nearly all are kept.
+fn only(servers: &Servers, is_kept: impl Fn(&ServerName) -> bool) -> Servers {
+    let dropped = servers.iter().filter(|server| !is_kept(server));
+    dropped.fold(servers.clone(), |rest, server| rest.without(server))
+}

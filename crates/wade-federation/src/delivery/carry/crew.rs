@@ -1,0 +1,162 @@
+//! Which Wade server carries to which plain peer.
+//!
+//! Peers fall into groups by their names, and each group ranks the carriers by a hash. Origins
+//! that know the same carriers so choose alike, which keeps connections warm and transactions
+//! full. Nothing goes wrong when they differ.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedServerName, ServerName};
+use wade_rooms::Audience;
+
+/// The most carriers that one event is handed to.
+pub(super) const GROUPS: usize = 64;
+
+/// With more carriers than groups, senders are spread over this many of each group's best.
+const MAX_LANES: usize = 8;
+const DETOURS: usize = 15;
+
+/// A peer takes one transaction at a time from each carrier, and holds it while it fetches a
+/// stranger's key. So strangers that come this close together take detours, by other carriers.
+const CLUMP: Duration = Duration::from_secs(1);
+/// A stranger's first messages follow its join on the same way, and so cannot overtake it.
+const DETOUR_LASTS: Duration = Duration::from_secs(10);
+
+/// A server that has just entered has no full state to fill gaps from, and no warm connections.
+pub(super) const PROBATION: Duration = Duration::from_mins(5);
+
+/// It doubles with each failure in a row.
+pub(super) const SHORTEST_REST: Duration = Duration::from_secs(10);
+const LONGEST_REST: Duration = Duration::from_hours(1);
+
+/// Which of a group's carriers is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// With the hash of the events' server.
+    Usual(u64),
+    /// With a place in the ranking.
+    Detour(usize),
+}
+
+#[derive(Default)]
+pub(super) struct Crew {
+    audience: Audience,
+    rests: HashMap<OwnedServerName, Rest>,
+    /// With when each came, and its place in the ranking.
+    strangers: HashMap<OwnedServerName, (Instant, usize)>,
+    last_detour: Option<usize>,
+}
+
+struct Rest {
+    until: Instant,
+    /// How long the next would be.
+    next: Duration,
+}
+
+impl Crew {
+    /// Whoever is in the first audience that we see counts as having been there for long.
+    pub(super) fn watch(&mut self, now: Instant, audience: &Audience) {
+        if self.audience.servers().next().is_some() {
+            for server in audience.changed_since(&self.audience) {
+                if audience.contains(server) && !self.audience.contains(server) {
+                    let rest = Rest { until: now + PROBATION, next: SHORTEST_REST };
+                    self.rests.insert(server.clone(), rest);
+                } else if !audience.contains(server) {
+                    self.rests.remove(server);
+                }
+            }
+        }
+        self.audience = audience.clone();
+    }
+
+    pub(super) fn may_serve(&self, now: Instant, carrier: &ServerName) -> bool {
+        self.rests.get(carrier).is_none_or(|rest| rest.until <= now)
+    }
+
+    pub(super) fn served(&mut self, now: Instant, carrier: &ServerName) {
+        if self.may_serve(now, carrier) {
+            self.rests.remove(carrier);
+        }
+    }
+
+    pub(super) fn failed(&mut self, now: Instant, carrier: &ServerName) {
+        if self.may_serve(now, carrier) {
+            self.rest(now, carrier, self.rests.get(carrier).map_or(SHORTEST_REST, |it| it.next));
+        }
+    }
+
+    pub(super) fn dismiss(&mut self, now: Instant, carrier: &ServerName) {
+        self.rest(now, carrier, LONGEST_REST);
+    }
+
+    fn rest(&mut self, now: Instant, carrier: &ServerName, length: Duration) {
+        let rest = Rest { until: now + length, next: LONGEST_REST.min(2 * length) };
+        self.rests.insert(carrier.to_owned(), rest);
+    }
+
+    /// Chooses a lane for a server whose key the peers are likely to lack.
+    pub(super) fn make_way_for(&mut self, now: Instant, stranger: &ServerName) {
+        self.strangers.retain(|_, (came, _)| now < *came + DETOUR_LASTS);
+        if self.strangers.contains_key(stranger) {
+            return;
+        }
+        let mut place = 0;
+        if self.strangers.values().any(|(came, _)| now < *came + CLUMP) {
+            // Residents start from different places, so that they seldom meet.
+            let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
+            place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
+        }
+        self.strangers.insert(stranger.to_owned(), (now, place));
+    }
+
+    pub(super) fn lane(&self, now: Instant, sender: &ServerName) -> Lane {
+        match self.strangers.get(sender) {
+            Some(&(came, place)) if now < came + DETOUR_LASTS => Lane::Detour(place),
+            _ => Lane::Usual(hash(sender)),
+        }
+    }
+
+    /// For each carrier, the places in `peers` of those that fall to it. We are a carrier too.
+    pub(super) fn share<'a>(
+        &self,
+        now: Instant,
+        us: &'a OwnedServerName,
+        others: impl Iterator<Item = &'a OwnedServerName>,
+        lane: Lane,
+        peers: &[OwnedServerName],
+    ) -> BTreeMap<&'a OwnedServerName, Vec<usize>> {
+        let carriers = others.filter(|other| self.may_serve(now, other)).chain([us]);
+        let mut carriers = Vec::from_iter(carriers.map(|carrier| (hash(carrier), carrier)));
+        let rank = match lane {
+            Lane::Usual(sender) => sender as usize % (carriers.len() / GROUPS).clamp(1, MAX_LANES),
+            Lane::Detour(place) => place % carriers.len(),
+        };
+        let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
+        for (place, peer) in peers.iter().enumerate() {
+            let group = hash(peer) as usize % GROUPS;
+            let carrier = chosen[group].get_or_insert_with(|| {
+                let merit = |&(carrier, _): &(u64, _)| Reverse(mix(carrier ^ mix(group as u64)));
+                carriers.select_nth_unstable_by_key(rank, merit).1.1
+            });
+            shares.entry(*carrier).or_default().push(place);
+        }
+        shares
+    }
+}
+
+/// FNV-1a, which unlike the standard library's is the same in every build.
+fn hash(name: &ServerName) -> u64 {
+    let step = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
+    mix(name.as_bytes().iter().fold(0xcbf2_9ce4_8422_2325, step))
+}
+
+/// The last steps of SplitMix64.
+fn mix(mut bits: u64) -> u64 {
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}

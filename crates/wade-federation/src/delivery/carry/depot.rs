@@ -1,0 +1,170 @@
+//! Being a carrier.
+//!
+//! Events are passed on while we take them in, not after, since a newcomer's key is three round
+//! trips away and each peer checks for itself. A server whose events then prove bad is turned away.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::{sync::watch, time};
+use wade_graph::{HistoryVisibility, ServerAcl};
+use wade_http::MatrixError;
+use wade_rooms::{Room, Rooms, View};
+
+use super::{
+    ATTEMPTS, Carriers, Errand, Fate,
+    books::{Books, DISTRUST, Turn},
+    fill,
+    job::Job,
+    only,
+};
+use crate::{
+    Peer,
+    delivery::load::{Cargo, PATIENCE},
+    extension::carry::{Report, Request, Response, Role},
+    inbox::Inbox,
+    roster::Servers,
+    serve::gate::read_as_member,
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Clones share their books.
+#[derive(Clone)]
+pub(crate) struct Depot {
+    carriers: Carriers,
+    inbox: Inbox,
+    books: Arc<Mutex<Books>>,
+    /// Events that we have passed on and not yet placed.
+    unplaced: watch::Sender<Vec<OwnedEventId>>,
+}
+
+pub(crate) async fn carry(
+    (rooms, depot): (Rooms, Depot),
+    Peer(origin): Peer,
+    Request { room_id, commissions, .. }: Request,
+) -> wade_http::Result<Response> {
+    let id = room_id.clone();
+    let vet = move |view: &View, _: &_| Job::vet_all(view, &id, commissions);
+    let jobs = read_as_member(&rooms, &room_id, &origin, vet).await?;
+    let room = rooms.get(&room_id).ok_or_else(|| MatrixError::not_found("The room is gone"))?;
+    let mut books = depot.books.lock();
+    let turns = books.admit(Instant::now(), &origin, jobs.iter().map(Job::bytes));
+    for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?) {
+        tokio::spawn(depot.clone().work(room.clone(), origin.clone(), job, turn));
+    }
+    Ok(Response { reports: books.collect(&origin, &room_id) })
+}
+
+impl Depot {
+    pub(in crate::delivery) fn new(carriers: Carriers, inbox: Inbox) -> Self {
+        let books = Arc::new(Mutex::new(Books::new(Instant::now())));
+        Self { carriers, inbox, books, unplaced: watch::Sender::default() }
+    }
+
+    /// Waits until we can say what lies behind any of `events` that we have passed on.
+    pub(crate) async fn has_placed(&self, events: &[OwnedEventId]) {
+        let mut unplaced = self.unplaced.subscribe();
+        let placed = unplaced.wait_for(|unplaced| !events.iter().any(|it| unplaced.contains(it)));
+        time::timeout(PATIENCE, placed).await.ok();
+    }
+
+    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Turn) {
+        let Job { ticket, role, sender, cargo, peers, known } = job;
+        turn.comes().await;
+        let fates = match role {
+            Role::Carrier => {
+                let taking = self.take_in(&room, &origin, &cargo);
+                let fates = self.carriers.push(cargo.clone(), peers).await;
+                drop(turn);
+                taking.await.map(|()| fates)
+            }
+            // These are taken in first, since carriers would hold bad events against us.
+            Role::Agent => {
+                let share_out = async {
+                    let _turn = turn;
+                    self.take_in(&room, &origin, &cargo).await?;
+                    let entitled = self.entitled(&room, cargo.clone()).await.ok()?;
+                    let lane = self.carriers.lane(&room, &sender);
+                    let errand =
+                        Errand { room: room.clone(), cargo: cargo.clone(), lane, entitled };
+                    Some(self.carriers.share_out(errand, peers, ATTEMPTS).await)
+                };
+                share_out.await
+            }
+        };
+        let Some(fates) = fates else {
+            tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
+            return self.books.lock().distrust(Instant::now(), &origin);
+        };
+        let missed = (0..).zip(fill(known, fates.await)).filter(|(_, fate)| *fate == Fate::Missed);
+        let report = Report { ticket, missed: missed.map(|(place, _)| place).collect() };
+        self.books.lock().file(Instant::now(), &origin, room.id(), report);
+    }
+
+    /// `None` unless the room soon accepts all of `cargo`. It counts as unplaced from this call on.
+    fn take_in(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        cargo: &Cargo,
+    ) -> impl Future<Output = Option<()>> {
+        let ids = Vec::from_iter(cargo.iter().map(|(hash, _)| hash.event_id()));
+        self.unplaced.send_modify(|unplaced| unplaced.extend_from_slice(&ids));
+        async move {
+            let taking = async {
+                let pdus = cargo.iter().map(|(_, json)| json.clone()).collect();
+                let report = self.inbox.take(room.id().to_owned(), pdus, origin).await.ok()?;
+                report.values().all(Result::is_ok).then_some(())?;
+                loop {
+                    let ids = ids.clone();
+                    match room.read(move |view| are_accepted(view, &ids)).await.ok()? {
+                        Some(are_accepted) => return are_accepted.then_some(()),
+                        None => time::sleep(LOOK_EVERY).await,
+                    }
+                }
+            };
+            let outcome = time::timeout(PATIENCE, taking).await.ok().flatten();
+            self.unplaced.send_modify(|unplaced| unplaced.retain(|id| !ids.contains(id)));
+            outcome
+        }
+    }
+
+    /// The Wade servers that may see `cargo`, which is held.
+    async fn entitled(&self, room: &Room, cargo: Cargo) -> wade_rooms::Result<Servers> {
+        let wade = self.carriers.rosters.of(room).wade;
+        let read = move |view: &View| {
+            let acl = ServerAcl::in_state(view, view.status().state)?;
+            let mut entitled = only(&wade, |server| acl.allows(server));
+            for (hash, _) in cargo.iter() {
+                let Some(event) = view.find(&hash.event_id())? else { continue };
+                let state =
+                    view.standing(event.index)?.state_before().unwrap_or(view.status().state);
+                if HistoryVisibility::in_state(view, state)? < HistoryVisibility::Shared {
+                    entitled =
+                        only(&entitled, |it| view.server_may_see(it, &event).unwrap_or(false));
+                }
+            }
+            Ok(entitled)
+        };
+        room.read(read).await
+    }
+}
+
+/// `None` while one of them is not placed.
+fn are_accepted(view: &View, ids: &[OwnedEventId]) -> wade_rooms::Result<Option<bool>> {
+    for id in ids {
+        let Some(event) = view.find(id)? else { return Ok(None) };
+        let standing = view.standing(event.index)?;
+        if standing.is_rejected() {
+            return Ok(Some(false));
+        } else if standing.place.is_none() {
+            return Ok(None);
+        }
+    }
+    Ok(Some(true))
+}

@@ -1,0 +1,92 @@
+//! What a carrier can tell of a commission at once, without anybody's key.
+
+use std::collections::HashSet;
+
+use ruma::{OwnedServerName, RoomId, ServerName};
+use wade_graph::ServerAcl;
+use wade_http::MatrixError;
+use wade_rooms::{Error, View};
+
+use super::{Fate, crew::GROUPS};
+use crate::{
+    delivery::{MAX_PDUS, load::Cargo},
+    examine::parse,
+    extension::carry::{Commission, MAX_COMMISSIONS, Role},
+    serve::gate::Result,
+};
+
+/// What a transaction costs beside its events, and what a destination costs even if it is refused.
+const OVERHEAD_BYTES: usize = 500;
+const NAME_BYTES: usize = 50;
+/// This bounds the commissions that are under way.
+const LEAST_BYTES: usize = 10_000;
+
+/// A commission that is fit to be carried out.
+pub(super) struct Job {
+    pub(super) ticket: u32,
+    pub(super) role: Role,
+    pub(super) sender: OwnedServerName,
+    pub(super) cargo: Cargo,
+    pub(super) peers: Vec<OwnedServerName>,
+    /// For each destination: [`Fate::Missed`] if it is not entitled, and so not among `peers`.
+    pub(super) known: Vec<Option<Fate>>,
+}
+
+impl Job {
+    pub(super) fn vet_all(
+        view: &View,
+        room: &RoomId,
+        commissions: Vec<Commission>,
+    ) -> Result<Vec<Self>> {
+        let status = view.status();
+        // A peer asks the bearer of an event for whatever it lacks, the state included.
+        if status.state.is_partial() {
+            return Err(Error::PartialState.into());
+        } else if status.local_members == 0 {
+            return Err(MatrixError::not_found("This server is not in the room").into());
+        } else if commissions.len() > MAX_COMMISSIONS {
+            return Err(
+                MatrixError::too_large(format!("Over {MAX_COMMISSIONS} commissions")).into()
+            );
+        }
+        let acl = ServerAcl::in_state(view, status.state)?;
+        commissions.into_iter().map(|commission| Self::vet(view, room, &acl, commission)).collect()
+    }
+
+    fn vet(view: &View, room: &RoomId, acl: &ServerAcl, commission: Commission) -> Result<Self> {
+        let Commission { ticket, pdus, destinations, role } = commission;
+        if pdus.len() > MAX_PDUS as usize {
+            return Err(MatrixError::too_large(format!("Over {MAX_PDUS} PDUs")).into());
+        }
+        let events = pdus.iter().map(|pdu| parse(view.version(), room, pdu));
+        let events: Vec<_> = events.collect::<Result<_, _>>().map_err(MatrixError::bad_json)?;
+        // Peers apply the ACL to us, so we must apply it to those for whom we speak.
+        let senders =
+            Vec::from_iter(events.iter().map(|event| event.claimed_sender().server_name()));
+        let sender = senders.first().ok_or_else(|| MatrixError::bad_json("No PDUs"))?;
+        if !senders.iter().all(|sender| acl.allows(sender)) {
+            return Err(MatrixError::forbidden("A sender's server is banned from the room").into());
+        }
+
+        let mut seen = HashSet::<&ServerName>::new();
+        let (mut peers, mut known) = (Vec::new(), Vec::new());
+        for peer in &destinations {
+            let is_entitled = view.status().audience.contains(peer) && acl.allows(peer);
+            let is_served = is_entitled && seen.insert(peer);
+            peers.extend(is_served.then(|| peer.clone()));
+            known.push((!is_served).then_some(Fate::Missed));
+        }
+        let cargo = events.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
+        Ok(Self { ticket, role, sender: (*sender).to_owned(), cargo, peers, known })
+    }
+
+    /// About what we will send for it. An agent sends to its carriers, and to a share of its own.
+    pub(super) fn bytes(&self) -> usize {
+        let copies = match self.role {
+            Role::Carrier => self.peers.len(),
+            Role::Agent => self.peers.len().min(2 * GROUPS),
+        };
+        let size: usize = self.cargo.iter().map(|(_, json)| json.get().len()).sum();
+        LEAST_BYTES.max(size + copies * (size + OVERHEAD_BYTES) + self.known.len() * NAME_BYTES)
+    }
+}
