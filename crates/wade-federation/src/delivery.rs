@@ -177,6 +177,7 @@ impl Driver {
                 self.report(async move {
                     let finding =
                         carry::inquire(&transport, &room, &subject.1, range.clone()).await;
+                    tracing::debug!(room = %subject.0, peer = %subject.1, ?finding, "a report was checked");
                     Input::Inquired(subject, range, finding)
                 });
             }

@@ -98,8 +98,8 @@ impl Depot {
             }
         };
         let Some(fates) = fates else {
-            tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
-            return self.books.lock().distrust(Instant::now(), &origin);
+            self.books.lock().distrust(Instant::now(), &origin);
+            return tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
         };
         let missed = (0..).zip(fill(known, fates.await)).filter(|(_, fate)| *fate == Fate::Missed);
         let report = Report { ticket, missed: missed.map(|(place, _)| place).collect() };

@@ -2,7 +2,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{Path, State},
     routing::{get, put},
 };
 use http::{HeaderMap, StatusCode};
@@ -33,7 +33,10 @@ pub(crate) struct Puppet {
 #[derive(Default)]
 struct Inbox {
     events: Vec<Value>,
+    /// The server that pushed each of them.
+    bearers: Vec<String>,
     is_down: bool,
+    shut_out: Option<String>,
     refused: usize,
 }
 
@@ -44,6 +47,7 @@ impl Puppet {
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
         let router = Router::new()
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
+            .route("/_matrix/federation/v1/event/{id}", get(show).with_state(inbox.clone()))
             .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()));
         let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
         let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
@@ -131,6 +135,17 @@ impl Puppet {
         self.inbox.send_modify(|inbox| inbox.is_down = true);
     }
 
+    /// Refuses that server's transactions from now on.
+    pub(crate) fn shut_out(&self, server: &str) {
+        self.inbox.send_modify(|inbox| inbox.shut_out = Some(server.to_owned()));
+    }
+
+    /// The server behind each push so far of an event that is `wanted`.
+    pub(crate) fn bearers_of(&self, wanted: impl Fn(&Value) -> bool) -> Vec<String> {
+        let Inbox { events, bearers, .. } = &*self.inbox.borrow();
+        events.iter().zip(bearers).filter(|(it, _)| wanted(it)).map(|(_, by)| by.clone()).collect()
+    }
+
     pub(crate) fn come_back(&self) {
         self.inbox.send_modify(|inbox| inbox.is_down = false);
     }
@@ -160,16 +175,31 @@ pub(crate) fn key_document(identity: &Identity) -> Value {
     json!(document)
 }
 
+/// Knows only what it was pushed, and only in rooms of version 12.
+async fn show(
+    State(inbox): State<watch::Sender<Inbox>>,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, StatusCode> {
+    let is_it = |event: &&Value| {
+        Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap())
+            .is_ok_and(|it| *it.id() == *id)
+    };
+    let event = inbox.borrow().events.iter().find(is_it).cloned().ok_or(StatusCode::NOT_FOUND)?;
+    Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
+}
+
 async fn receive(
     State(inbox): State<watch::Sender<Inbox>>,
     Json(transaction): Json<Value>,
 ) -> (StatusCode, Json<Value>) {
     let mut status = StatusCode::OK;
     inbox.send_modify(|inbox| {
-        if inbox.is_down {
+        let origin = transaction["origin"].as_str().unwrap().to_owned();
+        if inbox.is_down || inbox.shut_out.as_ref() == Some(&origin) {
             (status, inbox.refused) = (StatusCode::BAD_GATEWAY, inbox.refused + 1);
         } else {
             inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
+            inbox.bearers.resize(inbox.events.len(), origin);
         }
     });
     (status, Json(json!({ "pdus": {} })))

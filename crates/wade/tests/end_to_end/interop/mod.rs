@@ -3,6 +3,7 @@
 //! Every story is told in both directions and in each room version, with both libraries on both
 //! servers. They need what `cargo xtask interop` installs, so a plain `cargo test` skips them.
 
+mod carrying;
 mod person;
 mod repair;
 mod stories;

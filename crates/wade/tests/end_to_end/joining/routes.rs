@@ -19,7 +19,7 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{chunk, feed, heads, missed, states, stream};
+use wade_federation::{carry, chunk, feed, heads, missed, states, stream};
 use wade_graph::Verified;
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
@@ -187,6 +187,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             let mut request = get_missing_events::v1::Request::new(room, vec![], vec![id]);
             request.limit = uint!(1);
             (Same, peer.ask(us, request).await)
+        }
+        "POST /org.riverbendcommons.carry" => {
+            (Refused, peer.ask(us, carry::Request::new(room, vec![])).await)
         }
         "POST /org.riverbendcommons.heads" => {
             (Same, peer.ask(us, heads::Request::new(room, vec![])).await)

@@ -1,0 +1,201 @@
+//! In a large room Wade servers carry each other's events to its plain peers. Here any room counts
+//! as large, and the plain peers are puppets, which never ask for anything and cannot be tutored.
+
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use wade_federation::carry::{Commission, Request, Role};
+use wade_graph::Verified;
+
+use crate::{
+    harness::{Answer, Puppet, Speaks, World, eventually},
+    joining::{Pen, converge},
+    repairing::Member,
+};
+
+const COMMISSIONS: &str = "riverbendcommons.carry";
+
+/// Names decide which falls to which of two carriers. With so many, each has some.
+const CROWD: usize = 30;
+
+struct Scene {
+    world: World,
+    room: String,
+    hub: Member,
+    carrier: Member,
+    crowd: Vec<Puppet>,
+}
+
+pub(crate) async fn wade_in_large_rooms(world: &World) -> Member {
+    let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+    server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
+    Member::of(server.started().await, gate).await
+}
+
+/// Has `puppet` ask `carrier` to push one event.
+pub(crate) async fn commission(
+    puppet: &Puppet,
+    carrier: &Member,
+    event: &Value,
+    destinations: &[&str],
+) -> Answer {
+    let commission = Commission {
+        ticket: 7,
+        pdus: vec![serde_json::value::to_raw_value(event).unwrap()],
+        destinations: destinations.iter().map(|name| name.parse().unwrap()).collect(),
+        role: Role::Carrier,
+    };
+    let room = event["room_id"].as_str().unwrap().parse().unwrap();
+    puppet.ask(carrier.name(), Request::new(room, vec![commission])).await
+}
+
+fn saying(text: &str) -> impl Fn(&Value) -> bool {
+    move |event| event["content"]["body"] == text
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let (hub, carrier) = tokio::join!(wade_in_large_rooms(&world), wade_in_large_rooms(&world));
+        let options = json!({ "preset": "public_chat", "room_version": "12" });
+        let room = hub.user.create_room(options).await;
+        carrier.user.join(&room, hub.name()).await;
+        converge(&carrier.user, &hub.user, &room).await;
+        let crowd = join_all((0..CROWD).map(|_| Puppet::new(&world))).await;
+        for puppet in &crowd {
+            puppet.join(&room, hub.name()).await;
+            converge(&carrier.user, &hub.user, &room).await;
+        }
+        Self { world, room, hub, carrier, crowd }
+    }
+
+    async fn all_hear(&self, text: &str) {
+        join_all(self.crowd.iter().map(|puppet| puppet.is_pushed(saying(text)))).await;
+    }
+
+    /// Says a few things, after which the room is silent, and waits until all have had each.
+    async fn nothing_is_lost(&self) {
+        let texts = Vec::from_iter((0..20).map(|number| number.to_string()));
+        for text in &texts {
+            self.hub.user.say(&self.room, text).await;
+        }
+        for text in &texts {
+            self.all_hear(text).await;
+        }
+    }
+
+    /// A message of `puppet`'s that nobody has seen.
+    async fn unsent(&self, puppet: &Puppet, text: &str) -> Verified {
+        let pen = Pen::of(puppet, &self.hub.server, &self.hub.user, &self.room).await;
+        let parent = self.hub.user.say(&self.room, "Go on").await;
+        pen.event("m.room.message", None, json!({ "body": text }), &parent)
+    }
+}
+
+#[tokio::test]
+async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_carrier() {
+    let scene = Scene::new().await;
+    scene.nothing_is_lost().await;
+
+    let mut bearers = Vec::new();
+    for puppet in &scene.crowd {
+        let pushed = puppet.is_pushed(saying("19")).await;
+        let numbers =
+            pushed.iter().filter_map(|it| it["content"]["body"].as_str()?.parse::<u8>().ok());
+        assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..20));
+        bearers.extend(puppet.bearers_of(saying("19")));
+    }
+    assert!(bearers.iter().any(|bearer| bearer == scene.carrier.name()));
+}
+
+#[tokio::test]
+async fn a_carrier_that_is_dead_costs_no_event() {
+    let mut scene = Scene::new().await;
+    scene.carrier.server.kill();
+    scene.nothing_is_lost().await;
+}
+
+#[tokio::test]
+async fn a_carrier_that_stalls_costs_no_event() {
+    let scene = Scene::new().await;
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.carrier.name()));
+    scene.carrier.gate.falsify(COMMISSIONS, |answer| answer["reports"] = json!([]));
+    scene.nothing_is_lost().await;
+    scene.hub.server.logs("a carrier did not report").await;
+}
+
+#[tokio::test]
+async fn a_carrier_that_censors_and_lies_about_it_costs_no_event_and_is_dismissed() {
+    let scene = Scene::new().await;
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.carrier.name()));
+    scene.carrier.gate.falsify(COMMISSIONS, |answer| {
+        let reports = answer["reports"].as_array_mut().unwrap();
+        reports.iter_mut().for_each(|report| report["missed"] = json!([]));
+    });
+    scene.nothing_is_lost().await;
+    scene.hub.server.logs("peers lack what a carrier says they took").await;
+}
+
+#[tokio::test]
+async fn an_origin_that_crashes_while_a_carrier_has_its_event_still_answers_for_it() {
+    let mut scene = Scene::new().await;
+    scene.carrier.gate.hold(COMMISSIONS);
+    scene.hub.user.say(&scene.room, "Hello").await;
+    scene.hub.server.kill();
+    scene.carrier.server.kill();
+    scene.hub.server.start().await;
+    scene.all_hear("Hello").await;
+}
+
+#[tokio::test]
+async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing() {
+    let scene = Scene::new().await;
+    let newcomer = wade_in_large_rooms(&scene.world).await;
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
+    [&scene.hub, &scene.carrier].into_iter().for_each(|member| member.gate.hold("/state"));
+    newcomer.user.join(&scene.room, scene.hub.name()).await;
+    newcomer.user.say(&scene.room, "Hello").await;
+
+    for puppet in &scene.crowd {
+        let pushed = puppet.is_pushed(saying("Hello")).await;
+        let theirs = pushed.iter().filter(|event| event["sender"] == newcomer.user.id);
+        let kinds = Vec::from_iter(theirs.map(|event| event["type"].as_str().unwrap()));
+        assert_eq!(kinds, ["m.room.member", "m.room.message"]);
+    }
+}
+
+#[tokio::test]
+async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitled() {
+    let scene = Scene::new().await;
+    let (asker, outsider) = (Puppet::new(&scene.world).await, Puppet::new(&scene.world).await);
+    let [member, kicked, ..] = &scene.crowd[..] else { unreachable!() };
+    let event = json!(scene.unsent(&asker, "Hello").await.json());
+    let kick = json!({ "user_id": kicked.user() });
+    scene.hub.user.post(&format!("/rooms/{}/kick", scene.room), kick).await.ok();
+
+    assert_eq!(commission(&outsider, &scene.hub, &event, &[member.name()]).await.status, 403);
+    let destinations = [outsider.name(), member.name(), kicked.name(), member.name()];
+    let mut answer = commission(&asker, &scene.hub, &event, &destinations).await.ok();
+    let reported = async || {
+        let request = Request::new(scene.room.parse().unwrap(), Vec::new());
+        Some(asker.ask(scene.hub.name(), request).await.ok())
+            .filter(|it| it["reports"] != json!([]))
+    };
+    if answer["reports"] == json!([]) {
+        answer = eventually("the carrier reports", reported).await;
+    }
+    assert_eq!(answer["reports"], json!([{ "ticket": 7, "missed": [0, 2, 3] }]));
+    let pushes = [&outsider, member, kicked].map(|it| it.bearers_of(saying("Hello")).len());
+    assert_eq!(pushes, [0, 1, 0]);
+}
+
+#[tokio::test]
+async fn a_server_that_has_a_forgery_carried_is_turned_away() {
+    let scene = Scene::new().await;
+    let asker = Puppet::new(&scene.world).await;
+    let mut event = json!(scene.unsent(&asker, "Hello").await.json());
+    event["signatures"][asker.name()]["ed25519:1"] = "A".repeat(86).into();
+
+    commission(&asker, &scene.hub, &event, &[]).await.ok();
+    scene.hub.server.logs("events to carry were not accepted here").await;
+    assert_eq!(commission(&asker, &scene.hub, &event, &[]).await.status, 429);
+}
