@@ -1,7 +1,10 @@
 //! Filters that a user uploads once and then names in each sync.
 
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
 use ruma::{
-    UserId,
+    OwnedUserId, UserId,
     api::client::filter::{FilterDefinition, create_filter::v3 as create, get_filter::v3 as get},
 };
 use sha2::{Digest, Sha256};
@@ -10,6 +13,9 @@ use wade_store::{Batch, Store};
 
 use crate::{services::Services, session::Session};
 
+const KEPT: usize = 256;
+const MAX_KEPT_BYTES: usize = 4096;
+
 pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
     routes.serve(create).serve(get)
 }
@@ -17,11 +23,13 @@ pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
 #[derive(Clone)]
 pub(crate) struct Filters {
     store: Store,
+    /// A filter never changes.
+    recent: Arc<Cache<(OwnedUserId, String), FilterDefinition>>,
 }
 
 impl Filters {
     pub(crate) fn new(store: Store) -> Self {
-        Self { store }
+        Self { store, recent: Cache::new(KEPT).into() }
     }
 
     /// Clients upload the same filter at every start. Naming it by its content keeps one copy.
@@ -39,10 +47,19 @@ impl Filters {
         user_id: &UserId,
         filter_id: String,
     ) -> Result<FilterDefinition> {
-        let user_id = user_id.to_owned();
+        let key = (user_id.to_owned(), filter_id);
+        if let Some(filter) = self.recent.get(&key) {
+            return Ok(filter);
+        }
+        let (user_id, filter_id) = key.clone();
         let json = self.store.read(move |store| store.filter(&user_id, &filter_id)).await?;
         let json = json.ok_or_else(|| MatrixError::not_found("No such filter"))?;
-        serde_json::from_str(&json).map_err(MatrixError::internal)
+        let filter: FilterDefinition =
+            serde_json::from_str(&json).map_err(MatrixError::internal)?;
+        if json.len() <= MAX_KEPT_BYTES {
+            self.recent.insert(key, filter.clone());
+        }
+        Ok(filter)
     }
 }
 

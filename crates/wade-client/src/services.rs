@@ -15,7 +15,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{Directory, Memberships, Patience},
     session::Sessions,
-    sync::GivenMembers,
+    sync::LastAnswers,
 };
 
 macro_rules! services {
@@ -36,7 +36,7 @@ services! {
     accounts: Arc<Accounts>,
     directory: Directory,
     filters: Filters,
-    given_members: GivenMembers,
+    last_answers: LastAnswers,
     limiters: Arc<Limiters>,
     memberships: Memberships,
     nonces: Arc<Nonces>,
@@ -56,7 +56,7 @@ impl Services {
             accounts: Arc::new(Accounts::new(us.clone(), store.clone())),
             directory: Directory::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
             filters: Filters::new(store.clone()),
-            given_members: GivenMembers::default(),
+            last_answers: LastAnswers::default(),
             limiters: Arc::new(Limiters::new(settings.rate_limits)),
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use http::StatusCode;
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
 use rand::distr::{Alphanumeric, SampleString};
 use ruma::{
     DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId,
@@ -17,6 +19,8 @@ use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_store::{Batch, Store, accounts::TokenHash};
 
 use crate::{rate_limit::Limiters, services::Services};
+
+const TOKENS_KEPT: usize = 1024;
 
 /// A caller with a valid access token.
 #[derive(Clone, Debug)]
@@ -57,11 +61,20 @@ pub(crate) struct Started {
 #[derive(Clone)]
 pub(crate) struct Sessions {
     store: Store,
+    recent: Arc<Mutex<Recent>>,
+}
+
+/// The tokens that were good when last looked up. They are forgotten whenever any token ends.
+struct Recent {
+    sessions: Cache<[u8; 32], Session>,
+    /// Counts the times, so that a look-up which began before one of them is not kept after it.
+    forgotten: u64,
 }
 
 impl Sessions {
     pub(crate) fn new(store: Store) -> Self {
-        Self { store }
+        let recent = Recent { sessions: Cache::new(TOKENS_KEPT), forgotten: 0 };
+        Self { store, recent: Arc::new(recent.into()) }
     }
 
     /// Naming a device that the user already has ends its earlier session.
@@ -78,12 +91,19 @@ impl Sessions {
         let name = display_name.map(|name| name.chars().take(ID_MAX_BYTES).collect());
         let mut batch = Batch::default();
         batch.log_in(user_id, &started.device_id, name, hash(&started.access_token));
-        self.store.commit(batch).await?;
+        self.commit(batch).await?;
         Ok(started)
     }
 
     async fn find(&self, token: &str) -> Result<Session> {
         let hash = hash(token);
+        let (known, forgotten) = {
+            let recent = self.recent.lock();
+            (recent.sessions.get(&hash.0).cloned(), recent.forgotten)
+        };
+        if let Some(session) = known {
+            return Ok(session);
+        }
         let device = self.store.read(move |store| store.device_with_token(hash)).await?;
         let (user_id, device_id) = device.ok_or_else(|| {
             MatrixError::new(
@@ -93,21 +113,32 @@ impl Sessions {
             )
             .with_field("soft_logout", false)
         })?;
-        Ok(Session { user_id, device_id })
+        let (session, mut recent) = (Session { user_id, device_id }, self.recent.lock());
+        if recent.forgotten == forgotten {
+            recent.sessions.insert(hash.0, session.clone());
+        }
+        Ok(session)
+    }
+
+    /// Even a commit that fails may have reached the disk.
+    async fn commit(&self, batch: Batch) -> Result<()> {
+        let outcome = self.store.commit(batch).await;
+        let mut recent = self.recent.lock();
+        recent.sessions.clear();
+        recent.forgotten += 1;
+        Ok(outcome.map(drop)?)
     }
 
     pub(crate) async fn end(&self, session: &Session) -> Result<()> {
         let mut batch = Batch::default();
         batch.remove_device(&session.user_id, &session.device_id);
-        self.store.commit(batch).await?;
-        Ok(())
+        self.commit(batch).await
     }
 
     pub(crate) async fn end_all(&self, user_id: &UserId) -> Result<()> {
         let mut batch = Batch::default();
         batch.remove_all_devices(user_id);
-        self.store.commit(batch).await?;
-        Ok(())
+        self.commit(batch).await
     }
 }
 

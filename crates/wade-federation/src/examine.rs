@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, panic, sync::Arc, thread, time::Duration};
 
 use futures_util::{StreamExt, future, stream};
-use ruma::RoomId;
+use ruma::{OwnedEventId, RoomId};
 use serde_json::value::RawValue;
 use tokio::{
     sync::Semaphore,
@@ -20,6 +20,9 @@ const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
 
 /// About 10 ms of work. A transaction is smaller, and so never queues behind a resync.
 const SLICE: usize = 128;
+
+/// A message or two take less time to check than to hand to another thread and back.
+const MAX_INLINE_BYTES: usize = 4096;
 
 /// More threads than this would only wait for the room's writer.
 const MAX_THREADS: usize = 8;
@@ -104,15 +107,40 @@ impl Examiner {
         Ok(verified.into_iter().filter_map(usable).collect())
     }
 
+    /// Parses and verifies a transaction's worth of events in one go, if their keys are at hand.
+    pub(crate) async fn examine(
+        &self,
+        pdus: Vec<Box<RawValue>>,
+        parse: impl Fn(Box<RawValue>) -> Option<Unverified> + Send + Sync + 'static,
+        search: &KeySearch,
+    ) -> Vec<(OwnedEventId, Result<Verified, Unproven>)> {
+        let keys = self.keys.clone();
+        let check = move |pdu| parse(pdu).map(|event| (event.id().to_owned(), keys.check(event)));
+        let checked = match pdus.iter().map(|pdu| pdu.get().len()).sum() {
+            ..MAX_INLINE_BYTES => pdus.into_iter().map(check).collect(),
+            _ => self.map(pdus, check).await,
+        };
+        let (ids, outcomes): (Vec<_>, _) = checked.into_iter().flatten().unzip();
+        ids.into_iter().zip(self.look_for_keys(outcomes, search).await).collect()
+    }
+
     /// Checks signatures, looking for the keys that are missing. The outcomes are in order.
     pub(crate) async fn verify(
         &self,
         events: Vec<Unverified>,
         search: &KeySearch,
     ) -> Vec<Result<Verified, Unproven>> {
-        let mut outcomes = Vec::from_iter(events.into_iter().map(|event| {
+        let outcomes = Vec::from_iter(events.into_iter().map(|event| {
             Err(Unproven::KeyUnavailable { needs: Need::of(&event).collect(), event: event.into() })
         }));
+        self.look_for_keys(outcomes, search).await
+    }
+
+    async fn look_for_keys(
+        &self,
+        mut outcomes: Vec<Result<Verified, Unproven>>,
+        search: &KeySearch,
+    ) -> Vec<Result<Verified, Unproven>> {
         // A second look is for the keys that the first one put in doubt.
         for is_sought in [|_: &Need| true, Need::is_for_a_better_key] {
             let needs = outcomes.iter().flat_map(|outcome| match outcome {

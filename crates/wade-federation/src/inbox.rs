@@ -3,6 +3,7 @@
 //! Each event stands alone, so a bad one is reported and the rest are taken. A transaction as a
 //! whole fails only when its sender should try again: when the room is busy, or the disk fails.
 
+mod admission;
 mod parking;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -15,12 +16,15 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Membership, ServerAcl, Unverified, Verified};
+use wade_graph::{Membership, Unverified, Verified};
 use wade_http::MatrixError;
-use wade_rooms::{Arrival, Error, Result, Room, Rooms};
+use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::Store;
 
-use self::parking::{Full, Parking};
+use self::{
+    admission::Admission,
+    parking::{Full, Parking},
+};
 use crate::{
     Peer, Unproven,
     examine::{Examiner, KeySearch, parse, usable},
@@ -49,6 +53,7 @@ pub(crate) struct Inbox {
     examiner: Examiner,
     joins: Joins,
     parking: Parking,
+    admission: Admission,
 }
 
 pub(crate) async fn send(
@@ -94,7 +99,7 @@ impl Inbox {
         joins: Joins,
     ) -> wade_store::Result<Self> {
         let parking = Parking::open(store.clone(), rooms.clone(), examiner.clone()).await?;
-        Ok(Self { store, rooms, examiner, joins, parking })
+        Ok(Self { store, rooms, examiner, joins, parking, admission: Admission::default() })
     }
 
     /// Takes events of one room that `origin` has pushed, or given as if it had.
@@ -104,7 +109,9 @@ impl Inbox {
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
     ) -> Result<Report> {
-        let live = || self.rooms.get(&id).filter(|room| room.status().is_live());
+        let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
+        let _ticket = self.admission.admit(&id, origin, bytes).ok_or(Error::Busy)?;
+        let live = || self.rooms.get(&id).filter(|room| room.watch().borrow().is_live());
         if live().is_none() {
             // The room starts sending when the resident has taken our join, before we have.
             time::timeout(JOIN_PATIENCE, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
@@ -134,21 +141,17 @@ impl Inbox {
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
     ) -> Result<Report> {
-        let (id, view) = (room.id().to_owned(), room.view());
-        let read = move || -> Result<_> {
-            let parsed = pdus.iter().filter_map(|pdu| usable(parse(view.version(), &id, pdu)));
-            Ok((Vec::from_iter(parsed), ServerAcl::in_state(&view, view.status().state)?))
-        };
-        let (events, acl) = self.examiner.run(read).await?;
-        let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
-        if !acl.allows(origin) {
-            let banned = |id| (id, Err("Your server is banned from the room".to_owned()));
-            return Ok(ids.into_iter().map(banned).collect());
+        let (id, version) = (room.id().to_owned(), room.version());
+        let parse = move |pdu: Box<RawValue>| usable(parse(version, &id, &pdu));
+        if !room.watch().borrow().acl.allows(origin) {
+            let events = self.examiner.map(pdus, parse).await.into_iter().flatten();
+            let banned = || Err("Your server is banned from the room".to_owned());
+            return Ok(events.map(|event| (event.id().to_owned(), banned())).collect());
         }
 
         let search = KeySearch::new(room, KEY_PATIENCE);
         let (mut report, mut verified) = (Report::new(), Vec::new());
-        for (id, outcome) in ids.into_iter().zip(self.examiner.verify(events, &search).await) {
+        for (id, outcome) in self.examiner.examine(pdus, parse, &search).await {
             let taken = match outcome {
                 Ok(event) => {
                     verified.push(event);
@@ -162,7 +165,7 @@ impl Inbox {
             report.insert(id, taken);
         }
         if !verified.is_empty() {
-            room.receive(verified, origin.clone(), Arrival::Pushed).await?;
+            room.receive_transaction(verified, origin.clone()).await?;
         }
         Ok(report)
     }

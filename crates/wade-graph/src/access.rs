@@ -1,5 +1,7 @@
 //! Who may see what: history visibility and server ACLs.
 
+use std::collections::HashSet;
+
 use ruma::{
     ServerName,
     events::{StateEventType, room::server_acl::RoomServerAclEventContent},
@@ -47,21 +49,31 @@ impl HistoryVisibility {
 
 /// A room's `m.room.server_acl`.
 #[derive(Clone, Debug, Default)]
-pub struct ServerAcl(Option<RoomServerAclEventContent>);
+pub struct ServerAcl {
+    patterns: Option<RoomServerAclEventContent>,
+    /// A large room denies thousands of servers by name, which need not be tried one by one.
+    denied_hosts: HashSet<String>,
+}
 
 impl ServerAcl {
     pub fn in_state<G: Graph>(graph: &G, state: RoomState) -> Result<Self, G::Error> {
         let event = state.event(graph, StateEventType::RoomServerAcl)?;
-        // Like Synapse, skip what has the wrong type and keep the rest.
-        Ok(Self(event.and_then(|event| event.content_as::<Value>()).map(|content| {
-            let globs = |list: &Value| {
-                let globs = list.as_array().into_iter().flatten().filter_map(Value::as_str);
-                globs.map(str::to_owned).collect()
-            };
-            let ip_literals = content["allow_ip_literals"].as_bool().unwrap_or(true);
-            let (allow, deny) = (globs(&content["allow"]), globs(&content["deny"]));
-            RoomServerAclEventContent::new(ip_literals, allow, deny)
-        })))
+        Ok(event.map(|event| Self::set_by(&event)).unwrap_or_default())
+    }
+
+    /// Like Synapse, it skips what has the wrong type and keeps the rest.
+    pub fn set_by(pdu: &Pdu) -> Self {
+        let Some(content) = pdu.content_as::<Value>() else { return Self::default() };
+        let globs = |list: &str| {
+            let globs = content[list].as_array().into_iter().flatten().filter_map(Value::as_str);
+            globs.map(str::to_owned)
+        };
+        let is_name = |glob: &String| glob.is_ascii() && !glob.contains(['*', '?']);
+        let (names, deny): (Vec<_>, _) = globs("deny").partition(is_name);
+        let ip_literals = content["allow_ip_literals"].as_bool().unwrap_or(true);
+        let patterns = RoomServerAclEventContent::new(ip_literals, globs("allow").collect(), deny);
+        let denied_hosts = names.iter().map(|name| name.to_ascii_lowercase()).collect();
+        Self { patterns: Some(patterns), denied_hosts }
     }
 
     /// Whether it lets in whoever it does not name.
@@ -70,6 +82,9 @@ impl ServerAcl {
     }
 
     pub fn allows(&self, server: &ServerName) -> bool {
-        self.0.as_ref().is_none_or(|acl| acl.is_allowed(server))
+        self.patterns.as_ref().is_none_or(|patterns| {
+            !self.denied_hosts.contains(&server.host().to_ascii_lowercase())
+                && patterns.is_allowed(server)
+        })
     }
 }

@@ -22,6 +22,8 @@ use crate::{Reply, Result, reply::json_response};
 
 const CHUNK_BYTES: usize = 64 * 1024;
 const CHUNKS_AHEAD: usize = 4;
+/// Less than this leaves in a connection's first flight anyway.
+const WORTH_COMPRESSING: usize = 14_000;
 
 /// A reader who takes nothing for this long loses the answer, and we get the thread back.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
@@ -36,20 +38,37 @@ static PRODUCERS: LazyLock<Runtime> = LazyLock::new(|| {
 type Produce = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
 
 /// A JSON body written on a blocking thread, no faster than the caller reads it.
-pub struct JsonStream(Produce);
+pub struct JsonStream(Source);
+
+enum Source {
+    Producer(Produce),
+    Whole(Vec<u8>),
+}
 
 impl JsonStream {
     /// Writes fail once the caller has gone. The status is sent before `produce` ends, so its
     /// failure breaks the connection instead: a cut answer is never taken for a whole one.
     pub fn spawn(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
-        Self(Box::new(produce))
+        Self(Source::Producer(Box::new(produce)))
+    }
+
+    /// For an answer that turned out to be short.
+    pub fn whole(json: Vec<u8>) -> Self {
+        Self(Source::Whole(json))
+    }
+
+    fn write_to(self, out: &mut dyn Write) -> io::Result<()> {
+        match self.0 {
+            Source::Producer(produce) => produce(out),
+            Source::Whole(json) => json.chunks(CHUNK_BYTES).try_for_each(|c| out.write_all(c)),
+        }
     }
 
     /// The same JSON as a part of something larger.
     pub fn between(self, before: &'static str, after: &'static str) -> Self {
         Self::spawn(move |out| {
             out.write_all(before.as_bytes())?;
-            self.0(out)?;
+            self.write_to(out)?;
             out.write_all(after.as_bytes())
         })
     }
@@ -57,10 +76,13 @@ impl JsonStream {
 
 impl Reply for JsonStream {
     fn render(self) -> Result<Response> {
+        if let Source::Whole(json) = self.0 {
+            return Ok(json_response(json.into()));
+        }
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let mut writer = ChunkWriter { chunk: Vec::new(), sender, timers: Handle::current() };
         let producer = PRODUCERS.spawn_blocking(move || {
-            self.0(&mut writer)?;
+            self.write_to(&mut writer)?;
             writer.flush()
         });
         let body = stream::try_unfold(Running { chunks, producer }, Running::next);
@@ -68,10 +90,13 @@ impl Reply for JsonStream {
     }
 
     fn render_compressed(self) -> Result<Response> {
+        if matches!(&self.0, Source::Whole(json) if json.len() < WORTH_COMPRESSING) {
+            return self.render();
+        }
         let compressed = Self::spawn(|out| {
             let gzip = GzEncoder::new(out, Compression::fast());
             let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, gzip);
-            self.0(&mut buffered)?;
+            self.write_to(&mut buffered)?;
             buffered.into_inner().map_err(IntoInnerError::into_error)?.try_finish()
         });
         let mut response = compressed.render()?;

@@ -17,11 +17,14 @@ use crate::{
     engine::Engine,
     news::News,
     view::Reconciled,
-    writer::{Queue, Writer},
+    writer::{Haste, Queue, Writer},
 };
 
 /// How many entries of a large state are written in one turn, so that live events pass between.
 const ENTRIES_PER_TURN: usize = 16_384;
+
+/// So many events cost more than the commit that they would wait to share.
+const WORTH_A_COMMIT: usize = 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -115,7 +118,9 @@ impl Room {
 
     /// A view for a thread that may block.
     pub fn view(&self) -> View {
-        View::new(self.archive.clone(), self.status())
+        // In this order, since the status must be at least as new.
+        let current_until = self.writer.published_until(&self.archive.store);
+        View::new(self.archive.clone(), self.status(), current_until)
     }
 
     /// Runs `read` away from the async threads.
@@ -190,6 +195,21 @@ impl Room {
         arrival: Arrival,
     ) -> Result<()> {
         self.writer.call(move |engine| engine.receive(events, &origin, arrival)).await
+    }
+
+    /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
+    /// a moment in order to share a commit with the others.
+    pub async fn receive_transaction(
+        &self,
+        events: Vec<Verified>,
+        origin: OwnedServerName,
+    ) -> Result<()> {
+        let haste = match events.len() {
+            ..WORTH_A_COMMIT => Haste::InCompany(origin.clone()),
+            _ => Haste::AtOnce,
+        };
+        let receive = move |engine: &mut Engine| engine.receive(events, &origin, Arrival::Pushed);
+        self.writer.call_with(haste, receive).await
     }
 
     /// Stores events as outliers, in any order, and gives back those whose auth events are

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
-use wade_graph::{EventIndex, RoomState, Slot, State};
+use wade_graph::{EventIndex, RoomState, ServerAcl, Slot, State};
 use wade_store::{
     StreamPosition,
-    rooms::{LogIndex, OutboxIndex},
+    rooms::{LogIndex, Mark, OutboxIndex},
 };
 
 use crate::{Audience, Horizon};
@@ -32,6 +32,8 @@ pub struct Status {
 
     pub outbox_end: OutboxIndex,
     pub audience: Audience,
+    /// That of `state`.
+    pub acl: Arc<ServerAcl>,
 
     /// Events to fetch and give to [`crate::Room::receive`].
     pub wants: imbl::OrdMap<OwnedEventId, Want>,
@@ -51,6 +53,8 @@ pub struct Status {
     pub is_steady: bool,
 
     pub us: OwnedServerName,
+    /// The one that was left at `position`.
+    pub(crate) mark: Mark,
     /// A full state that is likely to be close to whatever a peer tells us next.
     pub(crate) reference_state: State,
     /// The current state without anything provisional that a third server could have forged.

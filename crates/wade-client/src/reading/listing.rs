@@ -37,6 +37,11 @@ impl Listing {
         Self { filter, ..self }
     }
 
+    /// Before the filter.
+    pub(crate) fn len(&self) -> usize {
+        self.events.len()
+    }
+
     fn visit<E: ser::Error>(&self, mut visit: impl FnMut(Shown) -> Result<(), E>) -> Result<(), E> {
         struct Failure<E>(E);
         impl<E: ser::Error> From<wade_rooms::Error> for Failure<E> {

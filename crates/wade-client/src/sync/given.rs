@@ -1,11 +1,12 @@
-//! Which senders' member events a lazy-loading device has already, so that it is not given one
-//! with every message. Forgetting costs only bytes, so none of this is saved.
+//! What a device's last answer leaves for its next: the senders' member events that it has already,
+//! and the rooms to wait on. Forgetting costs only bytes and a few reads, so none of this is saved.
 
 use std::sync::Arc;
 
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, api::client::filter::LazyLoadOptions};
 use wade_graph::EventIndex;
+use wade_rooms::Room;
 use wade_store::StreamPosition;
 
 use super::Ask;
@@ -32,28 +33,38 @@ impl GivenInRoom {
 type Device = (OwnedUserId, OwnedDeviceId);
 
 #[derive(Clone)]
-pub(crate) struct GivenMembers(Arc<Cache<Device, (StreamPosition, Given), ByCount>>);
+pub(super) struct LastAnswer {
+    pub next_batch: StreamPosition,
+    pub given: Given,
+    /// All the rooms that the user was in. `None` if the filter left some out.
+    pub joined: Option<Arc<[Room]>>,
+}
 
-impl Default for GivenMembers {
+#[derive(Clone)]
+pub(crate) struct LastAnswers(Arc<Cache<Device, LastAnswer, ByCount>>);
+
+impl Default for LastAnswers {
     fn default() -> Self {
         Self(Arc::new(Cache::with_weighter(1024, IN_ALL, ByCount)))
     }
 }
 
-impl GivenMembers {
+impl LastAnswers {
     /// Only a device that comes back with the last answer's token is known to have received it.
-    pub(super) fn recall(&self, ask: &Ask) -> Given {
-        let kept = self.0.get(&device(ask));
-        let is_wanted = matches!(
+    pub(super) fn recall(&self, ask: &Ask) -> Option<LastAnswer> {
+        let mut last =
+            self.0.get(&device(ask)).filter(|last| ask.since == Some(last.next_batch))?;
+        if !matches!(
             ask.filter.state.lazy_load_options,
             LazyLoadOptions::Enabled { include_redundant_members: false }
-        );
-        let kept = kept.filter(|&(token, _)| is_wanted && ask.since == Some(token));
-        kept.map(|(_, given)| given).unwrap_or_default()
+        ) {
+            last.given.clear();
+        }
+        Some(last)
     }
 
-    pub(super) fn keep(&self, ask: &Ask, next_batch: StreamPosition, given: Given) {
-        self.0.insert(device(ask), (next_batch, given));
+    pub(super) fn keep(&self, ask: &Ask, answer: LastAnswer) {
+        self.0.insert(device(ask), answer);
     }
 }
 
@@ -64,8 +75,8 @@ fn device(ask: &Ask) -> Device {
 #[derive(Clone)]
 struct ByCount;
 
-impl Weighter<Device, (StreamPosition, Given)> for ByCount {
-    fn weight(&self, _: &Device, (_, given): &(StreamPosition, Given)) -> u64 {
+impl Weighter<Device, LastAnswer> for ByCount {
+    fn weight(&self, _: &Device, LastAnswer { given, .. }: &LastAnswer) -> u64 {
         /// An empty set takes about as much memory as this many members.
         const EMPTY: u64 = 64;
         EMPTY + given.values().map(|room| EMPTY + room.0.len() as u64).sum::<u64>()

@@ -32,14 +32,9 @@ use wade_http::{Incoming, JsonStream, MatrixError, Result, Routes};
 use wade_rooms::Rooms;
 use wade_store::{Store, StreamPosition};
 
-pub(crate) use self::given::GivenMembers;
-use self::sections::Snapshot;
-use crate::{
-    filters::Filters,
-    reading::{Token, stream},
-    services::Services,
-    session::Session,
-};
+pub(crate) use self::given::LastAnswers;
+use self::{given::LastAnswer, sections::Snapshot};
+use crate::{filters::Filters, reading::Token, services::Services, session::Session};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(600);
 /// A new room is on disk a moment before it can be found.
@@ -117,7 +112,7 @@ fn not_a_sync_token() -> MatrixError {
 }
 
 async fn sync(
-    (store, rooms, filters, members): (Store, Rooms, Filters, GivenMembers),
+    (store, rooms, filters, last_answers): (Store, Rooms, Filters, LastAnswers),
     session: Session,
     incoming: Incoming,
 ) -> Result<JsonStream> {
@@ -129,7 +124,14 @@ async fn sync(
         let records = store.read(move |store| store.memberships(&user)).await?;
         join_all(records.iter().map(|record| rooms.caught_up(&record.room_id))).await;
     }
-    let given = members.recall(&ask);
+    let last = last_answers.recall(&ask);
+    // A client comes straight back, and a look before anything has changed would be wasted.
+    if let Some(LastAnswer { next_batch, joined: Some(joined), .. }) = &last
+        && !wait.is_zero()
+    {
+        timeout_at(deadline, rooms.changed(&ask.session.user_id, joined, *next_batch)).await.ok();
+    }
+    let given = last.map(|last| last.given).unwrap_or_default();
     loop {
         let look = {
             let (ask, rooms, mut given) = (ask.clone(), rooms.clone(), given.clone());
@@ -138,21 +140,24 @@ async fn sync(
                 if ask.since > Some(snapshot.now.position) {
                     return Err(not_a_sync_token());
                 }
-                Ok(Some((snapshot.answer(&ask, &mut given)?, snapshot, given)))
+                let response = snapshot.answer(&ask, &mut given)?;
+                Ok(Some((response.rooms.is_empty(), response.into_body()?, snapshot, given)))
             }
         };
-        let Some((response, snapshot, given)) = store.read(look).await? else {
+        let Some((is_empty, body, snapshot, given)) = store.read(look).await? else {
             sleep(PAUSE_FOR_NEW_ROOM).await;
             continue;
         };
-        if response.rooms.is_empty() && Instant::now() < deadline {
-            let joined = snapshot.joined_rooms();
-            let news = rooms.changed(&ask.session.user_id, &joined, snapshot.now.position);
+        let (next_batch, joined) = (snapshot.now.position, snapshot.joined_rooms());
+        if is_empty && Instant::now() < deadline {
+            let news = rooms.changed(&ask.session.user_id, &joined, next_batch);
             if timeout_at(deadline, news).await.is_ok() {
                 continue;
             }
         }
-        members.keep(&ask, snapshot.now.position, given);
-        return Ok(stream(response));
+        let is_all = ask.filter.rooms.is_none() && ask.filter.not_rooms.is_empty();
+        let joined = is_all.then(|| joined.into());
+        last_answers.keep(&ask, LastAnswer { next_batch, given, joined });
+        return Ok(body);
     }
 }

@@ -5,14 +5,30 @@ use std::collections::BTreeMap;
 use ruma::{OwnedEventId, OwnedRoomId};
 use serde::Serialize;
 use serde_json::Value;
+use wade_http::{JsonStream, MatrixError, Result};
 
 use super::{Style, summary::Summary};
-use crate::reading::{ClientEvent, Listing, Token};
+use crate::reading::{ClientEvent, Listing, Token, stream};
+
+/// An answer with more events than this is written while it is sent.
+const MAX_EVENTS_AT_ONCE: usize = 256;
 
 #[derive(Serialize)]
 pub(super) struct Response {
     pub next_batch: Token,
     pub rooms: Sections,
+}
+
+impl Response {
+    /// This blocks. The usual answer is a few messages, and not worth a thread of its own.
+    pub(super) fn into_body(self) -> Result<JsonStream> {
+        let rooms = self.rooms.join.values().chain(self.rooms.leave.values());
+        let events = rooms.map(|room| room.timeline.events.len() + room.state.len());
+        if events.sum::<usize>() > MAX_EVENTS_AT_ONCE {
+            return Ok(stream(self));
+        }
+        serde_json::to_vec(&self).map(JsonStream::whole).map_err(MatrixError::internal)
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -91,6 +107,14 @@ impl StateSection {
             Style::UnstableStateAfter => Self::UnstableAfter,
         };
         section(StateList { events })
+    }
+
+    fn len(&self) -> usize {
+        let (Self::Before(list) | Self::After(list) | Self::UnstableAfter(list)) = self;
+        match &list.events {
+            StateEvents::Held(listing) => listing.len(),
+            StateEvents::Outside(events) => events.len(),
+        }
     }
 }
 

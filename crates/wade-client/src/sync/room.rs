@@ -2,7 +2,7 @@
 
 use wade_graph::{Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
-use wade_store::Moment;
+use wade_store::{Moment, StreamPosition};
 
 use super::{
     Ask, Style,
@@ -88,7 +88,8 @@ pub(super) fn joined(
     let state = StateUpdate::of(&window, &timeline, heroes, given)?;
     let has_state = !state.events.is_empty();
 
-    let mut entry = window.entry(timeline, state, now)?;
+    let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
+    let mut entry = window.entry(timeline, state, ask.since.filter(|_| has_withdrawals), now)?;
     let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
     entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
     entry.summary = summary;
@@ -138,18 +139,25 @@ pub(super) fn left(
         }
         timeline.entries.extend(entry);
     }
-    window.entry(timeline, state, now)
+    window.entry(timeline, state, ask.since, now)
 }
 
 impl Window<'_> {
-    fn entry(&self, timeline: Timeline, state: StateUpdate, now: Moment) -> Result<RoomEntry> {
+    /// It names what was withdrawn after `since`.
+    fn entry(
+        &self,
+        timeline: Timeline,
+        state: StateUpdate,
+        since: Option<StreamPosition>,
+        now: Moment,
+    ) -> Result<RoomEntry> {
         let Self { ask, viewer, .. } = self;
         let present = |event| viewer.present(event, Context::InRoom).map(TimelineEvent::InLog);
         let events = timeline.entries.into_iter().map(|entry| present(entry.event));
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
         let listing = Box::new(listing.filtered(ask.filter.state.clone()));
         let withdrawn =
-            ask.since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
+            since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {
             timeline: TimelineSection {
                 events: events.collect::<Result<_>>()?,

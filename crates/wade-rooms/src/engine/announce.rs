@@ -1,17 +1,35 @@
 //! What follows from a change of the current state: our users' memberships, and the audience.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{
-    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, State,
+    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, ServerAcl,
+    State,
 };
 use wade_store::rooms::{Judgement, OutboxIndex, Span, Verdict};
 
 use super::{Engine, heads::Author};
 use crate::Result;
 
+/// The current ACL, which is asked about every transaction in or out and so is parsed once.
+#[derive(Default)]
+pub(super) struct Acl {
+    event: Option<Arc<Event>>,
+    pub(super) parsed: Arc<ServerAcl>,
+}
+
 impl Engine {
+    pub(super) fn refresh_acl(&mut self) -> Result<()> {
+        let event = self.state().event(&self.ledger, StateEventType::RoomServerAcl)?;
+        // Not by number: an intact copy may have replaced a stripped one.
+        if event.as_ref().map(Arc::as_ptr) != self.acl.event.as_ref().map(Arc::as_ptr) {
+            let parsed = event.as_deref().map(|event| ServerAcl::set_by(event));
+            self.acl = Acl { event, parsed: parsed.unwrap_or_default().into() };
+        }
+        Ok(())
+    }
+
     pub(super) fn announce(&mut self) -> Result<()> {
         let (old, new) = (self.announced, self.state());
         if old == new {

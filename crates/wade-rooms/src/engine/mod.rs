@@ -42,6 +42,7 @@ use wade_store::{
 };
 
 use self::{
+    announce::Acl,
     bridges::Bridges,
     current::Chase,
     heads::{Behind, Heads},
@@ -107,6 +108,7 @@ pub(crate) struct Engine {
     /// The last mark that was committed, and the state that memberships and audience reflect.
     marked: (StreamPosition, Mark),
     announced: RoomState,
+    acl: Acl,
     /// What this commit brings.
     concerned: Vec<OwnedUserId>,
 
@@ -167,6 +169,7 @@ impl Engine {
             local_members: state.known_on(&archive, &identity.server_name)?.joined,
             marked: marked.unwrap_or((StreamPosition::default(), mark)),
             announced: state,
+            acl: Acl::default(),
             concerned: Vec::new(),
 
             transactions: HashMap::new(),
@@ -176,6 +179,7 @@ impl Engine {
             ledger: Ledger::load(archive)?,
         };
         engine.resume_resync()?;
+        engine.refresh_acl()?;
         Ok(engine)
     }
 
@@ -205,6 +209,7 @@ impl Engine {
     /// Returns once everything is on disk, with the users whose memberships changed.
     pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
         self.file_speakers_if_due();
+        self.refresh_acl()?;
         let mark = self.mark();
         let is_news = mark != self.marked.1;
         let Ledger { archive, batch, .. } = &mut self.ledger;
@@ -247,6 +252,8 @@ impl Engine {
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
             audience: self.audience.clone(),
+            acl: self.acl.parsed.clone(),
+            mark: self.marked.1,
             wants: self.pending.wants.clone(),
             edges: self.pending.edges.clone(),
             unchecked: self.unchecked.clone(),

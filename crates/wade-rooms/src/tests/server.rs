@@ -217,7 +217,7 @@ impl Server {
     }
 
     pub(super) fn view(&self) -> View {
-        View::new(Arc::new(self.engine.archive().clone()), self.engine.status())
+        View::new(Arc::new(self.engine.archive().clone()), self.engine.status(), Default::default())
     }
 
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {

@@ -36,6 +36,8 @@ use crate::{Error, Gap, Result, Status, archive::Archive, engine::gap_note};
 pub struct View {
     archive: Arc<Archive>,
     status: Status,
+    /// No commit up to here has left a mark that is later than the status's.
+    current_until: StreamPosition,
 }
 
 /// An event that clients are shown.
@@ -56,8 +58,12 @@ impl LogEntry {
 }
 
 impl View {
-    pub(crate) fn new(archive: Arc<Archive>, status: Status) -> Self {
-        Self { archive, status }
+    pub(crate) fn new(
+        archive: Arc<Archive>,
+        status: Status,
+        current_until: StreamPosition,
+    ) -> Self {
+        Self { archive, status, current_until }
     }
 
     pub fn version(&self) -> RoomVersion {
@@ -82,6 +88,10 @@ impl View {
 
     /// How far the room had come at `position`. `None` if it was not here yet.
     pub fn mark(&self, position: StreamPosition) -> Result<Option<Mark>> {
+        let marked = self.status.position;
+        if marked > StreamPosition::default() && (marked..=self.current_until).contains(&position) {
+            return Ok(Some(self.status.mark));
+        }
         Ok(self.archive.store.mark(self.archive.number, position)?.map(|(_, mark)| mark))
     }
 

@@ -6,7 +6,7 @@ use ruma::{
     OwnedUserId, ServerName, UserId,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, ServerAcl};
+use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
 use wade_store::rooms::{LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View};
@@ -77,8 +77,7 @@ impl View {
 
     /// Whether `server` is in the room and allowed by its ACL.
     pub fn is_open_to(&self, server: &ServerName) -> Result<bool> {
-        Ok(self.status.audience.contains(server)
-            && ServerAcl::in_state(self, self.status.state)?.allows(server))
+        Ok(self.status.audience.contains(server) && self.status.acl.allows(server))
     }
 
     /// One of the users of `server` who are known to be joined.

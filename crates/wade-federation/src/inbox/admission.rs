@@ -1,0 +1,105 @@
+//! How much may be on its way into a room at once. Beyond that, senders are told to wait.
+//!
+//! The bounds are for each room and for each origin in it, so that a flood in one room, or from
+//! one server, takes nothing from the others.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+
+/// A sender has one transaction in flight. The rest are for its retries, and for repair.
+const MAX_PER_ORIGIN: usize = 4;
+/// About half a second of the writer's work, if the events are of the usual size.
+const MAX_BYTES: usize = 4 << 20;
+/// However full the room, a server that has nothing else waiting may bring a message or two.
+const ALWAYS_BYTES: usize = 4 << 10;
+
+/// Clones share their counts.
+#[derive(Clone, Default)]
+pub(super) struct Admission(Arc<Mutex<HashMap<OwnedRoomId, Load>>>);
+
+#[derive(Default)]
+struct Load {
+    bytes: usize,
+    by_origin: HashMap<OwnedServerName, usize>,
+}
+
+/// Counts against its room and origin until it is dropped.
+pub(super) struct Ticket<'a> {
+    admission: &'a Admission,
+    room: &'a RoomId,
+    origin: &'a ServerName,
+    bytes: usize,
+}
+
+impl Admission {
+    pub(super) fn admit<'a>(
+        &'a self,
+        room: &'a RoomId,
+        origin: &'a ServerName,
+        bytes: usize,
+    ) -> Option<Ticket<'a>> {
+        let mut rooms = self.0.lock();
+        let load = rooms.entry(room.to_owned()).or_default();
+        let waiting = load.by_origin.get(origin).copied().unwrap_or(0);
+        // A server's first may fill the room, but its further ones leave half to the others.
+        let is_welcome = match waiting {
+            0 => load.bytes < MAX_BYTES || bytes <= ALWAYS_BYTES,
+            1..MAX_PER_ORIGIN => load.bytes + bytes <= MAX_BYTES / 2,
+            _ => false,
+        };
+        is_welcome.then(|| {
+            load.bytes += bytes;
+            load.by_origin.insert(origin.to_owned(), waiting + 1);
+            Ticket { admission: self, room, origin, bytes }
+        })
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let mut rooms = self.admission.0.lock();
+        let Some(load) = rooms.get_mut(self.room) else { return };
+        load.bytes -= self.bytes;
+        match load.by_origin.get_mut(self.origin) {
+            Some(waiting @ 2..) => *waiting -= 1,
+            _ => drop(load.by_origin.remove(self.origin)),
+        }
+        if load.by_origin.is_empty() {
+            rooms.remove(self.room);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{room_id, server_name};
+
+    use super::*;
+
+    const FULL_TRANSACTION: usize = 50 * 65_536;
+
+    #[test]
+    fn a_flood_from_one_server_leaves_room_for_the_others() {
+        let (admission, room) = (Admission::default(), room_id!("!busy:hub"));
+        for bytes in [100, 100_000, FULL_TRANSACTION] {
+            let flood = (0..100).map(|_| admission.admit(room, server_name!("flood"), bytes));
+            let flood = Vec::from_iter(flood.flatten());
+            assert!((1..=MAX_PER_ORIGIN).contains(&flood.len()));
+            assert!(admission.admit(room, server_name!("other"), FULL_TRANSACTION).is_some());
+        }
+        assert!(admission.0.lock().is_empty());
+    }
+
+    #[test]
+    fn a_flood_from_many_servers_is_bounded_and_stays_in_its_room() {
+        let (admission, room) = (Admission::default(), room_id!("!busy:hub"));
+        let names = Vec::from_iter((0..100).map(|n| ServerName::parse(format!("s{n}")).unwrap()));
+        let flood = Vec::from_iter(names.iter().flat_map(|n| admission.admit(room, n, 1 << 20)));
+        assert_eq!(flood.len(), MAX_BYTES >> 20);
+
+        assert!(admission.admit(room, server_name!("modest"), 1000).is_some());
+        assert!(admission.admit(room_id!("!calm:hub"), &names[0], FULL_TRANSACTION).is_some());
+    }
+}
