@@ -18,6 +18,9 @@ const MAX_PARENTS: usize = 20;
 /// As many as Synapse cites. More are cited only to merge states that differ.
 const USUAL_PARENTS: usize = 10;
 
+/// With this many heads, no more hidden ones are taken in unasked. The peak makes 77 at most.
+const CROWD: usize = 128;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Heads {
     tips: BTreeMap<EventIndex, (State, Footing)>,
@@ -74,6 +77,11 @@ pub(super) enum Author {
 impl Heads {
     pub(super) fn indexes(&self) -> impl Iterator<Item = EventIndex> {
         self.tips.keys().copied()
+    }
+
+    /// How many more there may be before they are a crowd.
+    pub(super) fn vacancies(&self) -> usize {
+        CROWD.saturating_sub(self.tips.len())
     }
 
     pub(super) fn merge(&self) -> Merge {

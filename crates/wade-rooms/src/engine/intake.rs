@@ -5,7 +5,10 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 use ruma::{EventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
 
-use super::{Engine, judge::Basis};
+use super::{
+    Engine,
+    judge::{Basis, World},
+};
 use crate::{Error, Need, Result, Want};
 
 /// After a restart or a resync, every pending event is ready at once.
@@ -96,6 +99,7 @@ impl Engine {
     /// Looks at the events that are ready, and while there is time at those that they set free, so
     /// that a long cascade is no stall. Putting off the former would only let senders outrun us.
     pub(crate) fn advance_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
+        self.pending.resume_deferred(self.heads.vacancies());
         let mut owed = 0..self.pending.ready().min(MOST_OWED_STEPS);
         while (owed.next().is_some() || has_time())
             && let Some(id) = self.pending.next_ready()
@@ -119,7 +123,7 @@ impl Engine {
             Some(_) if need == Need::Auth => self.pending.remove(id),
             Some(event) => self.place_or_want(&event, &origin, arrival)?,
             // Asking for the parents meanwhile saves a round trip.
-            None if need == Need::Parent && !self.is_edge(&copy) => {
+            None if need == Need::Parent && !self.is_edge(&copy) && self.heads.vacancies() > 0 => {
                 self.want_parents(&copy, &origin)?
             }
             None => {}
@@ -155,6 +159,10 @@ impl Engine {
             self.pending.remove(event.id());
             return Ok(());
         }
+        if standing.told.is_none() && self.would_crowd_the_heads(event)? {
+            self.pending.defer(event.id());
+            return Ok(());
+        }
         let parents = if self.is_join_parent(event) { None } else { self.parents(world, event)? };
         if let Some(parents) = parents {
             let Some(state) = self.resolve_if_cheap(&parents.states)? else {
@@ -183,6 +191,16 @@ impl Engine {
             self.want_parents(event, origin)?;
         }
         self.announce()
+    }
+
+    /// A banned user can mint heads on old parents for ever, and no plain peer merges them away. So
+    /// in a crowd, what the current state would hide waits until something cites it (ruling 3).
+    fn would_crowd_the_heads(&mut self, event: &Event) -> Result<bool> {
+        let (world, current) = (self.world(), self.progress.state);
+        Ok(self.heads.vacancies() == 0
+            && world == World::Settled
+            && !self.pending.is_wanted(event.id())
+            && self.check_at(world, event, &event.auth, current)?.is_err())
     }
 
     /// Whether we would sooner be told the state before it than follow its parents.

@@ -199,7 +199,8 @@ impl Engine {
 
     /// Whether there is more to do without any new input.
     pub(crate) fn has_work(&self) -> bool {
-        self.pending.ready() > 0 || self.can_review() || self.needs_chase()
+        let may_resume = self.pending.has_deferred() && self.heads.vacancies() > 0;
+        self.pending.ready() > 0 || may_resume || self.can_review() || self.needs_chase()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {

@@ -15,7 +15,9 @@ use crate::{Need, Want};
 /// With this much [`weight`] of its own pending, a server is told to wait.
 const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
 /// With this much pending in all, so is every server that has more than a transaction's worth.
-const IN_ALL: usize = if cfg!(test) { 1000 } else { 200_000 };
+const IN_ALL: usize = if cfg!(test) { 1000 } else { 60_000 };
+/// Servers can be made up, so with this much everyone is. It takes about 250 MiB.
+const AT_MOST: usize = IN_ALL + 2 * PER_ORIGIN;
 const TRANSACTION: usize = 50;
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub(super) struct Pending {
     /// Who is to be looked at again when an event is held or placed.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
     ready: VecDeque<OwnedEventId>,
+    /// Those that wait for the heads to be fewer.
+    deferred: BTreeSet<OwnedEventId>,
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
@@ -50,7 +54,12 @@ impl Pending {
     }
 
     pub(super) fn has_room_for(&self, origin: &ServerName) -> bool {
-        self.weight_of(origin) < if self.weight < IN_ALL { PER_ORIGIN } else { TRANSACTION }
+        let share = match self.weight {
+            ..IN_ALL => PER_ORIGIN,
+            IN_ALL..AT_MOST => TRANSACTION,
+            AT_MOST.. => 0,
+        };
+        self.weight_of(origin) < share
     }
 
     /// One gap may take far more than a server's share. But it may be endless, so a reserve is
@@ -77,7 +86,7 @@ impl Pending {
         self.events.get(id)
     }
 
-    /// Whether another event needs this pending one.
+    /// Whether another event needs this pending one as a parent.
     pub(super) fn is_wanted(&self, id: &EventId) -> bool {
         self.get(id).is_some_and(|waiting| waiting.is_wanted)
     }
@@ -109,7 +118,7 @@ impl Pending {
             waiting.event = event;
         }
         waiting.need = waiting.need.max(need);
-        waiting.is_wanted |= arrival == Arrival::Fetched;
+        waiting.is_wanted |= arrival == Arrival::Fetched && need == Need::Parent;
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
             self.unsaved.push(id.clone());
@@ -125,6 +134,7 @@ impl Pending {
         self.reweigh(waiting.origin, weight(&waiting.event), 0);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.edges.remove(id);
+        self.deferred.remove(id);
         self.stop_waiting(&waiting.event);
     }
 
@@ -143,8 +153,8 @@ impl Pending {
     pub(super) fn want(&mut self, awaited: &EventId, want: Want) {
         self.wait(&want.wanted_by, awaited);
         if let Some(waiting) = self.events.get_mut(awaited) {
-            if waiting.need < want.need || !waiting.is_wanted {
-                (waiting.need, waiting.is_wanted) = (waiting.need.max(want.need), true);
+            if want.need == Need::Parent && !waiting.is_wanted {
+                (waiting.need, waiting.is_wanted) = (Need::Parent, true);
                 self.look_again(awaited);
             }
         } else if self.wants.get(awaited).is_none_or(|known| known.need < want.need) {
@@ -191,6 +201,21 @@ impl Pending {
         }
     }
 
+    pub(super) fn defer(&mut self, id: &EventId) {
+        self.deferred.insert(id.to_owned());
+    }
+
+    pub(super) fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    pub(super) fn resume_deferred(&mut self, at_most: usize) {
+        for _ in 0..at_most {
+            let Some(id) = self.deferred.pop_first() else { break };
+            self.look_again(&id);
+        }
+    }
+
     pub(super) fn look_at_all(&mut self) {
         let mut all: Vec<_> =
             self.events.iter().map(|(id, w)| (w.event.depth(), id.clone())).collect();
@@ -223,7 +248,7 @@ impl Pending {
 
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
 fn weight(event: &Pdu) -> usize {
-    (event.json().get().len() / 1024).max(1)
+    event.json().get().len().div_ceil(1024)
 }
 
 impl FromIterator<PendingRecord> for Pending {

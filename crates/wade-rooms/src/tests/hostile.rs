@@ -116,6 +116,33 @@ fn hundreds_of_heads_that_all_conflict_resolve_as_any_others_do() {
 }
 
 #[test]
+fn a_banned_user_mints_only_so_many_heads_and_the_rest_wait_to_be_merged_away() {
+    let (mut server, mut model, _folder) = room();
+    let before_the_ban = model.heads();
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    server.push(&model, &ban);
+    let minted = (0..300).map(|n| message(MALLORY, &n.to_string()));
+    let minted = Vec::from_iter(minted.map(|draft| model.add_after(draft, &before_the_ban, &[])));
+    minted.iter().for_each(|id| server.push(&model, id));
+    let crowd = server.engine.status().heads.len();
+    assert!(crowd < 150, "{crowd} heads");
+
+    // Citing one herself gets it no further, but it never holds up anyone who may speak.
+    let her_own = model.add_after(message(MALLORY, "these too"), &minted[280..], &[]);
+    server.push(&model, &her_own);
+    assert_eq!(server.engine.status().heads.len(), crowd);
+    let reply = model.add_after(message(FOUNDER, "who?"), &[ban, minted[279].clone()], &[]);
+    server.push(&model, &reply);
+    assert_eq!(server.shown(Display::Live).last(), Some(&reply));
+
+    for _ in 0..25 {
+        server.send(&mut model, message(ADA, "hello")).unwrap();
+    }
+    assert_eq!(server.engine.status().pending, 0);
+    server.assert_agrees(&model);
+}
+
+#[test]
 fn a_join_that_chooses_costly_parents_has_them_merged_away_from_the_writer() {
     let (mut server, mut model, _folder) = room();
     let fork = model.heads();
