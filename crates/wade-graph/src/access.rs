@@ -78,7 +78,7 @@ impl ServerAcl {
 
     /// Whether it lets in whoever it does not name.
     pub fn allows_strangers(&self) -> bool {
-        self.0.as_ref().is_none_or(|acl| acl.allow.iter().any(|glob| glob == "*"))
+        self.patterns.as_ref().is_none_or(|acl| acl.allow.iter().any(|glob| glob == "*"))
     }
 
     pub fn allows(&self, server: &ServerName) -> bool {

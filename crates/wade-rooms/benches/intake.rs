@@ -1,7 +1,7 @@
 //! How fast one server takes in the Riverbend room's traffic: parsed, verified, judged and on disk,
-//! in full transactions and without HTTP.
+//! in full transactions and without HTTP. Then how fast it reviews all that after a late surprise.
 //!
-//!     taskset -c 0,1 cargo bench -p wade --bench intake [-- SERVERS]
+//!     taskset -c 0,1 cargo bench -p wade-rooms --bench intake [-- SERVERS]
 
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde_json::value::RawValue;
 use wade_graph::{Identity, RoomVersion, Unverified, Verified, VerifyKey};
 use wade_lab_room::{Form, Room, RoomSpec};
-use wade_rooms::{Arrival, Import, Rooms};
+use wade_rooms::{Arrival, Authenticity, Import, Rooms};
 use wade_store::Store;
 
 #[global_allocator]
@@ -51,6 +51,16 @@ fn cpu_seconds() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
+async fn measure(name: &str, work: impl Future<Output = Result<()>>) -> Result<()> {
+    println!("{name}:");
+    let (start, cpu) = (Instant::now(), cpu_seconds());
+    work.await?;
+    let rate = EVENTS as f64 / start.elapsed().as_secs_f64();
+    let micros = (cpu_seconds() - cpu) * 1e6 / EVENTS as f64;
+    println!("    {rate:.0} events/s, {micros:.0} µs of CPU each");
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let servers = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(2400);
@@ -66,21 +76,33 @@ async fn main() -> Result<()> {
     let room = Rooms::open(store, us).await?.get(&imported.room_id).context("it was imported")?;
     println!("{} members; taking in {EVENTS} events", imported.joined_members);
 
-    let (before, start, cpu) = (room.status().log_end, Instant::now(), cpu_seconds());
+    let before = room.status().log_end;
+    let first_change = traffic.iter().find(|json| json.contains("state_key")).cloned();
+    let first_change = examine(Vec::from_iter(first_change), &keys)?.pop().context("no change")?;
     let examined = stream::iter(traffic).chunks(TRANSACTION).map(|transaction| {
         let keys = keys.clone();
         tokio::task::spawn_blocking(move || examine(transaction, &keys))
     });
     let taken = examined.buffered(2).map(async |events| {
+        // A sender would be told to wait.
+        room.until(|status| status.pending < IN_FLIGHT * TRANSACTION).await;
         let origin = owned_server_name!("server0.example");
         anyhow::Ok(room.receive(events??, origin, Arrival::Pushed).await?)
     });
-    taken.buffered(IN_FLIGHT).try_collect::<()>().await?;
-    let after = room.until(|status| status.pending == 0).await.log_end;
-    ensure!(after.0 - before.0 == EVENTS as u64, "some events were not placed");
+    let intake = async {
+        taken.buffered(IN_FLIGHT).try_collect::<()>().await?;
+        let after = room.until(|status| status.pending == 0).await.log_end;
+        ensure!(after.0 - before.0 == EVENTS as u64, "some events were not placed");
+        Ok(())
+    };
+    measure("intake", intake).await?;
 
-    let rate = EVENTS as f64 / start.elapsed().as_secs_f64();
-    let micros = (cpu_seconds() - cpu) * 1e6 / EVENTS as f64;
-    println!("{rate:.0} events/s, {micros:.0} µs of CPU each");
-    Ok(())
+    // Without it, every state since is another.
+    let forged = room.view().find(first_change.id())?.context("it was taken in")?.index;
+    let review = async {
+        room.authenticate(forged, Authenticity::Forged).await?;
+        room.until(|status| status.is_steady).await;
+        Ok(())
+    };
+    measure("review", review).await
 }
