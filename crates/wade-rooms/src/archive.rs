@@ -1,17 +1,24 @@
 //! A room's committed events and state nodes, behind caches that all rooms and threads share.
 
-use std::sync::Arc;
+use std::{hash::Hash, sync::Arc};
 
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{
+    DefaultHashBuilder, OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
 use ruma::{EventId, OwnedRoomId};
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
 use wade_store::{Store, rooms::RoomNumber};
 
 use crate::{Error, Result};
 
-const EVENT_BYTES: u64 = 16 << 20;
-/// Enough for one whole state of 300,000 entries.
-const NODE_BYTES: u64 = 32 << 20;
+const EVENT_BYTES: u64 = 12 << 20;
+/// Enough for one whole state of 200,000 entries.
+const NODE_BYTES: u64 = 24 << 20;
+/// What an item costs beside itself: its counts, its key and its place in the cache.
+const OVERHEAD: usize = 96;
+/// Each has an equal share of the bytes, and must be large beside the largest event.
+const SHARDS: usize = 4;
 
 /// What they hold never changes, so there is nothing to invalidate.
 pub(crate) struct Caches {
@@ -21,11 +28,18 @@ pub(crate) struct Caches {
 
 impl Default for Caches {
     fn default() -> Self {
-        Self {
-            events: Cache::with_weighter(8192, EVENT_BYTES, BySize),
-            nodes: Cache::with_weighter(65_536, NODE_BYTES, BySize),
-        }
+        Self { events: cache(EVENT_BYTES), nodes: cache(NODE_BYTES) }
     }
+}
+
+fn cache<K: Eq + Hash, V: Clone>(bytes: u64) -> Cache<K, V, BySize>
+where
+    BySize: Weighter<K, V>,
+{
+    let mut options = OptionsBuilder::new();
+    options.shards(SHARDS).weight_capacity(bytes).estimated_items_capacity(bytes as usize / 1024);
+    let options = options.build().expect("the options are complete");
+    Cache::with_options(options, BySize, DefaultHashBuilder::default(), DefaultLifecycle::default())
 }
 
 #[derive(Clone)]
@@ -34,13 +48,13 @@ struct BySize;
 impl<K> Weighter<K, Arc<Event>> for BySize {
     fn weight(&self, _: &K, event: &Arc<Event>) -> u64 {
         // The parsed fields repeat most of the JSON.
-        (size_of::<Event>() + 2 * event.json().get().len()) as u64
+        (OVERHEAD + size_of::<Event>() + 2 * event.json().get().len()) as u64
     }
 }
 
 impl<K> Weighter<K, Arc<Node>> for BySize {
     fn weight(&self, _: &K, node: &Arc<Node>) -> u64 {
-        node.weight() as u64
+        (OVERHEAD + node.weight()) as u64
     }
 }
 

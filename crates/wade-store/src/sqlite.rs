@@ -121,6 +121,9 @@ impl Database for Sqlite {
     }
 
     fn query_each(&self, sql: &'static str, each: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        if let [params] = each {
+            return self.query(sql, params);
+        }
         self.with_reader(|reader| {
             // Otherwise each query takes and gives back a lock on the file.
             let once = |sql| reader.prepare_cached(sql)?.execute(());

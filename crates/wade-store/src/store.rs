@@ -2,17 +2,22 @@
 
 use std::{path::Path, sync::Arc};
 
+use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, watch};
+use wade_graph::{EventHash, EventIndex};
 
 use crate::{
     Batch, Database, Error, Limits, Result, Sqlite, StreamPosition, Value,
     commit::Committer,
     damage::Guarded,
+    rooms::RoomNumber,
     runs::{Run, last_position},
     schema,
     shelves::Memory,
     value::{Column, Row},
 };
+
+const HASHES_KEPT: usize = 4096;
 
 /// How many batches of async callers may wait for the disk. Any other caller is a thread.
 const COMMITS_AT_ONCE: usize = 256;
@@ -30,6 +35,8 @@ pub struct Store {
     pub(crate) runs: Arc<[Run]>,
     pub(crate) damage: watch::Receiver<Option<Error>>,
     pub(crate) committer: Arc<Committer>,
+    /// A few events are cited by nearly all others.
+    pub(crate) hashes: Arc<Cache<(RoomNumber, EventIndex), EventHash>>,
     limits: Limits,
     commits: Arc<Semaphore>,
     reads: Arc<Semaphore>,
@@ -51,6 +58,7 @@ impl Store {
         let database = Arc::new(Guarded { database, damage: found });
         Ok(Self {
             committer: Arc::new(Committer::new(database.clone(), position, run)?),
+            hashes: Arc::new(Cache::new(HASHES_KEPT)),
             limits: Limits::SERVING,
             database,
             damage,

@@ -1,12 +1,13 @@
 //! What it costs to keep events: CPU, bytes written, disk and memory, without a network.
 //!
-//!     cargo run --release --example keeping -- generate 2400 > room.jsonl
+//!     cargo run --release --example riverbend -- 2400 > room.jsonl
 //!     cargo run --release --example keeping -- hold room.jsonl
-//!     cargo run --release --example keeping -- live room.jsonl
+//!     cargo run --release --example keeping -- live room.jsonl 900
 //!
 //! The database goes into `TMPDIR`. It needs Linux, for the counters in `/proc`.
 
 use std::{
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io::{self, BufRead, BufReader},
     path::{Path, PathBuf},
@@ -18,55 +19,60 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use ruma::{OwnedServerName, api::Direction};
 use rustix::time::{ClockId, clock_gettime};
-use wade_graph::{Identity, Prefix, RoomVersion, Unverified, Verified};
-use wade_lab_room::{Form, RoomSpec};
+use wade_graph::{Identity, Prefix, RoomVersion, Slot, Unverified, Verified};
 use wade_rooms::{Arrival, Display, Import, Room, Rooms, StateIds, View};
 use wade_store::{Store, StreamPosition};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// For each size of commit.
-const LIVE_EVENTS: usize = 9000;
 const COMMIT_SIZES: [usize; 3] = [1, 5, 15];
 
 #[derive(Parser)]
 enum Command {
-    /// Writes the Riverbend room, scaled to a number of servers, with a long peak at its end.
-    Generate { servers: usize },
     /// Holds the room's state events in bulk, builds their state, and reads them all back.
-    Hold { room: PathBuf },
-    /// Imports the room, restarts, and receives its peak, reading each commit as a sync would.
-    Live { room: PathBuf },
+    Hold {
+        room: PathBuf,
+        /// In the order of a resync, in place of the order in which they were sent.
+        #[arg(long)]
+        by_member: bool,
+    },
+    /// Imports the room, restarts, and receives its last events: so many for each size of commit.
+    /// Each commit is read as a sync would.
+    Live { room: PathBuf, events: usize },
 }
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let folder = tempfile::tempdir()?;
     match Command::parse() {
-        Command::Generate { servers } => return generate(servers),
-        Command::Hold { room } => hold(&room, folder.path()).await?,
-        Command::Live { room } => live(&room, folder.path()).await?,
+        Command::Hold { room, by_member } => {
+            hold(state_events(&room, by_member)?, folder.path()).await?
+        }
+        Command::Live { room, events } => live(&room, events, folder.path()).await?,
     }
     let sizes = fs::read_dir(folder.path())?.map(|file| Ok(file?.metadata()?.len()));
     println!("disk: {:.1} MB", sizes.sum::<Result<u64>>()? as f64 / 1e6);
     Ok(())
 }
 
-fn generate(servers: usize) -> Result<()> {
-    let names = (0..servers).map(|n| format!("matrix.server{n}.org").try_into());
-    let mut spec = RoomSpec::riverbend(1, names.collect::<Result<_, _>>()?);
-    let more = LIVE_EVENTS * COMMIT_SIZES.len();
-    (spec.recent_messages, spec.history_messages) =
-        (spec.recent_messages + more, spec.history_messages + more);
-    Ok(wade_lab_room::Room::generate(spec)?.write(Form::Short, io::stdout().lock())?)
-}
-
-async fn hold(file: &Path, folder: &Path) -> Result<()> {
+fn state_events(file: &Path, by_member: bool) -> Result<Vec<Verified>> {
     let mut events = lines(file)?.map(|line| parse(&line?)).collect::<Result<Vec<_>>>()?;
     events.retain(|event| event.state_key().is_some());
-    let latest =
-        std::collections::HashMap::<_, _>::from_iter(events.iter().map(|e| (e.slot(), e.hash())));
+    if by_member {
+        // First whoever acts on others, since theirs are the events that others cite.
+        let on_others = events.iter().filter(|event| event.target() != Some(event.sender()));
+        let staff: HashSet<_> = on_others.map(|event| event.sender().to_owned()).collect();
+        events.sort_by_cached_key(|event| {
+            event.target().filter(|&user| !staff.contains(user)).map(Slot::member)
+        });
+        events = events.iter().map(|event| parse(event.json().get())).collect::<Result<_>>()?;
+    }
+    Ok(events)
+}
+
+async fn hold(events: Vec<Verified>, folder: &Path) -> Result<()> {
+    let latest = HashMap::<_, _>::from_iter(events.iter().map(|e| (e.slot(), e.hash())));
     let state = Arc::new(StateIds::Whole(latest.into_values().collect()));
     let rooms = Rooms::open(Store::open_in(folder)?, identity()?).await?;
     let room = rooms.prepare(events[0].room_id(), RoomVersion::V12).await?;
@@ -94,8 +100,8 @@ async fn hold(file: &Path, folder: &Path) -> Result<()> {
     meter.report("read", room.read(read).await?)
 }
 
-async fn live(file: &Path, folder: &Path) -> Result<()> {
-    let old = lines(file)?.count() - LIVE_EVENTS * COMMIT_SIZES.len();
+async fn live(file: &Path, count: usize, folder: &Path) -> Result<()> {
+    let old = lines(file)?.count() - count * COMMIT_SIZES.len();
     let (mut lines, meter) = (lines(file)?, Meter::start()?);
     let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
     let events = lines.by_ref().take(old).map(|line| line.map_err(unreadable));
@@ -109,7 +115,7 @@ async fn live(file: &Path, folder: &Path) -> Result<()> {
     meter.report("restart", old)?;
 
     for size in COMMIT_SIZES {
-        let events = lines.by_ref().take(LIVE_EVENTS).map(|line| parse(&line?));
+        let events = lines.by_ref().take(count).map(|line| parse(&line?));
         let mut events = events.collect::<Result<Vec<_>>>()?.into_iter();
         let meter = Meter::start()?;
         while events.len() > 0 {
@@ -117,7 +123,7 @@ async fn live(file: &Path, folder: &Path) -> Result<()> {
             room.receive(events.by_ref().take(size).collect(), name()?, Arrival::Pushed).await?;
             sync(&room, since, store.position()).await?;
         }
-        meter.report(&format!("live, by {size}"), LIVE_EVENTS)?;
+        meter.report(&format!("live, by {size}"), count)?;
     }
     Ok(())
 }

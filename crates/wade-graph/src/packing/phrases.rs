@@ -1,7 +1,7 @@
 //! One byte for each of the commonest phrases in events. JSON has no use for the control
 //! characters, so those stand for them.
 
-/// Part of the schema: only ever added to, up to 32.
+/// Part of the schema: only ever added to, up to 32. None is shorter than eight bytes.
 const PHRASES: [&str; 26] = [
     "m.room.message",
     "m.room.member",
@@ -35,8 +35,12 @@ pub(super) fn shorten(text: &str) -> String {
     let (mut short, mut copied) = (String::with_capacity(text.len()), 0);
     for (at, byte) in text.bytes().enumerate() {
         if at >= copied && (at == 0 || matches!(byte, b'"' | b'{')) {
-            let rest = &text[at..];
-            if let Some(code) = PHRASES.iter().position(|phrase| rest.starts_with(phrase)) {
+            let rest = &text.as_bytes()[at..];
+            let is_next = |phrase: &&str| {
+                phrase.as_bytes().first_chunk::<8>() == rest.first_chunk()
+                    && rest.starts_with(phrase.as_bytes())
+            };
+            if let Some(code) = PHRASES.iter().position(is_next) {
                 short.push_str(&text[copied..at]);
                 short.push(char::from(code as u8));
                 copied = at + PHRASES[code].len();

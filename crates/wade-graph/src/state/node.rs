@@ -90,6 +90,11 @@ impl Node {
         Self { digest: Digest(hasher.finalize().into()), tally, shape }
     }
 
+    /// Equal for nodes that have the same entries under them.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
     /// Roughly the memory that the node takes, for caches.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

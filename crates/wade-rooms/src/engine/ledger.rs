@@ -9,7 +9,7 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::EventId;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Body, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu};
+use wade_graph::{Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu};
 use wade_store::{
     Batch, StreamPosition,
     rooms::{LogIndex, LogRow, Standing},
@@ -30,6 +30,8 @@ pub(super) struct Ledger {
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
     recent_standings: Cache<EventIndex, Standing>,
+    /// The merges of a wide graph make the same subtrees again and again.
+    recent_nodes: Cache<Digest, NodeId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,6 +59,7 @@ impl Ledger {
             draft: Uncommitted::default(),
             recent_ids: Cache::new(RECENT),
             recent_standings: Cache::new(RECENT),
+            recent_nodes: Cache::new(2 * RECENT),
         })
     }
 
@@ -201,8 +204,12 @@ impl Graph for Ledger {
 
 impl GraphMut for Ledger {
     fn add_node(&mut self, node: Node) -> NodeId {
+        if let Some(&id) = self.recent_nodes.get(&node.digest()) {
+            return id;
+        }
         let id = NodeId(NonZeroU64::MIN.saturating_add(self.counters.nodes));
         self.counters.nodes += 1;
+        self.recent_nodes.insert(node.digest(), id);
         self.draft.nodes.insert(id, Arc::new(node));
         id
     }

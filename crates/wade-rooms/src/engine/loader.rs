@@ -1,7 +1,8 @@
 //! Building a room from events in a file. See [`crate::Import`].
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
+use roaring::RoaringBitmap;
 use ruma::events::TimelineEventType;
 use wade_graph::{Edits, Event, State, Verified};
 use wade_store::rooms::{LogIndex, OutboxIndex, Verdict};
@@ -40,10 +41,10 @@ impl Loader {
         let event = self.engine.hold(event)?;
         let is_in_run = |id| self.run.iter().any(|earlier| earlier.id() == id);
         if !event.prev_events().iter().any(is_in_run) {
-            if is_chain(&self.run) || commute(&self.run) {
-                self.skip_run()?
-            } else {
+            if has_rivals(&self.run) {
                 self.place_run()?
+            } else {
+                self.skip_run()?
             }
             if self.skipped.is_empty() && self.is_rooted(&event)? {
                 return self.place(&event);
@@ -127,20 +128,41 @@ impl Loader {
     }
 }
 
-fn is_chain(events: &[Arc<Event>]) -> bool {
-    events
-        .windows(2)
-        .all(|pair| matches!(pair[1].prev_events(), [parent] if parent == pair[0].id()))
+/// Whether its forks must be resolved, because an event may undo one that it does not follow.
+fn has_rivals(run: &[Arc<Event>]) -> bool {
+    let mut ancestors: Vec<RoaringBitmap> = Vec::new();
+    for event in run {
+        let earlier = || (0..).zip(run).take(ancestors.len());
+        let mut its = RoaringBitmap::new();
+        for (at, _) in earlier().filter(|(_, e)| event.prev_events().iter().any(|id| id == e.id()))
+        {
+            its |= &ancestors[at as usize];
+            its.insert(at);
+        }
+        let mut others = earlier().filter(|&(at, _)| !its.contains(at)).map(|(_, other)| other);
+        if others.any(|other| may_undo(event, other) || may_undo(other, event)) {
+            return true;
+        }
+        ancestors.push(its);
+    }
+    false
 }
 
-/// Whether no event can undo another, so that resolving their forks would keep them all.
-fn commute(events: &[Arc<Event>]) -> bool {
-    let (mut slots, mut senders) = (HashSet::new(), HashSet::new());
-    let about_others = events.iter().filter(|event| event.target() != Some(event.sender()));
-    about_others.count() <= 1
-        && events.iter().all(|event| {
-            *event.kind() != TimelineEventType::RoomJoinRules
-                && slots.insert(event.slot())
-                && senders.insert(event.sender())
-        })
+fn may_undo(event: &Event, other: &Event) -> bool {
+    event.slot() == other.slot()
+        || match event.kind() {
+            TimelineEventType::RoomMember => {
+                event.target() == Some(other.sender()) || is_let_in(other)
+            }
+            // Nobody needs a level to join or to leave, unless another lets them in.
+            TimelineEventType::RoomPowerLevels => {
+                other.target() != Some(other.sender()) || is_let_in(other)
+            }
+            TimelineEventType::RoomJoinRules | TimelineEventType::RoomThirdPartyInvite => true,
+            _ => false,
+        }
+}
+
+fn is_let_in(event: &Event) -> bool {
+    event.content().get().contains("join_authorised_via_users_server")
 }

@@ -74,7 +74,7 @@ impl Record<'_> {
         self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
     }
 
-    fn event(self, room: &RoomId, index: EventIndex, hashes: &Records) -> Result<Event> {
+    fn event(self, room: &RoomId, index: EventIndex, hashes: &Hashes) -> Result<Event> {
         let parent = |parent: &Parent| match *parent {
             Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
             Parent::Unheld(hash) => Ok(hash),
@@ -102,9 +102,13 @@ impl Records {
     fn get(&self, index: EventIndex) -> Result<&[u8]> {
         self.0.get(&index.0.into()).map(Vec::as_slice).ok_or_else(gone)
     }
+}
 
+struct Hashes(BTreeMap<EventIndex, EventHash>);
+
+impl Hashes {
     fn hash(&self, index: EventIndex) -> Result<EventHash> {
-        self.get(index)?.try_into().map(EventHash).map_err(Error::damaged)
+        self.0.get(&index).copied().ok_or_else(gone)
     }
 }
 
@@ -129,7 +133,7 @@ impl Store {
             indexes.iter().map(|&index| Ok((index, unpack::<Record<'_>>(bytes.get(index)?)?)));
         let records = records.collect::<Result<Vec<_>>>()?;
         let mentioned = records.iter().flat_map(|(index, record)| record.mentions(*index));
-        let hashes = self.of_events(Shelf::Hashes, room, mentioned)?;
+        let hashes = self.hashes_of(room, mentioned)?;
         records.into_iter().map(|(index, record)| record.event(id, index, &hashes)).collect()
     }
 
@@ -158,7 +162,7 @@ impl Store {
 
     /// In the order asked for.
     pub fn hashes(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<EventHash>> {
-        let hashes = self.of_events(Shelf::Hashes, room, indexes.iter().copied())?;
+        let hashes = self.hashes_of(room, indexes.iter().copied())?;
         indexes.iter().map(|&index| hashes.hash(index)).collect()
     }
 
@@ -180,6 +184,23 @@ impl Store {
             summary: self.summary(room, index)?,
             standing: self.standing(room, index)?,
         }))
+    }
+
+    fn hashes_of(
+        &self,
+        room: RoomNumber,
+        events: impl Iterator<Item = EventIndex>,
+    ) -> Result<Hashes> {
+        let mut hashes = BTreeMap::new();
+        let is_unknown = |&index: &EventIndex| {
+            self.hashes.get(&(room, index)).map(|hash| hashes.insert(index, hash)).is_none()
+        };
+        for (index, bytes) in self.of_events(Shelf::Hashes, room, events.filter(is_unknown))?.0 {
+            let hash = EventHash(bytes.try_into().map_err(|_| garbled())?);
+            self.hashes.insert((room, index_of(index)), hash);
+            hashes.insert(index_of(index), hash);
+        }
+        Ok(Hashes(hashes))
     }
 
     fn of_events(

@@ -116,6 +116,7 @@ impl Store {
         }
         self.commit_blocking(batch)?;
         self.committer.reload();
+        self.hashes.clear();
         Ok(())
     }
 }

@@ -9,6 +9,9 @@ use crate::{
     value::{Packed, Row},
 };
 
+/// A commit of more than one part in so many of the limit is not worth writing twice.
+const LARGE: usize = 4;
+
 /// How much may wait in memory, which is also how much a start must read.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -23,7 +26,7 @@ impl Limits {
     /// A sweep rewrites most of the index, so a long import must not make many.
     pub const IMPORTING: Self = Self { unswept_ids: 1 << 22, ..Self::SERVING };
     /// So that a test of a small room meets all that a large one does.
-    pub const TINY: Self = Self { unfiled_bytes: 4 << 10, unswept_ids: 16 };
+    pub const TINY: Self = Self { unfiled_bytes: 8 << 10, unswept_ids: 16 };
 }
 
 pub(crate) struct Memory {
@@ -61,8 +64,8 @@ impl Memory {
         limits: Limits,
         to: &mut dyn Transaction,
     ) -> Result<Written> {
-        let weight =
-            Some(self.weight + changes.weight()).filter(|&all| all <= limits.unfiled_bytes);
+        let weight = Some(changes.weight()).filter(|&new| new <= limits.unfiled_bytes / LARGE);
+        let weight = weight.map(|new| self.weight + new).filter(|&all| all <= limits.unfiled_bytes);
         let mut stroke = None;
         if weight.is_none() {
             to.execute("DELETE FROM recent", &[])?;

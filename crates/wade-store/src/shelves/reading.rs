@@ -197,6 +197,7 @@ impl Store {
                     .record(Shelf::Hashes, room, index.0.into())?
                     .is_some_and(|its| its == hash.0)
                 {
+                    self.hashes.insert((room, index), hash);
                     return Ok(Some(index));
                 }
             }
