@@ -106,6 +106,8 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 
 - 110 [A redaction is held to the levels that were in force when it came](110-a-redaction-is-weighed-when-it-came.md)
 - 111 [Nobody's word makes an old event news, and nothing behind an edge is lost](111-what-lies-behind-an-edge.md)
+- 200 [History is judged by hindsight](200-history-is-judged-by-hindsight.md)
+- 201 [An auth event that nothing vouches for](201-an-auth-event-that-nothing-vouches-for.md)
 
 ## The simulator
 

@@ -3,6 +3,7 @@
 //! A server lists its extensions in its key document, which everyone who hears from it has
 //! fetched anyway. So nobody is probed, and a plain peer is sent nothing but plain requests.
 
+pub mod backfill;
 pub mod carry;
 pub mod chunk;
 pub(crate) mod express;

@@ -57,7 +57,7 @@ use self::{
     source::Retrieval,
 };
 pub use self::{
-    extension::{Dialect, carry, chunk, feed, heads, missed, relay as stream, states},
+    extension::{Dialect, backfill, carry, chunk, feed, heads, missed, relay as stream, states},
     failure::RemoteError,
     keys::{KeyRing, Need, Unproven},
     remote::Remote,

@@ -11,7 +11,8 @@ use wade_graph::{
 use wade_store::rooms::ClientTransaction;
 
 use crate::{
-    Arrival, Authenticity, Backfilled, Error, Lacking, Members, Result, StateIds, Status, View,
+    Arrival, Authenticity, Backfilled, Error, History, Lacking, Members, Result, StateIds, Status,
+    View,
     archive::Archive,
     doubt::Confidence,
     engine::Engine,
@@ -346,9 +347,9 @@ impl Room {
         self.writer.call(move |engine| engine.affirm_head(event)).await
     }
 
-    /// Extends a stay's history with those of the held `events` that continue it.
-    pub async fn backfill(&self, stay: u32, events: Vec<OwnedEventId>) -> Result<Backfilled> {
-        self.writer.call(move |engine| engine.backfill(stay, &events)).await
+    /// Extends a stay's history with those events of `history` that continue it.
+    pub async fn backfill(&self, stay: u32, history: History) -> Result<Backfilled> {
+        self.writer.call(move |engine| engine.backfill(stay, &history)).await
     }
 
     /// The state that consists of `events`, sharing all it can with `reference`.

@@ -49,5 +49,7 @@ pub struct Page {
     pub support: Vec<Box<RawValue>>,
     /// The last events before the join, on the first page.
     pub history: Vec<OwnedEventId>,
+    /// Those of `history` that the resident rejects.
+    pub rejected: Vec<OwnedEventId>,
     pub next: usize,
 }

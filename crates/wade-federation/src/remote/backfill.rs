@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName, UInt, api::federation::backfill::get_backfill};
+use ruma::{OwnedEventId, OwnedServerName, UInt};
 use tokio::time;
 use wade_net::Limits;
-use wade_rooms::Room;
+use wade_rooms::{History, Room, Stop};
 
 use super::Remote;
 use crate::{
     examine::{KeySearch, joined, parse, usable},
+    extension::backfill,
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
 };
@@ -74,31 +75,37 @@ impl Remote {
         server: &OwnedServerName,
     ) -> Result<usize> {
         let (transport, examiner) = (&self.retrieval.transport, &self.retrieval.examiner);
-        let request =
-            get_backfill::v1::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
+        let request = backfill::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
         let answer = transport.send_within(server, request, LIMITS).await;
-        let mut events = answer.map_err(Failure::at(server))?.pdus;
+        let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
+            answer.map_err(Failure::at(server))?;
         events.truncate(2 * EVENTS as usize);
+        disowned.truncate(events.len());
 
         let (version, id) = (room.version(), room.id().to_owned());
         let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
         let ids = Vec::from_iter(examiner.map(events.clone(), name).await.into_iter().flatten());
+        let mut history = History { events: ids, disowned };
         let search = KeySearch::new(room, KEY_PATIENCE);
         let source = self.retrieval.source(room, server.clone());
         source.hold(examiner.sift(room, events, &search).await?).await?;
 
-        let (mut added, mut told) = (0, None);
+        let (mut added, mut asked) = (0, None);
         loop {
-            let outcome = room.backfill(stay, ids.clone()).await?;
+            let outcome = room.backfill(stay, history.clone()).await?;
             added += outcome.added;
-            match outcome.needs_state {
-                Some(event) if told.as_ref() != Some(&event) => {
-                    let event = told.insert(event);
-                    let state = source.learn_state(event, STATE_PATIENCE).await?;
-                    let state = state.map_err(|why| Failure::bad_answer(server, why))?;
-                    room.tell(event, state, server.clone()).await?;
+            let Some((event, stop)) = outcome.needs_state else { return Ok(added) };
+            if asked.replace((event.clone(), stop)) == Some((event.clone(), stop)) {
+                return Ok(added);
+            }
+            let state = source.learn_state(&event, STATE_PATIENCE).await;
+            match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
+                Ok(state) => room.tell(&event, state, server.clone()).await?,
+                // Synapse tells no state at an event that it has rejected.
+                Err(failure) if stop == Stop::Doubt && failure.refusal().is_some() => {
+                    history.disowned.push(event);
                 }
-                _ => return Ok(added),
+                Err(failure) => return Err(failure),
             }
         }
     }

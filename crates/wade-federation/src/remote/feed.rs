@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::OwnedServerName;
 use serde_json::value::RawValue;
 use tokio::{
     sync::oneshot,
@@ -13,7 +13,7 @@ use tokio::{
 };
 use wade_graph::Verified;
 use wade_net::Limits;
-use wade_rooms::{Arrival, Room};
+use wade_rooms::{Arrival, History, Room};
 
 use super::handshake::Signed;
 use crate::{
@@ -39,7 +39,7 @@ pub(super) struct Feed(oneshot::Sender<Room>);
 struct Checked {
     news: Vec<Verified>,
     support: Vec<Verified>,
-    history: Vec<OwnedEventId>,
+    history: History,
 }
 
 impl Feed {
@@ -102,7 +102,7 @@ async fn check(retrieval: Retrieval, join: Signed, witnesses: Witnesses, page: P
         outcomes.into_iter().filter_map(usable).collect()
     };
     let (news, support) = tokio::join!(verified(page.news), verified(page.support));
-    Checked { news, support, history: page.history }
+    Checked { news, support, history: History { events: page.history, disowned: page.rejected } }
 }
 
 async fn pour(
@@ -116,7 +116,7 @@ async fn pour(
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
         room.hold(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
-        if !history.is_empty() {
+        if !history.events.is_empty() {
             room.backfill(stay, history).await?;
         }
     }

@@ -7,10 +7,7 @@ use std::{
 
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, ServerName, UInt,
-    api::federation::{
-        backfill::get_backfill::v1 as backfill,
-        event::{get_event::v1 as event, get_missing_events::v1 as missing},
-    },
+    api::federation::event::{get_event::v1 as event, get_missing_events::v1 as missing},
 };
 use serde_json::value::RawValue;
 use wade_graph::{Event, Identity};
@@ -21,7 +18,11 @@ use super::{
     gate::{Result, read_as_member},
     state::held,
 };
-use crate::{Peer, delivery::Depot};
+use crate::{
+    KeyRing, Peer,
+    delivery::Depot,
+    extension::{Extension, backfill},
+};
 
 /// The most events in one answer, and the most that a request may start from.
 const MAX_EVENTS: usize = 100;
@@ -68,17 +69,25 @@ pub(crate) async fn missing_events(
 }
 
 pub(crate) async fn backfill(
-    (rooms, us): (Rooms, Arc<Identity>),
+    (rooms, us, keys): (Rooms, Arc<Identity>, KeyRing),
     Peer(origin): Peer,
     backfill::Request { room_id, v: mut from, limit, .. }: backfill::Request,
 ) -> wade_http::Result<backfill::Response> {
     from.truncate(MAX_EVENTS);
+    let hears_verdicts = keys.shares(&origin, Extension::StateDigests);
     let read = move |view: &View, server: &_| {
-        let events = walk_back(view, &from, HashSet::new(), limit)?;
-        events.into_iter().map(|event| as_seen_by(view, server, event)).collect()
+        let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
+        for event in walk_back(view, &from, HashSet::new(), limit)? {
+            if hears_verdicts && view.standing(event.index)?.is_rejected() {
+                rejected.push(event.id().to_owned());
+            }
+            pdus.push(as_seen_by(view, server, event)?);
+        }
+        let (origin, origin_server_ts) =
+            (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
+        Ok(backfill::Response { origin, origin_server_ts, pdus, rejected })
     };
-    let pdus = read_as_member(&rooms, &room_id, &origin, read).await?;
-    Ok(backfill::Response::new(us.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), pdus))
+    Ok(read_as_member(&rooms, &room_id, &origin, read).await?)
 }
 
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.

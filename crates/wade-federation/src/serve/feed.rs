@@ -61,7 +61,11 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
 
     walk.is_for_this_page = from == 0;
     for event in walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())? {
-        walk.page.history.extend(walk.is_for_this_page.then(|| event.id().to_owned()));
+        if walk.is_for_this_page {
+            let is_rejected = view.standing(event.index)?.is_rejected();
+            walk.page.history.push(event.id().to_owned());
+            walk.page.rejected.extend(is_rejected.then(|| event.id().to_owned()));
+        }
         walk.support(vec![(event, Role::Held)])?;
     }
     walk.support_for(&join)?;

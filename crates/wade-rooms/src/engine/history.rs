@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, hash_map::Entry},
+    ops::Range,
     sync::Arc,
 };
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::{Engine, note::Note, redaction::LevelsInForce};
+use super::{Engine, hindsight::Credit, note::Note, redaction::LevelsInForce};
 use crate::Result;
 
 /// Parents that nobody serves would otherwise pile up.
@@ -27,12 +28,28 @@ pub struct Gap {
     state: State,
 }
 
+/// A peer's answer, all of which is held.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub events: Vec<OwnedEventId>,
+    /// Those that the peer rejects or will not answer for. Its word only keeps them from being shown.
+    pub disowned: Vec<OwnedEventId>,
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub struct Backfilled {
+    /// How many events were passed, shown or not.
     pub added: usize,
-    /// A change of history visibility that stopped it. Nothing says what it changed from, so
-    /// [tell](crate::Room::tell) the state before it and give the same events again.
-    pub needs_state: Option<OwnedEventId>,
+    /// [Tell](crate::Room::tell) the state before this event, and give the same history again.
+    pub needs_state: Option<(OwnedEventId, Stop)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It changes the history visibility, and nothing says from what.
+    Visibility,
+    /// Later events cite it, and it may be forged. Disowning it will do instead.
+    Doubt,
 }
 
 pub(crate) fn gap_note(stay: u32) -> String {
@@ -61,6 +78,12 @@ impl Engine {
         Ok(())
     }
 
+    /// The rows that backfill has added to this stay.
+    pub(super) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
+        let stay = self.progress.log_end.stay();
+        Ok(self.gap(stay)?.0.oldest..LogIndex::start_of(stay))
+    }
+
     fn gap(&mut self, stay: u32) -> Result<&mut (Note<Gap>, Note<LevelsInForce>)> {
         let archive = &self.ledger.archive;
         Ok(match self.gaps.entry(stay) {
@@ -72,15 +95,16 @@ impl Engine {
         })
     }
 
-    pub(crate) fn backfill(&mut self, stay: u32, ids: &[OwnedEventId]) -> Result<Backfilled> {
+    pub(crate) fn backfill(&mut self, stay: u32, history: &History) -> Result<Backfilled> {
         let mut events: HashMap<&OwnedEventId, Arc<Event>> = HashMap::new();
-        for id in ids {
+        for id in &history.events {
             if let Some(index) = self.ledger.find(id)? {
                 events.insert(id, self.ledger.event(index)?);
             }
         }
         let (gap, levels) = self.gap(stay)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
+        let mut hindsight = self.hindsight(stay, &history.disowned)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
@@ -91,8 +115,17 @@ impl Engine {
             // Either an earlier stay or an earlier backfill has shown it, and all before it.
             let is_done = row.is_some_and(|row| row.place < LogIndex::start_of(stay));
             if !is_done && !self.came_as_news(&event, stay)? {
+                let display = match self.credit(&mut hindsight, &event)? {
+                    Credit::Good => Display::Quiet,
+                    Credit::Bad => Display::Hidden,
+                    Credit::Doubtful(cited) => {
+                        let cited = self.ledger.event(cited)?.id().to_owned();
+                        outcome.needs_state = Some((cited, Stop::Doubt));
+                        break;
+                    }
+                };
                 let Some(state) = self.rewind(gap.state, &event)? else {
-                    outcome.needs_state = Some(event.id().to_owned());
+                    outcome.needs_state = Some((event.id().to_owned(), Stop::Visibility));
                     break;
                 };
                 gap.state = state;
@@ -100,8 +133,8 @@ impl Engine {
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
-                if row.is_none() && !self.ledger.standing(event.index)?.is_rejected() {
-                    self.prepend(&mut gap, &event)?;
+                if row.is_none() {
+                    self.prepend(&mut gap, &event, display)?;
                     outcome.added += 1;
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
@@ -124,15 +157,15 @@ impl Engine {
             && self.ledger.log_row(start)?.is_some_and(|first| event.index >= first.event))
     }
 
-    fn prepend(&mut self, gap: &mut Gap, event: &Event) -> Result<()> {
+    /// A hidden event takes a row too, so that a long run of them counts as progress.
+    fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
         gap.oldest = gap.oldest.previous();
         let (place, state) = (gap.oldest, RoomState::Partial(PartialState(gap.state)));
-        self.ledger.set_log_row(LogRow {
-            place,
-            event: event.index,
-            display: Display::Quiet,
-            state,
-        });
+        self.ledger.set_log_row(LogRow { place, event: event.index, display, state });
+        if display == Display::Hidden {
+            return Ok(());
+        }
+        self.note_reliance(event, place)?;
         self.ledger.amend(event.index, |standing| standing.place = Some(place))
     }
 

@@ -130,6 +130,7 @@ impl Engine {
         self.behind.clear();
         self.pending.clear();
         self.bridges.clear();
+        self.suspects.clear();
         (*self.leaps, self.speakers) = (None, None);
         self.signed.clear();
         if !first.prev_events().is_empty() {

@@ -16,6 +16,12 @@ pub(super) enum World {
     Settled,
 }
 
+/// Which auth events an event has chosen, beside those of a state that allows it.
+pub(super) enum Cites {
+    ThatState,
+    Others,
+}
+
 /// A state, and what it rests on.
 #[derive(Clone, Copy)]
 pub(super) struct Basis {
@@ -86,11 +92,18 @@ impl Engine {
             Verdict::Rejected
         } else if is_behind {
             Verdict::Accepted
-        } else if let Err(why) = self.check_at(world, event, &event.auth, before)? {
-            tracing::debug!(event = %event.id(), ?world, "rejected by the state before it: {why}");
-            Verdict::Rejected
         } else {
-            Verdict::Accepted
+            match self.check_at(world, event, &event.auth, before)? {
+                Ok(Cites::Others) if world == World::Settled => {
+                    self.find_suspects(event, before)?;
+                    Verdict::Accepted
+                }
+                Ok(_) => Verdict::Accepted,
+                Err(why) => {
+                    tracing::debug!(event = %event.id(), ?world, "rejected by the state before it: {why}");
+                    Verdict::Rejected
+                }
+            }
         };
         if let Some((earlier, _)) = world.judgement(&standing)
             && (earlier.before, earlier.verdict) == (before, verdict)
@@ -111,6 +124,7 @@ impl Engine {
             World::Settled => standing.settled = Some(judgement),
         })?;
         if world == World::Settled {
+            self.dismiss_suspect(event.index);
             self.note_reliance(event, place)?;
             if standing.is_rejected() != (verdict == Verdict::Rejected) {
                 self.cascade(event.index)?;
@@ -126,7 +140,7 @@ impl Engine {
         pdu: &Pdu,
         auth: &[EventIndex],
         state: State,
-    ) -> Result<Result<(), Unauthorized>> {
+    ) -> Result<Result<Cites, Unauthorized>> {
         for &cited in auth {
             if world.rejects(&self.ledger.standing(cited)?) {
                 return Ok(Err(Unauthorized("it cites a rejected event".to_owned())));
@@ -138,7 +152,10 @@ impl Engine {
         };
         let cited = AuthEvents::load(&self.ledger, auth)?;
         let actual = AuthEvents::select(&self.ledger, world.knowing(state), &slots, &cited)?;
-        Ok(if actual.same_as(&cited) { Ok(()) } else { actual.check(self.version, pdu) })
+        Ok(match actual.same_as(&cited) {
+            true => Ok(Cites::ThatState),
+            false => actual.check(self.version, pdu).map(|()| Cites::Others),
+        })
     }
 
     /// `None` unless all of them are placed in `world`.

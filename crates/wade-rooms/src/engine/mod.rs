@@ -10,6 +10,7 @@ mod current;
 mod forgery;
 mod gather;
 mod heads;
+mod hindsight;
 mod history;
 mod hold;
 mod horizon;
@@ -17,6 +18,7 @@ mod intake;
 mod join;
 mod judge;
 mod ledger;
+mod lineage;
 mod loader;
 mod local;
 mod merge;
@@ -26,6 +28,7 @@ mod place;
 mod redaction;
 mod review;
 mod speakers;
+mod suspects;
 mod witness;
 
 use std::{
@@ -55,10 +58,11 @@ use self::{
     redaction::LevelsInForce,
     review::Review,
     speakers::{Leaps, Signed, Speakers},
+    suspects::Suspects,
 };
 pub use self::{
     forgery::Authenticity,
-    history::{Backfilled, Gap},
+    history::{Backfilled, Gap, History, Stop},
     horizon::Horizon,
     intake::Arrival,
     join::Members,
@@ -88,6 +92,7 @@ pub(crate) struct Engine {
     anchors: Note<Anchors>,
     unchecked: Note<Unchecked>,
     forgeries: Note<BTreeSet<EventIndex>>,
+    suspects: Note<Suspects>,
     via: Note<Arc<[OwnedServerName]>>,
     gaps: HashMap<u32, (Note<Gap>, Note<LevelsInForce>)>,
     audience: Audience,
@@ -154,6 +159,7 @@ impl Engine {
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
             forgeries: Note::load(&archive, "forgeries")?,
+            suspects: Note::load(&archive, "suspects")?,
             via: Note::load(&archive, "via")?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
@@ -180,6 +186,7 @@ impl Engine {
         };
         engine.resume_resync()?;
         engine.refresh_acl()?;
+        engine.question_suspects()?;
         Ok(engine)
     }
 
@@ -226,6 +233,7 @@ impl Engine {
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);
         self.forgeries.save(archive, batch);
+        self.suspects.save(archive, batch);
         self.via.save(archive, batch);
         for (gap, levels) in self.gaps.values_mut() {
             gap.save(archive, batch);

@@ -5,6 +5,8 @@
 //! corrected as it passes them. The heads and the current state change in the one commit in
 //! which it catches up.
 
+use std::ops::Range;
+
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph, State};
 use wade_store::rooms::{Display, Judgement, LogIndex, LogRow, Verdict};
@@ -28,6 +30,8 @@ pub(super) struct Review {
     behind: Behind,
     /// The edges that were set aside, and their descendants.
     unsettled: Vec<EventIndex>,
+    /// The backfilled rows that rest on the state at the join, and have yet to be looked at.
+    history: Range<LogIndex>,
 }
 
 /// What a review can say of the state before an event.
@@ -72,9 +76,11 @@ impl Engine {
             let archive = self.archive();
             let saved = archive.store.room_note(archive.number, &checkpoint_note(next))?;
             let (heads, behind) = saved.unwrap_or_default();
-            let mut unsettled = self.review.take().map(|r| r.unsettled).unwrap_or_default();
+            let earlier = self.review.take().map(|review| (review.unsettled, review.history));
+            let (mut unsettled, history) = earlier.unwrap_or_default();
             unsettled.retain(|_| next > self.progress.floor);
-            self.review = Some(Review { next, is_blocked: false, heads, behind, unsettled });
+            self.review =
+                Some(Review { next, is_blocked: false, heads, behind, unsettled, history });
             self.reviewed_until = Some(next);
         }
         let Some(mut review) = self.review.take_if(|review| !review.is_blocked) else {
@@ -88,11 +94,17 @@ impl Engine {
             if review.is_blocked {
                 break;
             }
+            if row.place == self.progress.floor {
+                review.history = self.backfilled()?;
+            }
             review.next = row.place.next();
             self.reviewed_until = Some(review.next);
         }
         if review.next == self.progress.log_end && self.rewind.is_none() {
-            return self.conclude(review);
+            if review.history.is_empty() {
+                return self.conclude(review);
+            }
+            review.history = self.review_history(review.history)?;
         }
         self.review = Some(review);
         Ok(())

@@ -12,17 +12,17 @@ use super::{
 use crate::{Arrival, Display, LogIndex};
 
 const ADA: &str = "@ada:newcomer";
-const MALLORY: &str = "@mallory:rogue";
+pub(super) const MALLORY: &str = "@mallory:rogue";
 
 /// A room in which Mallory is a moderator.
-fn room() -> Model {
+pub(super) fn room() -> Model {
     let mut model = Model::new(RoomVersion::V11, 1);
     model.add(member(MALLORY, MALLORY, "join"));
     model.add(model.levels(FOUNDER, json!({MALLORY: 50})));
     model
 }
 
-fn ada_joins(model: &mut Model) -> Server {
+pub(super) fn ada_joins(model: &mut Model) -> Server {
     let join = model.add(member(ADA, ADA, "join"));
     let mut server = Server::new(
         &Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY),
@@ -33,22 +33,28 @@ fn ada_joins(model: &mut Model) -> Server {
     server
 }
 
-fn chatter(model: &mut Model) {
+pub(super) fn chatter(model: &mut Model) {
     (0..10).for_each(|n| drop(model.add(message(FOUNDER, &n.to_string()))));
 }
 
-fn follow(server: &mut Server, model: &Model, start: usize) {
+pub(super) fn follow(server: &mut Server, model: &Model, start: usize) {
     for id in &model.order[start..] {
         server.push(model, id);
         server.fetch_all(model);
     }
 }
 
-fn scroll_back(server: &mut Server, model: &Model) {
+/// Gives the events whose states it had to ask for.
+pub(super) fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
     server.hold(model, model.order.clone());
-    server.engine.backfill(1, &model.order).unwrap();
+    let mut asked = Vec::new();
+    while let Some((id, _)) = server.engine.backfill(1, &model.history()).unwrap().needs_state {
+        server.tell(model, &id);
+        asked.push(id);
+    }
     server.run();
     assert!(server.view().gap(1).unwrap().is_none());
+    asked
 }
 
 /// Has Mallory redact `target` on top of `parent`, citing `levels`.

@@ -5,6 +5,7 @@ mod arrival;
 mod cases;
 mod forks;
 mod gaps;
+mod hindsight;
 mod hostile;
 mod import;
 mod latecomers;

@@ -114,6 +114,11 @@ impl Model {
         heads
     }
 
+    /// All of it, from a peer that keeps its verdicts to itself.
+    pub(super) fn history(&self) -> crate::History {
+        crate::History { events: self.order.clone(), disowned: Vec::new() }
+    }
+
     pub(super) fn current(&self) -> WholeState {
         self.oracle.resolve_after(&self.heads())
     }

@@ -243,7 +243,9 @@ impl Server {
             assert_eq!(model.numbers(&before), model.numbers(&model[id].before), "before {number}");
             assert_eq!(settled.verdict == Verdict::Accepted, model[id].accepted, "event {number}");
         }
-        assert!(status.wants.is_empty() && status.edges.is_empty() && status.is_steady);
+        let open = Vec::from_iter(status.wants.keys().chain(status.edges.keys()));
+        assert!(open.is_empty(), "it asks for {:?}", model.number(open[0]));
+        assert!(status.is_steady);
         let heads = status.heads.iter().map(|&head| model.number(view.event(head).unwrap().id()));
         assert_eq!(
             model.numbers(&self.whole(model, status.state.full().unwrap().0)),

@@ -316,7 +316,7 @@ fn history_missed_between_two_stays_lands_between_them() {
 
     server.hold(&story.model, story.model.order.clone());
     for stay in [2, 1] {
-        server.engine.backfill(stay, &story.model.order).unwrap();
+        server.engine.backfill(stay, &story.model.history()).unwrap();
         server.run();
         assert!(server.view().gap(stay).unwrap().is_none());
     }

@@ -53,7 +53,13 @@ async fn a_forgery_is_withdrawn_when_the_keys_owner_returns_and_its_true_events_
     liar.falsify("/key/v2/query", move |answer| answer["server_keys"] = json!([document]));
     let cites = [("m.room.power_levels", ""), ("m.room.member", &dan.id)];
     let auth_events = state_ids(&ada, &room, &cites).await;
-    let pen = Pen { identity: &false_key, sender: dan.id.clone(), room: room.clone(), auth_events };
+    let pen = Pen {
+        identity: &false_key,
+        sender: dan.id.clone(),
+        room: room.clone(),
+        auth_events,
+        depth: 1000,
+    };
     let true_name = state_ids(&ada, &room, &[("m.room.name", "")]).await.remove(0);
     let false_name = pen.event("m.room.name", Some(""), json!({ "name": "Forged" }), &welcome);
     let (id, copy) = (json!(false_name.id()), pdu(&false_name));

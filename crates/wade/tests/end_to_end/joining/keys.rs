@@ -47,8 +47,13 @@ async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
     rogues_gate.falsify("/key/v2/query", move |answer| answer["server_keys"] = json!([document]));
     let cites = [("m.room.power_levels", ""), ("m.room.member", &dan.id)];
     let auth_events = state_ids(&ada, &room, &cites).await;
-    let forger =
-        Pen { identity: &invented, sender: dan.id.clone(), room: room.clone(), auth_events };
+    let forger = Pen {
+        identity: &invented,
+        sender: dan.id.clone(),
+        room: room.clone(),
+        auth_events,
+        depth: 1000,
+    };
     let forged = forger.message("Forged", &bob.say(&room, "Hello").await);
     let key_queries = || gate.requests().iter().filter(|line| line.contains("/query")).count();
     let before = key_queries();

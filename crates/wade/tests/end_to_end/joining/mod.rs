@@ -42,6 +42,7 @@ pub(crate) struct Pen<'a> {
     sender: String,
     room: String,
     auth_events: Vec<String>,
+    depth: u64,
 }
 
 impl<'a> Pen<'a> {
@@ -51,7 +52,11 @@ impl<'a> Pen<'a> {
         let sender = puppet.user().to_string();
         let cites = [("m.room.power_levels", ""), ("m.room.member", &sender)];
         let auth_events = state_ids(member, room, &cites).await;
-        Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events }
+        Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events, depth: 1000 }
+    }
+
+    fn at_depth(self, depth: u64) -> Self {
+        Self { depth, ..self }
     }
 
     /// As a member event must.
@@ -80,7 +85,7 @@ impl<'a> Pen<'a> {
         let citations = Citations {
             prev_events: vec![parent.parse().unwrap()],
             auth_events: self.auth_events.iter().map(|id| id.parse().unwrap()).collect(),
-            depth: 1000,
+            depth: self.depth,
             origin_server_ts: MilliSecondsSinceUnixEpoch::now(),
         };
         let room = self.room.as_str().try_into().unwrap();

@@ -75,7 +75,13 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
     let cites = [("m.room.power_levels", ""), ("m.room.join_rules", "")];
     let (identity, sender) = (absent.identity(), format!("@hal:{}", absent.name()));
     let auth_events = state_ids(&ada, &room, &cites).await;
-    let pen = Pen { identity: &identity, sender: sender.clone(), room: room.clone(), auth_events };
+    let pen = Pen {
+        identity: &identity,
+        sender: sender.clone(),
+        room: room.clone(),
+        auth_events,
+        depth: 1000,
+    };
     let parent = ada.say(&room, "Anyone?").await;
     let join = pen.event("m.room.member", Some(&sender), json!({ "membership": "join" }), &parent);
 

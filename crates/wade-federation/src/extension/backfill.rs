@@ -1,0 +1,46 @@
+//! `GET /_matrix/federation/v1/backfill/{roomId}`, with one more field in the answer: which of the
+//! events the server rejects. Working that out would cost the asker the state before each.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
+    api::{federation::authentication::ServerSignatures, request, response},
+    metadata,
+};
+use serde_json::value::RawValue;
+
+metadata! {
+    method: GET,
+    rate_limited: false,
+    authentication: ServerSignatures,
+    path: "/_matrix/federation/v1/backfill/{room_id}",
+}
+
+#[request]
+pub struct Request {
+    #[ruma_api(path)]
+    pub room_id: OwnedRoomId,
+    #[ruma_api(query)]
+    pub v: Vec<OwnedEventId>,
+    #[ruma_api(query)]
+    pub limit: UInt,
+}
+
+impl Request {
+    pub fn new(room_id: OwnedRoomId, v: Vec<OwnedEventId>, limit: UInt) -> Self {
+        Self { room_id, v, limit }
+    }
+}
+
+#[response]
+pub struct Response {
+    pub origin: OwnedServerName,
+    pub origin_server_ts: MilliSecondsSinceUnixEpoch,
+    pub pdus: Vec<Box<RawValue>>,
+    /// Only for a server that shares state digests.
+    #[serde(
+        rename = "org.riverbendcommons.rejected",
+        default,
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub rejected: Vec<OwnedEventId>,
+}

@@ -1,0 +1,183 @@
+//! What was rejected before a server joined stays out of its sight, as it does for everyone else.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_store::StreamPosition;
+
+use super::{
+    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    model::{FOUNDER, Model, member, message},
+    server::Server,
+};
+use crate::{Display, History};
+
+const EVE: &str = "@eve:rogue";
+const PUPPET: &str = "@puppet:rogue";
+
+/// Mallory, who has left, makes a chain of power levels on the membership that she had.
+fn forged_levels(model: &mut Model) -> Vec<OwnedEventId> {
+    let membership = model.add(member(MALLORY, MALLORY, "join"));
+    model.add(member(PUPPET, PUPPET, "join"));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let mut chain = Vec::<OwnedEventId>::new();
+    for level in 1..=3 {
+        let levels = model.levels(MALLORY, json!({MALLORY: 50, PUPPET: level}));
+        let cited = Vec::from_iter([&membership].into_iter().chain(chain.last()).cloned());
+        chain.push(model.add_after(levels, &[newest(model)], &cited));
+    }
+    chain
+}
+
+/// Eve speaks, is banned, speaks on regardless, is let back in and speaks again.
+fn a_ban_defied(model: &mut Model) {
+    let membership = [model.add(member(EVE, EVE, "join"))];
+    model.add(message(EVE, "before"));
+    model.add(member(FOUNDER, EVE, "ban"));
+    for _ in 0..10 {
+        model.add_after(message(EVE, "meanwhile"), &[newest(model)], &membership);
+    }
+    cite_newest(model);
+    model.add(member(FOUNDER, EVE, "leave"));
+    model.add(member(EVE, EVE, "join"));
+    model.add(message(EVE, "after"));
+}
+
+fn newest(model: &Model) -> OwnedEventId {
+    model.order.last().unwrap().clone()
+}
+
+/// As a server with partial state would.
+fn cite_newest(model: &mut Model) {
+    model.add_after(message(FOUNDER, "who said that?"), &[newest(model)], &[]);
+}
+
+#[track_caller]
+fn assert_shows_the_accepted(server: &Server, model: &Model) {
+    let shown = server.shown(Display::Quiet);
+    for id in &model.order {
+        assert_eq!(shown.contains(id), model[id].accepted, "event {}", model.number(id));
+    }
+}
+
+fn withdrawn(server: &Server) -> Vec<OwnedEventId> {
+    let (archive, end) = (server.engine.archive(), StreamPosition(i64::MAX as u64));
+    let mut ids = archive.store.withdrawals(archive.number, StreamPosition(0), end).unwrap();
+    ids.sort();
+    ids
+}
+
+#[test]
+fn history_lacks_what_was_said_under_a_ban_and_costs_no_request_for_state() {
+    let mut model = room();
+    a_ban_defied(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(scroll_back(&mut server, &model).is_empty());
+
+    assert_shows_the_accepted(&server, &model);
+}
+
+#[test]
+fn history_that_was_fetched_during_partial_state_is_withdrawn_if_full_state_rejects_it() {
+    let mut model = room();
+    a_ban_defied(&mut model);
+    let mut server = ada_joins(&mut model);
+    scroll_back(&mut server, &model);
+    server.restart();
+
+    server.resync(&model);
+
+    assert_shows_the_accepted(&server, &model);
+    let mut rejected =
+        Vec::from_iter(model.order.iter().filter(|id| !model[*id].accepted).cloned());
+    rejected.sort();
+    assert_eq!(withdrawn(&server), rejected);
+}
+
+#[test]
+fn history_lacks_all_that_rests_on_a_forged_chain_at_the_price_of_one_request() {
+    let mut model = room();
+    let chain = forged_levels(&mut model);
+    model.add_after(message(PUPPET, "obey"), &chain[2..], &chain[2..]);
+    cite_newest(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert_eq!(scroll_back(&mut server, &model), chain[..1]);
+
+    assert_shows_the_accepted(&server, &model);
+}
+
+#[test]
+fn history_keeps_what_was_said_under_power_levels_that_lost_a_resolution() {
+    let mut model = room();
+    let fork = model.heads();
+    model.add(model.levels(FOUNDER, json!({})));
+    let mut parent = fork;
+    for _ in 0..3 {
+        parent = vec![model.add_after(message(FOUNDER, "over here"), &parent, &[])];
+    }
+    let lost = model.add_after(model.levels(MALLORY, json!({MALLORY: 50, EVE: 1})), &parent, &[]);
+    let said = model.add_after(message(FOUNDER, "hello"), &[lost], &[]);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model);
+
+    assert!(server.shown(Display::Quiet).contains(&said));
+}
+
+#[test]
+fn a_peer_can_keep_history_from_being_shown_but_cannot_unsay_the_state() {
+    let mut model = room();
+    let (levels, said) = (newest(&model), model.add(message(FOUNDER, "hello")));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.hold(&model, model.order.clone());
+
+    let history = History { disowned: vec![levels.clone(), said.clone()], ..model.history() };
+    server.engine.backfill(1, &history).unwrap();
+    server.run();
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&levels) && !shown.contains(&said));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn news_that_cites_power_levels_forged_before_the_join_is_withdrawn() {
+    for is_full_by_then in [false, true] {
+        let mut model = room();
+        let chain = forged_levels(&mut model);
+        cite_newest(&mut model);
+        let mut server = ada_joins(&mut model);
+        if is_full_by_then {
+            server.resync(&model);
+        }
+        let news = model.add_after(message(PUPPET, "obey"), &model.heads(), &chain[2..]);
+        follow(&mut server, &model, model.number(&news));
+        server.restart();
+
+        server.resync(&model);
+
+        server.assert_agrees(&model);
+        assert_eq!(withdrawn(&server), [news]);
+    }
+}
+
+#[test]
+fn news_that_cites_power_levels_which_were_merely_replaced_costs_no_request() {
+    let mut model = room();
+    let replaced = model.heads();
+    model.add(model.levels(FOUNDER, json!({})));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    let news = model.add_after(message(MALLORY, "hello"), &model.heads(), &replaced);
+    server.push(&model, &news);
+
+    server.assert_agrees(&model);
+}
