@@ -3,8 +3,13 @@
 use std::{convert::Infallible, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use axum::{Router, response::IntoResponse};
-use http::StatusCode;
+use axum::{
+    Router,
+    body::Body,
+    response::{IntoResponse, Response},
+};
+use futures_util::StreamExt;
+use http::{StatusCode, header::CONTENT_TYPE};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ruma::api::error::ErrorCode;
@@ -115,21 +120,27 @@ impl Connection {
         Ok(connection.await?)
     }
 
-    async fn answer(
-        &self,
-        mut request: http::Request<Incoming>,
-    ) -> Result<axum::response::Response, Infallible> {
+    async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
         request.extensions_mut().insert(RemoteAddress(self.remote));
         // A long poll changes nothing, so there is no need to let it finish.
         let interruptible = request.method().is_safe();
         tokio::select! {
             biased;
-            response = self.router.clone().oneshot(request) => response,
+            response = self.router.clone().oneshot(request) => response.map(|it| self.until_stopped(it)),
             () = self.stop.cancelled(), if interruptible => {
                 let status = StatusCode::SERVICE_UNAVAILABLE;
                 Ok(MatrixError::new(status, ErrorCode::Unknown, "The server is stopping").into_response())
             }
         }
+    }
+
+    /// An answer that never ends would use up the grace of every stop.
+    fn until_stopped(&self, response: Response) -> Response {
+        if response.headers().get(CONTENT_TYPE).is_none_or(|kind| kind != "text/event-stream") {
+            return response;
+        }
+        let stopped = self.stop.clone().cancelled_owned();
+        response.map(|body| Body::from_stream(body.into_data_stream().take_until(stopped)))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::{
 
 /// What comes sooner after the last commit waits, and shares the next. So do the frames and the
 /// syncs that follow from it (journal/142).
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(100);
 
 /// Streams are not read while this much waits.
 const MAX_WAITING_BYTES: u32 = 1 << 20;

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A cold request that has the other side fetch our key is six round trips.
-const BEGINNING: Duration = Duration::from_secs(5);
+const BEGINNING: Duration = Duration::from_secs(10);
 const SILENCE: Duration = HEARTBEAT_EVERY.saturating_mul(2);
 
 const KEY_PATIENCE: Duration = Duration::from_secs(1);

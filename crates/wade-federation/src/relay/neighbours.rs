@@ -22,8 +22,9 @@ pub(super) const SHORTEST_STAY: Duration = Duration::from_secs(10);
 /// sides of a healed partition, and ends a run of bad luck with hosts.
 pub(super) const ROTATION: Duration = Duration::from_secs(15);
 
-/// After this long without a stream to read, our events go to every server directly.
-pub(super) const STRANDING: Duration = Duration::from_secs(10);
+/// After this long without a stream to read, our events go to every server directly. That is
+/// costly, so a server that is merely overloaded must not come to it.
+pub(super) const STRANDING: Duration = Duration::from_secs(30);
 
 /// A host that has failed us is not chosen again for this long, which doubles each time.
 const SHORTEST_REST: Duration = Duration::from_secs(1);
