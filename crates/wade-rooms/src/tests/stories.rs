@@ -1,13 +1,15 @@
 //! One promise at a time.
 
+use std::collections::BTreeSet;
+
 use ruma::{OwnedEventId, server_name, user_id};
 use serde_json::json;
-use wade_graph::{Membership, RoomVersion, Slot};
+use wade_graph::{Graph, Membership, RoomVersion, Slot};
 use wade_store::{Limits, Store, StreamPosition, rooms::OutboxIndex};
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
-    server::Server,
+    server::{Haste, Server},
 };
 use crate::{Display, Error};
 
@@ -113,6 +115,68 @@ fn our_users_message_survives_the_forged_power_levels_that_it_followed() {
     server.assert_agrees(&story.model);
     assert!(server.shown(Display::Live).contains(&hello));
     assert_eq!(story.withdrawn(&server), [forged]);
+}
+
+/// Mallory, who has left, promotes a puppet, and the two build on that for a hundred events.
+fn a_long_forged_chain(story: &mut Story) -> (Server, Vec<OwnedEventId>) {
+    const PUPPET: &str = "@puppet:rogue";
+    story.model.add(member(PUPPET, PUPPET, "join"));
+    story.model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = story.ada_joins();
+    let mut chain = Vec::new();
+    for round in 0..50 {
+        let levels = json!({MALLORY: 50, PUPPET: 50, "@nobody:far": round});
+        let cited = Vec::from_iter(
+            [&story.mallorys_join].into_iter().chain(chain.iter().nth_back(1)).cloned(),
+        );
+        let levels = story.model.levels(MALLORY, levels);
+        let levels = story.model.add_after(levels, &[story.last()], &cited);
+        server.push(&story.model, &levels);
+        server.fetch_all(&story.model);
+        let spam = story.forge(&mut server, &levels, topic(PUPPET, &format!("Spam {round}")));
+        chain.extend([levels, spam]);
+    }
+    assert!(server.shown(Display::Live).ends_with(&chain));
+    (server, chain)
+}
+
+#[test]
+fn a_long_chain_falls_with_the_forged_power_levels_that_it_rests_on_and_so_do_the_heads() {
+    let mut story = story();
+    let (mut server, chain) = a_long_forged_chain(&mut story);
+
+    server.resync(&story.model);
+
+    server.assert_agrees(&story.model);
+    assert_eq!(BTreeSet::from_iter(story.withdrawn(&server)), BTreeSet::from_iter(chain));
+    let (view, heads) = (server.view(), server.engine.status().heads);
+    let heads = heads.iter().map(|&head| view.event(head).unwrap().id().to_owned());
+    assert_eq!(Vec::from_iter(heads), story.model.heads());
+}
+
+#[test]
+fn a_crash_at_any_turn_of_a_correction_loses_no_notice_and_repeats_none() {
+    for turns in 0.. {
+        let mut story = story();
+        let (mut server, mut chain) = a_long_forged_chain(&mut story);
+        let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
+        server.haste = Haste::OneTurn;
+        server.tell(&story.model, &parent);
+        (0..turns).for_each(|_| server.take_a_turn());
+        let was_over = !server.engine.status().state.is_partial();
+
+        server.restart();
+        server.resync(&story.model);
+
+        server.assert_agrees(&story.model);
+        let mut notices = story.withdrawn(&server);
+        notices.sort();
+        chain.sort();
+        assert_eq!(notices, chain);
+        if was_over {
+            return assert!(turns > 3, "the correction was too short to interrupt");
+        }
+    }
 }
 
 #[test]

@@ -74,6 +74,51 @@ async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_serv
     assert!(states.any(|state| added(state) == Some(1)), "{answers:?}");
 }
 
+/// The hub has not heard of Mallory's demotion when it lets Bob in, and she goes on using her power.
+#[tokio::test]
+async fn a_demotion_in_flight_beside_the_join_counts_among_plain_and_wade_peers() {
+    for speaks in [Speaks::PlainMatrix, Speaks::Wade] {
+        let world = World::new();
+        let ((hub, gate), (other, others_gate), newcomer, rogue) = tokio::join!(
+            world.gated(speaks),
+            world.gated(speaks),
+            world.wade(),
+            Puppet::new(&world)
+        );
+        let ((ada, room), bob, cleo) =
+            tokio::join!(public_room(&other), newcomer.user("bob"), hub.user("cleo"));
+        cleo.join(&room, other.name()).await;
+        promote(&ada, &room, rogue.user().as_str()).await;
+        let mallory = Pen::of(&rogue, &other, &ada, &room).await;
+        converge(&cleo, &ada, &room).await;
+
+        for gate in [&gate, &others_gate] {
+            ["/send/", ".heads/"].into_iter().for_each(|route| gate.hold(route));
+        }
+        let mut levels = ada.content(&room, "m.room.power_levels").await.ok();
+        levels["users"] = json!({});
+        ada.set_state(&room, "m.room.power_levels", levels).await;
+        ada.say(&room, "No more of that").await;
+        for _ in 0..12 {
+            cleo.say(&room, "Meanwhile").await;
+        }
+        gate.hold("/state");
+        bob.join(&room, hub.name()).await;
+        let hello = bob.say(&room, "Hello").await;
+        gate.release();
+        others_gate.release();
+        ada.sees(&room, &hello).await;
+        let merge = ada.say(&room, "All together now").await;
+        let spam = mallory.event("m.room.topic", Some(""), json!({ "topic": "Spam" }), &merge);
+        push(&rogue, &newcomer, &[pdu(&spam)]).await.ok();
+
+        bob.sees(&room, &merge).await;
+        converge(&bob, &ada, &room).await;
+        assert_eq!(bob.content(&room, "m.room.power_levels").await.ok()["users"], json!({}));
+        bob.event(&room, &escape(spam.id().as_str())).await.refused(404, "M_NOT_FOUND");
+    }
+}
+
 #[tokio::test]
 async fn a_fork_from_long_before_the_join_counts_as_it_does_for_those_who_were_there() {
     for speaks in [Speaks::PlainMatrix, Speaks::Wade] {

@@ -60,22 +60,28 @@ async fn scrolling_back_fetches_as_much_history_as_the_room_shares() {
 /// Mallory claims a depth from before her ban, so only the state before the event gives it away.
 #[tokio::test]
 async fn a_wade_peer_says_which_of_its_history_it_rejected() {
-    let world = World::new();
-    let (hub, newcomer, puppet, other) =
-        tokio::join!(world.wade(), world.wade(), Puppet::new(&world), Puppet::new(&world));
-    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
-    let mallory = Pen::of(&puppet, &hub, &ada, &room).await;
-    let dupe = Pen::of(&other, &hub, &ada, &room).await;
-    ada.say(&room, "Welcome").await;
-    let ban = json!({ "user_id": puppet.user() });
-    ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
-    let forgery = mallory.at_depth(12).message("Spam", &ada.say(&room, "Good riddance").await);
-    push(&other, &hub, &[pdu(&forgery)]).await.ok();
-    let answer = dupe.message("Who said that?", forgery.id().as_str());
-    push(&other, &hub, &[pdu(&answer)]).await.ok();
-    ada.sees(&room, answer.id().as_str()).await;
+    // The first screen comes with the join, and the rest by backfill.
+    for later in [0, 30] {
+        let world = World::new();
+        let (hub, newcomer, puppet, other) =
+            tokio::join!(world.wade(), world.wade(), Puppet::new(&world), Puppet::new(&world));
+        let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+        let mallory = Pen::of(&puppet, &hub, &ada, &room).await;
+        let dupe = Pen::of(&other, &hub, &ada, &room).await;
+        ada.say(&room, "Welcome").await;
+        let ban = json!({ "user_id": puppet.user() });
+        ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
+        let forgery = mallory.at_depth(12).message("Spam", &ada.say(&room, "Good riddance").await);
+        push(&other, &hub, &[pdu(&forgery)]).await.ok();
+        let answer = dupe.message("Who said that?", forgery.id().as_str());
+        push(&other, &hub, &[pdu(&answer)]).await.ok();
+        ada.sees(&room, answer.id().as_str()).await;
+        let (said, _) = count_to(later, &ada, &room).await;
 
-    bob.join(&room, hub.name()).await;
+        bob.join(&room, hub.name()).await;
 
-    assert_eq!(scroll_back(&bob, &room).await, ["Welcome", "Good riddance", "Who said that?"]);
+        let history = scroll_back(&bob, &room).await;
+        assert_eq!(history[..3], ["Welcome", "Good riddance", "Who said that?"]);
+        assert_eq!(history[3..], said);
+    }
 }

@@ -1,10 +1,11 @@
 //! Signatures and keys that are wrong, late, or only to be had second-hand.
 
+use futures_util::future::join_all;
 use serde_json::json;
 use wade_graph::Identity;
 
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push, scroll_back, state_ids};
-use crate::harness::{Puppet, World, escape, eventually, key_document};
+use crate::harness::{Puppet, Server, World, escape, eventually, key_document};
 
 #[tokio::test]
 async fn a_copy_with_a_bad_signature_does_not_keep_out_the_good_one() {
@@ -109,4 +110,36 @@ async fn a_room_is_joined_through_a_resident_that_never_met_its_dead_founder() {
     bob.join(&room, resident.name()).await;
 
     converge(&bob, &eve, &room).await;
+}
+
+#[tokio::test]
+async fn a_room_with_three_servers_in_ten_gone_reaches_full_state_with_or_without_a_notary() {
+    let world = World::new();
+    let ((hub, gate), mut members) =
+        tokio::join!(world.gated_wade(), join_all((0..9).map(|_| world.wade())));
+    let (ada, room) = public_room(&hub).await;
+    let users = join_all(members.iter().map(|server| server.user("dan"))).await;
+    for dan in &users {
+        dan.join(&room, hub.name()).await;
+    }
+    // Much of the state is to rest on what a dead server has signed.
+    promote(&ada, &room, &users[0].id).await;
+    converge(&users[0], &ada, &room).await;
+    ada.sees(&room, &users[0].set_topic(&room, "Last words").await).await;
+    converge(&users[8], &ada, &room).await;
+    members[..3].iter_mut().for_each(Server::kill);
+
+    let alone = world.wade().await;
+    let bob = alone.user("bob").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+
+    // The only witness that is left has no keys to give, however it is asked.
+    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    let mut advised = Server::new(&world);
+    advised.set("federation.notaries", [members[8].name()]).set("federation.extensions", false);
+    advised.start().await;
+    let cleo = advised.user("cleo").await;
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
 }

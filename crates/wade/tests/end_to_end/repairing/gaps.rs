@@ -87,6 +87,27 @@ async fn so_do_two_plain_servers() {
     two_join_at_once(Speaks::PlainMatrix, 0).await;
 }
 
+/// The second resident has heard of neither, so the second join does not descend from the message.
+#[tokio::test]
+async fn a_message_sent_during_partial_state_reaches_a_server_that_joins_just_afterwards() {
+    let Scene { world, room, hub, wade, plain } = &Scene::new().await;
+    let (first, second) =
+        tokio::join!(Member::new(world, Speaks::Wade), Member::new(world, Speaks::Wade));
+    for near in [hub, plain, &first] {
+        [wade, &second].iter().for_each(|far| near.cut_off_from(far));
+    }
+    [hub, plain].iter().for_each(|member| member.gate.hold("/state"));
+    first.user.join(room, hub.name()).await;
+    let hello = first.user.say(room, "Hello").await;
+    assert!(is_partial(&first.user, room).await);
+    second.user.join(room, wade.name()).await;
+
+    [hub, wade, plain, &first, &second].iter().for_each(|member| member.gate.release());
+
+    second.gets(room, &hello).await;
+    converge(&second.user, &first.user, room).await;
+}
+
 #[tokio::test]
 async fn a_message_outlives_a_server_that_reached_one_peer_and_died_for_good() {
     let scene = Scene::new().await;
