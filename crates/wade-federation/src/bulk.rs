@@ -1,30 +1,29 @@
 //! Answers that may hold a whole room, taken in bounded memory: `send_join`'s and `/state`'s.
 //!
 //! An answer is written to a file as it comes. A first pass notes where each event lies and whose
-//! keys it needs. The second reads the events back by depth, so that auth events come first, and
+//! keys it needs. The second reads the events back, auth events first, and
 //! verifies them on other threads while the room stores the batch before.
 
 mod index;
+mod progress;
+mod scanner;
 
-use std::{
-    fs::File,
-    io,
-    os::unix::fs::FileExt,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{EventHash, Slot, Verified};
+use wade_graph::{EventHash, Slot, Unverified, Verified};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::Room;
 
 use self::index::Place;
-pub(crate) use self::index::{Index, Listing};
+pub(crate) use self::{
+    index::{Index, Listing},
+    progress::Progress,
+    scanner::Scanner,
+};
 use crate::{
     Unproven,
     examine::{Examiner, KeySearch, joined, parse, usable},
@@ -41,8 +40,6 @@ const BATCHES_AHEAD: usize = 8;
 
 /// Events that are ahead of their auth events. Any more are dropped, and asked for again.
 const MAX_EARLY: usize = 5000;
-
-const REPORT_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Bulk {
@@ -127,23 +124,21 @@ impl Bulk {
             let places = places[start..places.len().min(start + BATCH)].to_vec();
             let (file, bulk, room, search) =
                 (answer.file.clone(), self.clone(), room.clone(), search.clone());
-            let read = move |place| read_event(&file, place);
+            let of = room.clone();
+            let read = move |place| read_event(&of, &file, place);
             joined(tokio::spawn(async move { bulk.examine(&room, places, read, &search).await }))
         };
         let starts = (0..places.len()).step_by(BATCH);
-        let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD).enumerate();
+        let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD);
 
-        let (mut state, mut early, mut reported) = (Vec::new(), Vec::new(), Instant::now());
-        while let Some((number, batch)) = batches.next().await {
+        let (mut state, mut early) = (Vec::new(), Vec::new());
+        let mut progress = Progress::new(room.id(), places.len());
+        while let Some(batch) = batches.next().await {
             let batch = batch?;
             state.extend(batch.state);
             early.extend(room.hold(batch.new).await?);
             early.truncate(MAX_EARLY);
-            if reported.elapsed() >= REPORT_EVERY {
-                reported = Instant::now();
-                let (done, total) = (number * BATCH, places.len());
-                tracing::info!(room = %room.id(), done, total, "checking and storing the state");
-            }
+            progress.advance(BATCH);
         }
         // Only a lie about depth, or an auth event that did not verify, leaves any.
         if !early.is_empty() {
@@ -152,20 +147,17 @@ impl Bulk {
         Ok(state)
     }
 
-    /// Parses the events that `read` makes of `items`, and verifies those that are not held.
+    /// Verifies those of the events that `read` makes of `items` which are not held.
     pub(crate) async fn examine<T: Send + 'static>(
         &self,
         room: &Room,
         items: Vec<T>,
-        read: impl Fn(T) -> io::Result<(Listing, Box<RawValue>)> + Send + Sync + 'static,
+        read: impl Fn(T) -> io::Result<Option<(Listing, Unverified)>> + Send + Sync + 'static,
         search: &KeySearch,
     ) -> Result<Batch> {
-        let (view, id, keys) = (room.view(), room.id().to_owned(), self.examiner.keys());
+        let (view, keys) = (room.view(), self.examiner.keys());
         let check = move |item| -> Result<_> {
-            let (listing, json) = read(item)?;
-            let Some(event) = usable(parse(view.version(), &id, &json)) else {
-                return Ok((None, None));
-            };
+            let Some((listing, event)) = read(item)? else { return Ok((None, None)) };
             let slot = (listing == Listing::State).then(|| event.claimed_slot()).flatten();
             let in_state = slot.map(|slot| Listed { hash: event.hash(), slot });
             Ok((in_state, (!view.holds(event.id())?).then(|| keys.check(event))))
@@ -191,8 +183,9 @@ impl Spooled {
     }
 }
 
-fn read_event(file: &File, place: Place) -> io::Result<(Listing, Box<RawValue>)> {
-    let mut bytes = vec![0; place.length];
+fn read_event(room: &Room, file: &File, place: Place) -> io::Result<Option<(Listing, Unverified)>> {
+    let mut bytes = vec![0; place.length as usize];
     file.read_exact_at(&mut bytes, place.offset)?;
-    Ok((place.listing, serde_json::from_slice(&bytes)?))
+    let json: &RawValue = serde_json::from_slice(&bytes)?;
+    Ok(usable(parse(room.version(), room.id(), json)).map(|event| (place.listing, event)))
 }

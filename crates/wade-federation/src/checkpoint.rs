@@ -10,6 +10,7 @@ pub(crate) mod chunk;
 mod manifest;
 mod pace;
 mod plan;
+mod records;
 mod relays;
 mod shelf;
 

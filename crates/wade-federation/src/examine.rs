@@ -189,6 +189,14 @@ impl Examiner {
         future::join_all(slices.collect::<Vec<_>>().await).await.into_iter().flatten().collect()
     }
 
+    /// Does a piece of a resync's work, which no live event then queues behind.
+    pub(crate) async fn run_in_bulk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        on_one_of(&self.bulk_threads, work).await
+    }
+
     /// Does about a transaction's worth of work away from the async threads.
     pub(crate) async fn run<T: Send + 'static>(
         &self,

@@ -10,13 +10,13 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use sha2::{Digest as _, Sha256};
-use wade_graph::{Digest, Event, Identity, VerifyKey};
+use wade_graph::{Digest, Event, Identity, RoomVersion, Unverified, VerifyKey};
 
-use crate::Need;
-pub(crate) use crate::bulk::Listing;
+use super::records::{self, Records};
+use crate::{Need, bulk::Listing};
 
-/// Eight times what the members of a full chunk and their earlier names usually take.
-pub(crate) const MAX_UNPACKED_BYTES: usize = 16 << 20;
+/// Four times what the members of a full chunk and their earlier names usually take.
+pub(crate) const MAX_JSON_BYTES: usize = 16 << 20;
 /// A chunk seldom has more signers than members.
 const MAX_SIGNERS: usize = 4096;
 const SIGNATURE_BYTES: usize = 64;
@@ -31,7 +31,7 @@ pub(crate) struct Name<'a> {
     pub(crate) digest: Digest,
 }
 
-/// It follows the signature, and the compressed events follow it.
+/// It follows the signature, and the [events](records) follow it.
 #[derive(Default, Serialize, Deserialize)]
 struct Header {
     /// The latest moment for which each server's each key is needed.
@@ -47,15 +47,9 @@ impl Name<'_> {
 }
 
 pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Result<Vec<u8>> {
-    let (mut header, mut lines) = (Header::default(), Vec::new());
-    for (listing, event) in events {
-        header.note_signer(event);
-        lines.push(if *listing == Listing::State { b'S' } else { b'A' });
-        lines.extend(event.json().get().as_bytes());
-        lines.push(b'\n');
-    }
-    let mut payload = postcard::to_stdvec(&header).map_err(io::Error::other)?;
-    payload.extend(zstd::bulk::compress(&lines, 1)?);
+    let mut header = Header::default();
+    events.iter().for_each(|(_, event)| header.note_signer(event));
+    let payload = records::write(events, postcard::to_stdvec(&header).map_err(io::Error::other)?)?;
     Ok([identity.key_pair.sign(&name.statement(&payload)).as_bytes(), &payload].concat())
 }
 
@@ -70,16 +64,15 @@ pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<
     Some(header.keys.into_iter().take(MAX_SIGNERS).map(need).collect())
 }
 
-/// The JSON of the events in a chunk that has passed [`inspect`].
-pub(crate) fn unpack(sealed: &[u8]) -> Option<Vec<(Listing, String)>> {
-    let (_, packed) = postcard::take_from_bytes::<Header>(sealed.get(SIGNATURE_BYTES..)?).ok()?;
-    let lines = zstd::bulk::decompress(packed, MAX_UNPACKED_BYTES).ok()?;
-    let event = |line: &str| match line.split_at_checked(1)? {
-        ("S", json) => Some((Listing::State, json.to_owned())),
-        ("A", json) => Some((Listing::AuthChain, json.to_owned())),
-        _ => None,
-    };
-    str::from_utf8(&lines).ok()?.lines().map(event).collect()
+/// The events in a chunk that has passed [`inspect`].
+pub(crate) fn open(
+    sealed: &[u8],
+    version: RoomVersion,
+    room: &RoomId,
+) -> Option<Vec<(Listing, Unverified)>> {
+    let (_, records): (Header, Records) =
+        postcard::from_bytes(sealed.get(SIGNATURE_BYTES..)?).ok()?;
+    records.read(version, room)
 }
 
 impl Header {

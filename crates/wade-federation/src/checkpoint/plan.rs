@@ -12,11 +12,12 @@ use wade_rooms::{Error, Result, View};
 
 use super::{
     Manifest,
-    chunk::{Events, Listing, MAX_UNPACKED_BYTES},
+    chunk::{Events, MAX_JSON_BYTES},
 };
+use crate::bulk::Listing;
 
-/// A chunk is then about 300 kB at most, which holds up a small server's link for 25 ms.
-const MEMBERS_PER_CHUNK: u32 = 1024;
+/// A chunk is then about 700 kB at most, and a sixteenth of that at least.
+const MEMBERS_PER_CHUNK: u32 = 2048;
 
 /// A checkpoint is replaced once this many members have changed, and serves states within twice
 /// as many.
@@ -100,19 +101,19 @@ impl Plan {
     ) -> Result<Option<Vec<Arc<Event>>>> {
         let (mut events, mut bytes) = (BTreeMap::new(), 0);
         let (mut next, mut seen) = (Vec::from_iter(roots.iter().copied()), roots);
-        while !next.is_empty() && bytes <= MAX_UNPACKED_BYTES {
+        while !next.is_empty() && bytes <= MAX_JSON_BYTES {
             next.sort_unstable();
             view.visit_shown::<Error>(std::mem::take(&mut next), |shown| {
                 let event = shown.event;
                 let cited = event.auth.iter().copied();
                 let is_new = |cited: &_| !self.spine.contains(cited) && !known.contains(cited);
                 next.extend(cited.filter(|cited| is_new(cited) && seen.insert(*cited)));
-                bytes += event.json().get().len() + 2;
-                events.extend((bytes <= MAX_UNPACKED_BYTES).then_some((event.index, event)));
+                bytes += event.json().get().len();
+                events.extend((bytes <= MAX_JSON_BYTES).then_some((event.index, event)));
                 Ok(())
             })?;
         }
-        Ok((bytes <= MAX_UNPACKED_BYTES).then(|| events.into_values().collect()))
+        Ok((bytes <= MAX_JSON_BYTES).then(|| events.into_values().collect()))
     }
 
     fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {

@@ -14,7 +14,7 @@ use crate::{
     Need,
     checkpoint::{
         Manifest, Relays, Service, Shelf,
-        chunk::{self, MAX_UNPACKED_BYTES, Name},
+        chunk::{self, MAX_JSON_BYTES, Name},
     },
     digests::Encoded,
     extension::chunk::Request,
@@ -111,7 +111,7 @@ impl<'a> Download<'a> {
         let Source { means, room, .. } = self.teller;
         let (id, checkpoint) = (room.id().to_owned(), self.checkpoint);
         let request = Request::new(id.clone(), checkpoint, Encoded::from(digest).to_string());
-        let limits = Limits { timeout, max_bytes: MAX_UNPACKED_BYTES as u64 };
+        let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
         let answer = means.transport.send_raw(server, request, limits).await;
         let sealed = answer.map_err(Failure::at(server))?.into_body();
 

@@ -7,14 +7,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
-use serde_json::value::RawValue;
 use tokio::{sync::mpsc, task::JoinSet};
 use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
 use wade_rooms::{StateIds, View};
 
 use super::{Source, download::Download, state::KEY_PATIENCE};
 use crate::{
-    bulk::BATCH,
+    bulk::{BATCH, Progress},
     checkpoint::{Manifest, Shelf, chunk},
     examine::KeySearch,
     failure::{Failure, Result},
@@ -60,6 +59,7 @@ impl Source {
         search: &KeySearch,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
+        let mut progress = Progress::new(self.room.id(), wanted.len());
         let fetching = async move {
             let _expecting = download.shelf.expect(wanted.iter().map(|chunk| chunk.digest));
             let fetch = |chunk: Subtree| async move {
@@ -83,6 +83,7 @@ impl Source {
         let loading = stream::poll_fn(|context| readied.poll_recv(context))
             .map(|chunk| self.load(download.shelf.clone(), chunk, redacted, search))
             .buffer_unordered(LOADED_AT_ONCE)
+            .inspect(|_| progress.advance(1))
             .try_concat();
         // What came before a teller failed is still loaded: the next teller has mostly the same.
         let ((_searches, fetched), lacking) = future::try_join(fetching.map(Ok), loading).await?;
@@ -96,17 +97,15 @@ impl Source {
         redacted: &BTreeSet<OwnedEventId>,
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
-        let unpack = move |_: &View| -> Result<_> {
-            Ok(shelf.get(digest)?.and_then(|sealed| chunk::unpack(&sealed)))
+        let (version, room) = (self.room.version(), self.room.id().to_owned());
+        let open = move || -> Result<_> {
+            Ok(shelf.get(digest)?.and_then(|sealed| chunk::open(&sealed, version, &room)))
         };
-        let malformed = || Failure::bad_answer(&self.server, "a chunk is malformed");
-        let events = self.room.read(unpack).await?.ok_or_else(malformed)?;
-        let members = events.iter().filter(|event| event.0 == chunk::Listing::State).count();
-        let read = |(listing, json)| Ok((listing, RawValue::from_string(json)?));
-        let batch = self.means.bulk.examine(&self.room, events, read, search).await?;
-        if batch.state.len() < members {
-            return Err(malformed());
-        }
+        let events = self.means.examiner.run_in_bulk(open).await?;
+        let events =
+            events.ok_or_else(|| Failure::bad_answer(&self.server, "a chunk is malformed"))?;
+        let batch =
+            self.means.bulk.examine(&self.room, events, |event| Ok(Some(event)), search).await?;
         let mut new = batch.new.into_iter().map(|event| match redacted.contains(event.id()) {
             true => Verified::from_storage(event.redacted(self.room.version()), Body::Stripped),
             false => event,
@@ -116,7 +115,7 @@ impl Source {
         }
         let listed = batch.state.iter().map(|listed| listed.hash).collect();
         let lacking = self.room.gather(prefix, listed).await?;
-        tracing::debug!(room = %self.room.id(), members, lacking = lacking.len(), "gathered a chunk");
+        tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
         Ok(lacking)
     }
 }

@@ -2,19 +2,20 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    io::BufReader,
+    fs::File,
     sync::Arc,
     time::Duration,
 };
 
 use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use wade_graph::{Event, EventHash, FullState, Graph};
 use wade_net::{Error::BadAnswer, Limits};
 use wade_rooms::{Error, StateIds, View};
 
 use super::Source;
 use crate::{
+    bulk::Scanner,
     checkpoint::{self, Manifest},
     digests::{Difference, Encoded, Landmark},
     extension::{
@@ -93,7 +94,7 @@ impl Source {
         patience: Duration,
     ) -> Result<Answer> {
         let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
-        let read = |file| serde_json::from_reader(BufReader::new(file));
+        let read = Answer::read;
         self.means
             .bulk
             .spool(&self.server, Extended { request, parameter, preference: None }, patience, read)
@@ -165,14 +166,29 @@ fn full_state_near(
     Ok(None)
 }
 
-/// The auth chain's IDs are skipped: a held event has its whole chain.
-#[derive(Deserialize)]
+#[derive(Default)]
 struct Answer {
     pdu_ids: Option<Vec<Id>>,
-    #[serde(rename = "org.riverbendcommons.difference")]
     difference: Option<Difference<Id>>,
-    #[serde(rename = "org.riverbendcommons.checkpoint")]
     manifest: Option<Manifest>,
+}
+
+impl Answer {
+    fn read(file: File) -> serde_json::Result<Self> {
+        let (mut answer, mut json) = (Self::default(), Scanner::new(file));
+        json.object(|json, name| match name {
+            "pdu_ids" => {
+                let ids = answer.pdu_ids.insert(Vec::new());
+                json.array(|json| json.value().map(|id| ids.push(id)))
+            }
+            // A held event has its whole chain.
+            "auth_chain_ids" => json.array(|json| json.value().map(|IgnoredAny| ())),
+            "org.riverbendcommons.difference" => json.value().map(|it| answer.difference = it),
+            "org.riverbendcommons.checkpoint" => json.value().map(|it| answer.manifest = it),
+            _ => json.value().map(|IgnoredAny| ()),
+        })?;
+        json.end().map(|()| answer)
+    }
 }
 
 #[derive(Deserialize)]
