@@ -34,7 +34,16 @@ struct Shared {
     by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
     by_number: RwLock<HashMap<RoomNumber, Room>>,
     /// Held while a room is added, so that two never take one number or one ID.
-    adding: parking_lot::Mutex<()>,
+    adding: parking_lot::Mutex<Roster>,
+}
+
+/// Whether every room on the disk is running.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Roster {
+    #[default]
+    Complete,
+    /// A room's first commit failed, and may be on the disk all the same.
+    InDoubt,
 }
 
 impl Rooms {
@@ -49,14 +58,7 @@ impl Rooms {
             by_number: RwLock::default(),
             adding: parking_lot::Mutex::default(),
         }));
-        let load = |rooms: &Shared| {
-            rooms.store.rooms()?.into_iter().try_for_each(|RoomRecord { number, id, version }| {
-                let archive = rooms.archive(number, id, version);
-                rooms.start(Engine::load(archive, rooms.identity.clone())?, &[]);
-                Ok(())
-            })
-        };
-        rooms.blocking(load).await?;
+        rooms.blocking(Shared::load_the_rest).await?;
         Ok(rooms)
     }
 
@@ -99,7 +101,8 @@ impl Rooms {
         drafts: Vec<Draft>,
     ) -> Result<Room> {
         self.blocking(move |rooms| {
-            let _adding = rooms.adding.lock();
+            let mut roster = rooms.adding.lock();
+            rooms.settle(&mut roster)?;
             let mut now = MilliSecondsSinceUnixEpoch::now();
             // From version 12, equal create events within a millisecond would be one room.
             let create = loop {
@@ -112,8 +115,7 @@ impl Rooms {
             };
             let mut engine = rooms.add(create.room_id(), version)?;
             engine.found(create, &drafts, now)?;
-            let concerned = engine.commit()?;
-            Ok(rooms.start(engine, &concerned))
+            rooms.commit_and_start(engine, &mut roster)
         })
         .await
     }
@@ -126,14 +128,13 @@ impl Rooms {
         }
         let id = id.to_owned();
         self.blocking(move |rooms| {
-            let _adding = rooms.adding.lock();
+            let mut roster = rooms.adding.lock();
+            rooms.settle(&mut roster)?;
             let attempts = rooms.by_id.read().get(&id).cloned().unwrap_or_default();
             if let Some(room) = attempts.into_iter().find(|room| room.version() == version) {
                 return Ok(room);
             }
-            let mut engine = rooms.add(&id, version)?;
-            engine.commit()?;
-            Ok(rooms.start(engine, &[]))
+            rooms.commit_and_start(rooms.add(&id, version)?, &mut roster)
         })
         .await
     }
@@ -217,6 +218,34 @@ impl Rooms {
 }
 
 impl Shared {
+    fn load_the_rest(&self) -> Result<()> {
+        for RoomRecord { number, id, version } in self.store.rooms()? {
+            if !self.by_number.read().contains_key(&number) {
+                let archive = self.archive(number, id, version);
+                self.start(Engine::load(archive, self.identity.clone())?, &[]);
+            }
+        }
+        Ok(())
+    }
+
+    fn settle(&self, roster: &mut Roster) -> Result<()> {
+        if *roster == Roster::InDoubt {
+            self.store.commit_blocking(Batch::default())?;
+            self.load_the_rest()?;
+            *roster = Roster::Complete;
+        }
+        Ok(())
+    }
+
+    fn commit_and_start(&self, mut engine: Engine, roster: &mut Roster) -> Result<Room> {
+        let concerned = engine.commit().inspect_err(|_| {
+            *roster = Roster::InDoubt;
+            // If this fails too, the next room that is added tries again.
+            self.settle(roster).ok();
+        })?;
+        Ok(self.start(engine, &concerned))
+    }
+
     fn archive(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> Archive {
         Archive { number, id, version, store: self.store.clone(), caches: self.caches.clone() }
     }

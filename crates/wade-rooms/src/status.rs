@@ -86,6 +86,8 @@ pub struct Want {
     pub wanted_by: OwnedEventId,
     /// The server that gave us `wanted_by`, which ought to have it.
     pub origin: OwnedServerName,
+    /// The server that made `wanted_by`, which did have it. We may not know that it is in the room.
+    pub author: OwnedServerName,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -43,5 +43,5 @@ fn a_seed_goes_the_same_way_every_time_whether_or_not_it_is_watched() {
 fn disks_that_lie_about_syncing_are_found_out() {
     let (report, has_passed) = simulate(&["0..8", "--sabotage", "lying-disks"]);
     assert!(!has_passed);
-    assert!(report.contains("failed: saved:") || report.contains("failed: order:"), "{report}");
+    assert!(report.contains("failed: saved:"), "{report}");
 }

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_graph::Event;
+use wade_graph::{Event, Graph};
 use wade_rooms::{Acquaintance, Arrival, Horizon, LogIndex, Missed, Pupil, Room, View};
 
 use super::{
@@ -47,7 +47,8 @@ struct Difference {
     lacking: Vec<OwnedEventId>,
     presumed_past: Vec<Arc<Event>>,
     /// Whether all of our heads are among them. Only then does one from before our join mean
-    /// anything, since a peer that is merely behind has such heads too.
+    /// anything, since a peer that is merely behind has such heads too. A head of ours that is
+    /// itself that old may be missing, if theirs is deeper: its branch has gone on (journal/132).
     includes_ours: bool,
 }
 
@@ -128,7 +129,14 @@ impl Visit {
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
         let heads = heads.to_vec();
         let sort = move |view: &View| {
-            let includes_ours = view.head_ids(MAX_HEADS)?.iter().all(|ours| heads.contains(ours));
+            let (mut includes_ours, mut depth_to_pass) = (true, 0);
+            for &ours in view.status().heads.iter().take(MAX_HEADS) {
+                let ours = view.event(ours)?;
+                if !heads.iter().any(|theirs| theirs == ours.id()) {
+                    includes_ours &= view.status().horizon.is_after(&ours);
+                    depth_to_pass = depth_to_pass.max(ours.depth());
+                }
+            }
             let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
             for head in heads {
                 match view.acquaintance(&head)? {
@@ -137,6 +145,7 @@ impl Visit {
                     Acquaintance::PresumedPast(event) => presumed_past.push(event),
                 }
             }
+            presumed_past.retain(|event| event.depth() > depth_to_pass);
             Ok(Difference { lacking, presumed_past, includes_ours })
         };
         self.room.read(sort).await

@@ -14,7 +14,7 @@ use super::{
 use crate::Result;
 
 /// The most parents that the specification allows.
-const MAX_PARENTS: usize = 20;
+pub(super) const MAX_PARENTS: usize = 20;
 /// As many as Synapse cites. More are cited only to merge states that differ.
 const USUAL_PARENTS: usize = 10;
 

@@ -241,5 +241,6 @@ impl Engine {
 }
 
 fn want(need: Need, by: &Pdu, origin: &ServerName) -> Want {
-    Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned() }
+    let author = by.sender().server_name().to_owned();
+    Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned(), author }
 }

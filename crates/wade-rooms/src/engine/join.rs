@@ -69,6 +69,7 @@ impl Engine {
             return Err(Error::invalid("that join has been made before"));
         }
 
+        self.note_unheard(&join, state)?;
         self.begin_stay(&join, state)?;
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();

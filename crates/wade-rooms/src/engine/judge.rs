@@ -1,5 +1,6 @@
 //! Check 5, that the state before an event allows it, under partial or under full state.
 
+use ruma::OwnedEventId;
 use wade_graph::{
     AuthEvents, Event, EventIndex, FullState, PartialState, Pdu, RoomState, State, Unauthorized,
 };
@@ -160,8 +161,16 @@ impl Engine {
 
     /// `None` unless all of them are placed in `world`.
     pub(super) fn parents(&mut self, world: World, pdu: &Pdu) -> Result<Option<Parents>> {
+        self.parents_among(world, pdu.prev_events())
+    }
+
+    pub(super) fn parents_among(
+        &mut self,
+        world: World,
+        ids: &[OwnedEventId],
+    ) -> Result<Option<Parents>> {
         let (mut states, mut footing) = (Vec::new(), Footing::Join);
-        for parent in pdu.prev_events() {
+        for parent in ids {
             let found = self.ledger.find_standing(parent)?;
             let Some(placed) = found.and_then(|(_, standing)| world.judgement(&standing)) else {
                 return Ok(None);

@@ -14,6 +14,7 @@ use wade_store::rooms::ClientTransaction;
 
 use super::{
     Engine,
+    heads::MAX_PARENTS,
     intake::Arrival,
     judge::Basis,
     merge::{Errand, Merge},
@@ -127,7 +128,13 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Verified> {
-        let (world, merge) = (self.world(), self.merge_of(parents)?);
+        let parents = self
+            .unheard
+            .filter(|last| !parents.contains(last))
+            .into_iter()
+            .chain(parents.iter().copied());
+        let parents = Vec::from_iter(parents.take(MAX_PARENTS));
+        let (world, merge) = (self.world(), self.merge_of(&parents)?);
         let before = self.resolve_now(&merge)?;
         let parents = parents.iter().map(|&parent| self.ledger.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
@@ -196,7 +203,7 @@ impl Engine {
             return Err(Error::PartialState);
         }
         let auth = self.held_authorizers(&event)?;
-        let Some(basis) = self.derive_now(world, &event)? else {
+        let Some(basis) = self.derive_own(&event)? else {
             return Err(Error::invalid("the event follows events that this server does not have"));
         };
         self.check_cited(&event, &auth)??;
@@ -206,6 +213,7 @@ impl Engine {
         }
         let event = self.hold(event)?;
         self.note_signed(&event);
+        self.note_unheard_cited(&event)?;
         self.place(&event, basis, Arrival::Pushed)?;
         self.push_out(&event)?;
         self.announce()?;

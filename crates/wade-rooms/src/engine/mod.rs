@@ -26,6 +26,7 @@ mod note;
 mod pending;
 mod place;
 mod redaction;
+mod rejoin;
 mod review;
 mod speakers;
 mod suspects;
@@ -87,6 +88,7 @@ pub(crate) struct Engine {
     behind: Note<Behind>,
     bridges: Note<Bridges>,
     leaps: Note<Option<Leaps>>,
+    unheard: Note<Option<EventIndex>>,
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
@@ -156,6 +158,7 @@ impl Engine {
             behind: Note::load(&archive, "behind")?,
             bridges: Note::load(&archive, "bridges")?,
             leaps: Note::load(&archive, "leaps")?,
+            unheard: Note::load(&archive, "unheard")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
             forgeries: Note::load(&archive, "forgeries")?,
@@ -229,6 +232,7 @@ impl Engine {
         self.behind.save(archive, batch);
         self.bridges.save(archive, batch);
         self.leaps.save(archive, batch);
+        self.unheard.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);

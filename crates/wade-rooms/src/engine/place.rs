@@ -52,6 +52,8 @@ impl Engine {
         if world == World::Settled {
             self.check_bridges_from(event.hash())?;
         }
+        let (id, parents, verdict) = (event.id(), event.prev_events(), judgement.verdict);
+        tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, presumed_past, "placed an event");
         self.pending.placed(event.id());
         Ok(judgement)
     }

@@ -18,7 +18,7 @@ use crate::{
     disk::Ailment,
     kernel::now,
     network::{Host, Trouble},
-    server::{Extensions, Server},
+    server::{Extensions, Loss, Server},
 };
 
 const MOST_FAULTS: usize = 14;
@@ -97,7 +97,9 @@ pub(super) async fn strike(
     if let Some(Sabotage::LyingDisks) = sabotage {
         world.servers.iter().for_each(Server::crash);
         for server in &world.servers {
-            server.rewind_disk(world.founded + STORM / 2)?;
+            // Clients are told to start afresh, but no event is excused.
+            let Loss { until, .. } = server.rewind_disk(world.founded + STORM / 2)?;
+            server.losses.borrow_mut().push(Loss { from: until, until });
             server.start().await?;
         }
     }

@@ -28,7 +28,8 @@ impl Story {
     }
 
     fn want(&mut self, wanted: &str, need: Need, by: &str) -> Vec<Effect> {
-        let want = Want { need, wanted_by: event(by), origin: server("origin") };
+        let (origin, author) = (server("origin"), server("origin"));
+        let want = Want { need, wanted_by: event(by), origin, author };
         self.step(Input::Wanted(event(wanted), want))
     }
 
@@ -232,4 +233,17 @@ fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
 
     let (gaps, singles): (Vec<_>, Vec<_>) = story.wait().into_iter().partition(is_for_a_gap);
     assert_eq!((gaps.len(), singles.len()), (MAX_GAPS_IN_FLIGHT, 20 - MAX_GAPS_IN_FLIGHT));
+}
+
+#[test]
+fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list() {
+    let mut story = Story::in_a_big_room();
+    let (origin, author) = (server("origin"), server("stranger"));
+    let want = Want { need: Need::Parent, wanted_by: event("child"), origin, author };
+    story.step(Input::Wanted(event("parent"), want));
+
+    let done = story.frustrate(STRANDING / 2, || Outcome::Refused);
+    assert!(
+        done.iter().any(|effect| matches!(effect, Effect::Ask(ask) if ask.server == "stranger"))
+    );
 }

@@ -5,7 +5,10 @@ use serde_json::{Value, json};
 use wade_federation::{heads, missed};
 
 use super::Scene;
-use crate::harness::{Puppet, texts};
+use crate::{
+    harness::{Puppet, texts},
+    joining::converge,
+};
 
 #[tokio::test]
 async fn a_server_that_missed_the_push_of_its_ban_learns_of_it() {
@@ -35,4 +38,23 @@ async fn a_server_that_is_out_gets_nothing_from_after_its_farewell() {
     let page = peer.ask(hub.name(), missed::Request::new(room, known, Default::default())).await;
     let memberships = texts(&page.ok()["pdus"], "/content/membership");
     assert_eq!(memberships, ["join", "leave"]);
+}
+
+#[tokio::test]
+async fn words_after_a_rejoin_follow_a_leave_that_the_resident_had_not_heard_of() {
+    let Scene { world, room, hub, wade, plain } = &Scene::new().await;
+    let peer = Puppet::new(world).await;
+    peer.join(room, hub.name()).await;
+    converge(&wade.user, &hub.user, room).await;
+    hub.gate.hold("/send/");
+    [hub, plain].iter().for_each(|member| wade.gate.shut_out(member.name()));
+
+    let member = format!("m.room.member/{}", wade.user.id);
+    let leave = wade.user.set_state(room, &member, json!({ "membership": "leave" })).await;
+    wade.user.join(room, hub.name()).await;
+    wade.user.say(room, "Back again").await;
+
+    let is_it = |event: &Value| event["content"]["body"] == "Back again";
+    let words = peer.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
+    assert!(words["prev_events"].as_array().unwrap().contains(&json!(leave)), "{words}");
 }

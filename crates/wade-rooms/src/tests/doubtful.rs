@@ -1,0 +1,64 @@
+//! Commits that fail, and are on the disk all the same.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use ruma::{UserId, room_id, server_name};
+use wade_graph::{Draft, Membership, RoomVersion};
+use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
+
+use super::model::{FOUNDER, identity, message};
+use crate::Rooms;
+
+struct Disk {
+    database: Sqlite,
+    fails_next: Arc<AtomicBool>,
+}
+
+impl Database for Disk {
+    fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>> {
+        self.database.query(sql, params)
+    }
+
+    fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        self.database.transaction(work)?;
+        if self.fails_next.swap(false, Relaxed) {
+            Err(Error::Failed("no sync".into()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+async fn server() -> (Rooms, Store, Arc<AtomicBool>) {
+    let fails_next = Arc::<AtomicBool>::default();
+    let disk = Disk { database: Sqlite::in_memory().unwrap(), fails_next: fails_next.clone() };
+    let store = Store::new(disk).unwrap();
+    let rooms = Rooms::open(store.clone(), identity(server_name!("hub")).into()).await.unwrap();
+    (rooms, store, fails_next)
+}
+
+#[tokio::test]
+async fn a_room_never_shows_a_position_that_the_store_has_not_reached() {
+    let (rooms, store, fails_next) = server().await;
+    let founder = UserId::parse(FOUNDER).unwrap();
+    let join = Draft::membership(&founder, &founder, Membership::Join, Default::default());
+    let room =
+        rooms.create(RoomVersion::V12, founder, Default::default(), vec![join]).await.unwrap();
+    let before = room.status().position;
+
+    fails_next.store(true, Relaxed);
+    room.send(message(FOUNDER, "Hello"), None).await.unwrap_err();
+    let status = room.until(|status| status.position > before).await;
+    assert!(status.position <= store.position());
+}
+
+#[tokio::test]
+async fn a_room_whose_first_commit_failed_can_still_be_joined() {
+    let (rooms, _, fails_next) = server().await;
+    fails_next.store(true, Relaxed);
+    assert!(rooms.prepare(room_id!("!room:far"), RoomVersion::V12).await.is_err());
+    assert!(rooms.prepare(room_id!("!room:far"), RoomVersion::V12).await.is_ok());
+}
