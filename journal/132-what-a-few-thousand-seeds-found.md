@@ -24,3 +24,7 @@ it an event, and that peer had joined after the parent. The event's own server i
 A server joins through a resident whose latest events have reached nobody else, and the resident's disk is then
 destroyed. The joiner alone knows the state at its join, and the others do not take a server's word for its own
 events (ruling 9), so they never place the join. Nothing is shown wrongly, but the two sides stay apart.
+
+Five more seeds, of fewer than 2,000, lost an event, diverged or showed two messages out of order. They are not yet
+understood, but in each a clock had jumped. The horizon is the likely cause: with a wrong clock, a shallow event from
+after a join passes for one from before it ([111](111-what-lies-behind-an-edge.md)).

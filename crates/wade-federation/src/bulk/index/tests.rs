@@ -1,4 +1,3 @@
-
 use std::io;
 
 use serde_json::json;

@@ -84,8 +84,8 @@ impl Hunt {
         let mut untried = |tried: &[OwnedServerName]| {
             let will_do =
                 |s: &_| has_room(s) && !tried.contains(s) && !self.outstanding.contains(s);
-            let obvious = [&self.want.origin, &self.want.author].into_iter().cloned().find(will_do);
-            obvious.or_else(|| sources.find(will_do))
+            let obvious = [&self.want.origin, &self.want.author].into_iter().find(|s| will_do(s));
+            obvious.cloned().or_else(|| sources.find(will_do))
         };
         let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
         in_this_round.or_else(|| {
