@@ -15,6 +15,8 @@ use crate::{Error, Result};
 const EVENT_BYTES: u64 = 12 << 20;
 /// Enough for one whole state of 200,000 entries.
 const NODE_BYTES: u64 = 24 << 20;
+/// Enough for 200,000 members.
+const IMPORT_EVENT_BYTES: u64 = 384 << 20;
 /// What an item costs beside itself: its counts, its key and its place in the cache.
 const OVERHEAD: usize = 96;
 /// Each has an equal share of the bytes, and must be large beside the largest event.
@@ -24,11 +26,35 @@ const SHARDS: usize = 4;
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
+    purpose: Purpose,
+}
+
+#[derive(PartialEq, Eq)]
+enum Purpose {
+    Serving,
+    /// Nobody reads the messages, and every member will be looked up again and again.
+    Importing,
 }
 
 impl Default for Caches {
     fn default() -> Self {
-        Self { events: cache(EVENT_BYTES), nodes: cache(NODE_BYTES) }
+        Self { events: cache(EVENT_BYTES), nodes: cache(NODE_BYTES), purpose: Purpose::Serving }
+    }
+}
+
+impl Caches {
+    pub(crate) fn for_import() -> Self {
+        Self {
+            events: cache(IMPORT_EVENT_BYTES),
+            nodes: cache(2 * NODE_BYTES),
+            purpose: Purpose::Importing,
+        }
+    }
+
+    /// How many events' numbers and standings a writer keeps at hand. A live event's parents are
+    /// nearly always among them.
+    pub(crate) fn recent_events(&self) -> usize {
+        if self.purpose == Purpose::Serving { 4096 } else { 1 << 19 }
     }
 }
 
@@ -80,7 +106,9 @@ impl Archive {
 
     /// Only for what has been committed: after a failed commit the numbers are given out again.
     pub(crate) fn remember_event(&self, event: Arc<Event>) {
-        self.caches.events.insert((self.number, event.index), event);
+        if self.caches.purpose == Purpose::Serving || event.state_key().is_some() {
+            self.caches.events.insert((self.number, event.index), event);
+        }
     }
 
     /// See [`Self::remember_event`].

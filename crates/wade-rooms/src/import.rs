@@ -10,11 +10,11 @@ use wade_store::{Limits, Store};
 
 use crate::{
     Error, Result,
-    archive::Archive,
+    archive::{Archive, Caches},
     engine::{Engine, Loader},
 };
 
-const EVENTS_PER_COMMIT: u64 = 10_000;
+const EVENTS_PER_COMMIT: u64 = 4096;
 
 /// An import into a stopped server. It blocks.
 ///
@@ -83,7 +83,8 @@ impl Import {
             return Err(Error::invalid(format!("this server already knows {id}")));
         }
         let number = store.unused_room_number()?;
-        let archive = Archive { number, id, version, store, caches: Arc::default() };
+        let archive =
+            Archive { number, id, version, store, caches: Arc::new(Caches::for_import()) };
         let loader = Loader::new(Engine::load(archive.clone(), identity)?);
         Ok(Self { loader, archive, events: 0 })
     }
@@ -97,6 +98,8 @@ impl Import {
     }
 
     fn finish(&mut self) -> Result<Imported> {
+        self.loader.commit()?;
+        self.archive.store.tidy()?;
         let (state, rejected) = self.loader.finish()?;
         let joined_members = state.tally(&self.archive, Prefix::MEMBERS)?.joined;
         let room_id = self.archive.id.clone();

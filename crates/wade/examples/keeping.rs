@@ -21,7 +21,7 @@ use ruma::{OwnedServerName, api::Direction};
 use rustix::time::{ClockId, clock_gettime};
 use wade_graph::{Identity, Prefix, RoomVersion, Slot, Unverified, Verified};
 use wade_rooms::{Arrival, Display, Import, Room, Rooms, StateIds, View};
-use wade_store::{Store, StreamPosition};
+use wade_store::{Limits, Store, StreamPosition};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,7 +39,13 @@ enum Command {
     },
     /// Imports the room, restarts, and receives its last events: so many for each size of commit.
     /// Each commit is read as a sync would.
-    Live { room: PathBuf, events: usize },
+    Live {
+        room: PathBuf,
+        events: usize,
+        /// Zero writes to every table at every commit.
+        #[arg(long, default_value_t = Limits::SERVING.unfiled_bytes)]
+        unfiled_bytes: usize,
+    },
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -49,7 +55,9 @@ async fn main() -> Result<()> {
         Command::Hold { room, by_member } => {
             hold(state_events(&room, by_member)?, folder.path()).await?
         }
-        Command::Live { room, events } => live(&room, events, folder.path()).await?,
+        Command::Live { room, events, unfiled_bytes } => {
+            live(&room, events, Limits { unfiled_bytes, ..Limits::SERVING }, folder.path()).await?
+        }
     }
     let sizes = fs::read_dir(folder.path())?.map(|file| Ok(file?.metadata()?.len()));
     println!("disk: {:.1} MB", sizes.sum::<Result<u64>>()? as f64 / 1e6);
@@ -100,7 +108,7 @@ async fn hold(events: Vec<Verified>, folder: &Path) -> Result<()> {
     meter.report("read", room.read(read).await?)
 }
 
-async fn live(file: &Path, count: usize, folder: &Path) -> Result<()> {
+async fn live(file: &Path, count: usize, limits: Limits, folder: &Path) -> Result<()> {
     let old = lines(file)?.count() - count * COMMIT_SIZES.len();
     let (mut lines, meter) = (lines(file)?, Meter::start()?);
     let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
@@ -109,7 +117,7 @@ async fn live(file: &Path, count: usize, folder: &Path) -> Result<()> {
     meter.report("import", old)?;
 
     let meter = Meter::start()?;
-    let store = Store::open_in(folder)?;
+    let store = Store::open_in(folder)?.within(limits);
     let rooms = Rooms::open(store.clone(), identity()?).await?;
     let room = rooms.get(&imported.room_id).context("the room is gone")?;
     meter.report("restart", old)?;

@@ -18,9 +18,7 @@ use wade_store::{
 use super::note::Note;
 use crate::{Error, Result, archive::Archive};
 
-/// How many recent events' numbers and standings are kept at hand. Parents are nearly always
-/// among them.
-const RECENT: usize = 4096;
+const RECENT_NODES: usize = 8192;
 
 pub(super) struct Ledger {
     pub(super) archive: Archive,
@@ -52,14 +50,15 @@ struct Uncommitted {
 
 impl Ledger {
     pub(super) fn load(archive: Archive) -> Result<Self> {
+        let recent = archive.caches.recent_events();
         Ok(Self {
             counters: Note::load(&archive, "counters")?,
             archive,
             batch: Batch::default(),
             draft: Uncommitted::default(),
-            recent_ids: Cache::new(RECENT),
-            recent_standings: Cache::new(RECENT),
-            recent_nodes: Cache::new(2 * RECENT),
+            recent_ids: Cache::new(recent),
+            recent_standings: Cache::new(recent),
+            recent_nodes: Cache::new(RECENT_NODES),
         })
     }
 

@@ -79,6 +79,24 @@ fn a_room_without_its_old_messages_has_its_state_and_a_gap_to_backfill() {
 }
 
 #[test]
+fn a_fork_between_absent_messages_is_resolved_and_not_taken_in_the_order_of_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open_in(folder.path()).unwrap();
+    let (mut model, mut chatter) = room_with_chatter();
+    chatter.push(model.add(message(FOUNDER, "before")));
+    let fork = [model.add(topic(FOUNDER, "No spam"))];
+    model.add_after(member(FOUNDER, "@ann:north", "ban"), &fork, &[]);
+    model.add_after(member("@ann:north", "@ann:north", "join"), &fork, &[]);
+    model.add(member("@dan:west", "@dan:west", "join"));
+    chatter.push(model.add(message(FOUNDER, "after")));
+    model.add(message(FOUNDER, "recent"));
+
+    import(&store, lines(&model, |id| !chatter.contains(id))).unwrap();
+
+    assert!(open(&store, &model).engine.status().audience.servers().eq(["west"]));
+}
+
+#[test]
 fn a_file_with_a_bad_line_imports_nothing_and_can_be_tried_again() {
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open_in(folder.path()).unwrap().within(Limits::TINY);

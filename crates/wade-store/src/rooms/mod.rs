@@ -26,7 +26,7 @@ pub use self::{
     transactions::ClientTransaction,
 };
 use crate::{
-    Batch, Error, Limits, Result, Store,
+    Batch, Error, Result, Store,
     shelves::Drawer,
     value::{column_type, pack, params, unpack},
 };
@@ -92,8 +92,7 @@ impl Store {
     /// Removes the graph of a room that no user or peer has been told about. Nothing else may be
     /// committing meanwhile.
     pub fn erase_unannounced_room(&self, room: RoomNumber) -> Result<()> {
-        self.within(Limits { unfiled_bytes: 0, ..Limits::SERVING })
-            .commit_blocking(Batch::default())?;
+        self.tidy()?;
         let mut batch = Batch::default();
         for sql in [
             "DELETE FROM events WHERE key >= ?1 AND key < ?2",

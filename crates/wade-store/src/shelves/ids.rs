@@ -31,6 +31,8 @@ pub(super) struct Ids {
     entries: BTreeSet<Entry>,
     /// How many events each room has.
     ends: BTreeMap<RoomNumber, u64>,
+    /// How many entries a start would have to work out.
+    pub(super) unswept: u64,
     sweep: Option<Sweep>,
     /// Whether `event_ids` has anything.
     pub(super) has_swept: bool,
@@ -41,12 +43,16 @@ struct Sweep {
     from: Fingerprint,
     /// Once it is over, all events before these are on disk.
     ends: BTreeMap<RoomNumber, u64>,
+    /// How many of those were unswept when it began.
+    covers: u64,
 }
 
 /// What one filing has swept.
 pub(super) struct Stroke {
     entries: Vec<Entry>,
-    rest: Option<Sweep>,
+    sweep: Sweep,
+    /// Where the next begins, unless that was the last.
+    next: Option<Fingerprint>,
 }
 
 impl Ids {
@@ -72,12 +78,14 @@ impl Ids {
         }
         entries.sort_unstable();
         let has_swept = !database.query("SELECT key FROM event_ids LIMIT 1", &[])?.is_empty();
-        Ok(Self { entries: entries.into_iter().collect(), ends, sweep: None, has_swept })
+        let unswept = entries.len() as u64;
+        Ok(Self { entries: entries.into_iter().collect(), ends, unswept, sweep: None, has_swept })
     }
 
     pub(super) fn add(&mut self, room: RoomNumber, index: u64, hash: &[u8]) {
         self.entries.insert((fingerprint(hash), room, EventIndex(index as u32)));
         self.ends.insert(room, index + 1);
+        self.unswept += 1;
     }
 
     pub(super) fn with(
@@ -92,30 +100,30 @@ impl Ids {
         self.ends.keys().next_back().copied()
     }
 
-    /// Goes on with a sweep, twice as fast as events are `added`, or begins one beyond `limit`.
+    /// Sweeps `count` entries, if a sweep is under way or more than `limit` call for one.
     pub(super) fn sweep(
         &self,
-        added: usize,
-        limit: usize,
+        count: usize,
+        limit: u64,
         to: &mut dyn Transaction,
     ) -> Result<Option<Stroke>> {
-        let begin = || Sweep { from: Fingerprint::MIN, ends: self.ends.clone() };
-        let Some(sweep) = self.sweep.clone().or_else(|| (self.entries.len() > limit).then(begin))
-        else {
+        let begin =
+            || Sweep { from: Fingerprint::MIN, ends: self.ends.clone(), covers: self.unswept };
+        let Some(sweep) = self.sweep.clone().or_else(|| (self.unswept > limit).then(begin)) else {
             return Ok(None);
         };
         let mut ahead = self.entries.range((sweep.from, RoomNumber(0), EventIndex(0))..).copied();
-        let entries = Vec::from_iter(ahead.by_ref().take(2 * added));
+        let entries = Vec::from_iter(ahead.by_ref().take(count));
         for &(fingerprint, room, index) in &entries {
             let sql = "INSERT INTO event_ids VALUES (?1, ?2) ON CONFLICT DO NOTHING";
             to.execute(sql, &[i64::from(fingerprint).into(), room.key(index.0).into()])?;
         }
-        let next = ahead.next();
+        let next = ahead.next().map(|(fingerprint, ..)| fingerprint);
         for (&room, &events) in sweep.ends.iter().filter(|_| next.is_none()) {
             let sql = "INSERT INTO swept VALUES (?1, ?2) ON CONFLICT (room) DO UPDATE SET events = excluded.events";
             to.execute(sql, &[room.into(), events.into()])?;
         }
-        Ok(Some(Stroke { entries, rest: next.map(|(from, ..)| Sweep { from, ..sweep }) }))
+        Ok(Some(Stroke { entries, sweep, next }))
     }
 
     /// The stroke is on disk.
@@ -123,6 +131,8 @@ impl Ids {
         for entry in &stroke.entries {
             self.entries.remove(entry);
         }
-        (self.sweep, self.has_swept) = (stroke.rest, true);
+        let Stroke { sweep, next, .. } = stroke;
+        self.unswept -= if next.is_none() { sweep.covers } else { 0 };
+        (self.sweep, self.has_swept) = (next.map(|from| Sweep { from, ..sweep }), true);
     }
 }

@@ -5,7 +5,7 @@ use super::{
     ids::{Ids, Stroke},
 };
 use crate::{
-    Database, Result, StreamPosition, Transaction,
+    Batch, Database, Result, Store, StreamPosition, Transaction,
     value::{Packed, Row},
 };
 
@@ -18,15 +18,18 @@ pub struct Limits {
     /// Changes are filed beyond this many bytes.
     pub unfiled_bytes: usize,
     /// The index of event IDs is swept beyond this many entries, of about 18 bytes each.
-    pub unswept_ids: usize,
+    pub unswept_ids: u64,
+    /// Each filing sweeps at least this many, however few events it brings.
+    pub least_swept: usize,
 }
 
 impl Limits {
-    pub const SERVING: Self = Self { unfiled_bytes: 512 << 10, unswept_ids: 1 << 19 };
+    pub const SERVING: Self =
+        Self { unfiled_bytes: 512 << 10, unswept_ids: 1 << 19, least_swept: 0 };
     /// A sweep rewrites most of the index, so a long import must not make many.
     pub const IMPORTING: Self = Self { unswept_ids: 1 << 22, ..Self::SERVING };
     /// So that a test of a small room meets all that a large one does.
-    pub const TINY: Self = Self { unfiled_bytes: 8 << 10, unswept_ids: 16 };
+    pub const TINY: Self = Self { unfiled_bytes: 8 << 10, unswept_ids: 16, least_swept: 0 };
 }
 
 pub(crate) struct Memory {
@@ -41,6 +44,19 @@ pub(crate) struct Written {
     /// `None` if everything was filed.
     weight: Option<usize>,
     stroke: Option<Stroke>,
+}
+
+impl Store {
+    /// Files and sweeps until a start has no more to read than a serving store would leave it.
+    pub fn tidy(&self) -> Result<()> {
+        let limits = Limits { unfiled_bytes: 0, least_swept: 1 << 16, ..Limits::SERVING };
+        loop {
+            self.within(limits).commit_blocking(Batch::default())?;
+            if self.remembered(|memory| memory.ids.unswept <= limits.unswept_ids)? {
+                return Ok(());
+            }
+        }
+    }
 }
 
 impl Memory {
@@ -71,7 +87,8 @@ impl Memory {
             to.execute("DELETE FROM recent", &[])?;
             filing::file(&self.changes, changes, to)?;
             let added = self.changes.hashes().chain(changes.hashes()).count();
-            stroke = self.ids.sweep(added, limits.unswept_ids, to)?;
+            // Twice as fast as they come, so that it ends.
+            stroke = self.ids.sweep(limits.least_swept.max(2 * added), limits.unswept_ids, to)?;
         }
         let unfiled = weight.map(|_| Packed(changes));
         to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unfiled.into()])?;
