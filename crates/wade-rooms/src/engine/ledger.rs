@@ -18,6 +18,8 @@ use wade_store::{
 use super::note::Note;
 use crate::{Error, Result, archive::Archive};
 
+/// A waiting event is compared with the held copy each time that it is looked at.
+const RECENT_BODIES: usize = 1024;
 const RECENT_NODES: usize = 8192;
 
 pub(super) struct Ledger {
@@ -27,6 +29,7 @@ pub(super) struct Ledger {
     counters: Note<Counters>,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
+    recent_bodies: Cache<EventIndex, Body>,
     recent_standings: Cache<EventIndex, Standing>,
     /// The merges of a wide graph make the same subtrees again and again.
     recent_nodes: Cache<Digest, NodeId>,
@@ -57,6 +60,7 @@ impl Ledger {
             batch: Batch::default(),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
+            recent_bodies: Cache::new(RECENT_BODIES),
             recent_standings: Cache::new(recent),
             recent_nodes: Cache::new(RECENT_NODES),
         })
@@ -73,8 +77,11 @@ impl Ledger {
 
     pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
         let Some(index) = self.find(id)? else { return Ok(None) };
-        let body = self.draft.events.get(&index).map(|&(_, body)| body);
-        Ok(Some((index, body.map_or_else(|| self.archive.body(index), Ok)?)))
+        let body = match self.draft.events.get(&index) {
+            Some((_, body)) => Some(body),
+            None => self.recent_bodies.get_or_insert_with(&index, || self.archive.body(index))?,
+        };
+        Ok(body.map(|&body| (index, body)))
     }
 
     /// Spares the children of a held event the search for its number.
@@ -173,7 +180,10 @@ impl Ledger {
 
         draft.ids.into_iter().for_each(|(hash, known)| self.recent_ids.insert(hash, known));
         draft.standings.into_iter().for_each(|(at, new)| self.recent_standings.insert(at, new));
-        draft.events.into_values().for_each(|(event, _)| self.archive.remember_event(event));
+        for (event, body) in draft.events.into_values() {
+            self.recent_bodies.insert(event.index, body);
+            self.archive.remember_event(event);
+        }
         draft.nodes.into_iter().for_each(|(id, node)| self.archive.remember_node(id, node));
         Ok(Some(position))
     }
