@@ -13,8 +13,8 @@ use wade_store::{Store, rooms::RoomNumber};
 use crate::{Error, Result};
 
 const EVENT_BYTES: u64 = 12 << 20;
-/// Enough for one whole state of 200,000 entries.
-const NODE_BYTES: u64 = 24 << 20;
+/// Enough for one whole state of 120,000 entries, and for the branches of any.
+const NODE_BYTES: u64 = 16 << 20;
 /// Enough for 200,000 members.
 const IMPORT_EVENT_BYTES: u64 = 384 << 20;
 /// What an item costs beside itself: its counts, its key and its place in the cache.
@@ -46,7 +46,7 @@ impl Caches {
     pub(crate) fn for_import() -> Self {
         Self {
             events: cache(IMPORT_EVENT_BYTES),
-            nodes: cache(2 * NODE_BYTES),
+            nodes: cache(3 * NODE_BYTES),
             purpose: Purpose::Importing,
         }
     }
@@ -64,7 +64,8 @@ where
 {
     let mut options = OptionsBuilder::new();
     options.shards(SHARDS).weight_capacity(bytes).estimated_items_capacity(bytes as usize / 1024);
-    let options = options.build().expect("the options are complete");
+    // The rest is for what is new, which is about to be read for the first time.
+    let options = options.hot_allocation(0.6).build().expect("the options are complete");
     Cache::with_options(options, BySize, DefaultHashBuilder::default(), DefaultLifecycle::default())
 }
 

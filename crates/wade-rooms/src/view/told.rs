@@ -1,10 +1,11 @@
 //! Making sense of the states that peers tell us.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::{
-    Edits, Entry, EventHash, EventIndex, FullState, Graph, Prefix, State, Trust, reconcile,
+    Edits, Entry, EventHash, EventIndex, FullState, Graph, Prefix, Slot, State, Trust, reconcile,
 };
+use wade_store::rooms::Found;
 
 use crate::{Result, View, scratch::Scratch};
 
@@ -137,35 +138,40 @@ impl View {
                     }
                 }
                 kept.sort_unstable();
-                events.iter().filter(|hash| kept.binary_search(hash).is_err()).collect()
+                events.iter().filter(|hash| kept.binary_search(hash).is_err()).copied().collect()
             }
             StateIds::Relative { base, removed, added } => {
                 reference.visit_diff(self, base.0, Prefix::ALL, &mut |change| {
                     edits.insert(change.slot, change.new);
                 })?;
-                for &hash in removed {
-                    let slot = store.find_event(room, hash)?.and_then(|found| found.summary.slot);
-                    edits.extend(slot.map(|slot| (slot, None)));
-                }
-                added.iter().collect()
+                store.find_events(room, removed.iter().copied().collect(), |found| {
+                    edits.extend(found.summary.slot.map(|slot| (slot, None)));
+                })?;
+                added.iter().copied().collect()
             }
         };
 
-        let mut lacking = Vec::new();
-        for &hash in new {
-            match store.find_event(room, hash)? {
-                None if lacking.len() == FEW => return Ok(Err(Lacking::Many)),
-                None => lacking.push(hash),
-                Some(found) if found.standing.is_rejected() => {
+        // Of two that a peer lists for one slot, the same must win on every server.
+        let mut added: BTreeMap<Slot, Entry> = BTreeMap::new();
+        let lacking =
+            store.find_events(room, new, |Found { hash, index, summary, standing }| {
+                if standing.is_rejected() {
                     tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
+                } else if let Some(slot) = summary
+                    .slot
+                    .filter(|slot| added.get(slot).is_none_or(|other| other.hash < hash))
+                {
+                    added.insert(
+                        slot,
+                        Entry { slot, event: index, hash, membership: summary.membership },
+                    );
                 }
-                Some(found) => {
-                    let (event, membership) = (found.index, found.summary.membership);
-                    let entry = |slot| (slot, Some(Entry { slot, event, hash, membership }));
-                    edits.extend(found.summary.slot.map(entry));
-                }
-            }
-        }
-        Ok(if lacking.is_empty() { Ok(edits) } else { Err(Lacking::Few(lacking)) })
+            })?;
+        edits.extend(added.into_iter().map(|(slot, entry)| (slot, Some(entry))));
+        Ok(match lacking.len() {
+            0 => Ok(edits),
+            1..=FEW => Err(Lacking::Few(lacking)),
+            _ => Err(Lacking::Many),
+        })
     }
 }

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruma::{RoomId, ServerName, api::Direction};
-use serde::{Deserialize, Serialize};
-use wade_graph::{
-    Body, Event, EventHash, EventIndex, Membership, Node, NodeId, PackedPdu, Pdu, Slot,
-};
+use wade_graph::{Body, Event, EventHash, EventIndex, Node, NodeId, PackedPdu};
 
-use super::{RoomNumber, Standing, index_of};
+use super::{
+    RoomNumber, Standing, index_of,
+    record::{Hashes, Record, Summary, garbled, gone},
+};
 use crate::{
     Batch, Error, Result, Store,
     shelves::Shelf,
@@ -18,17 +18,9 @@ use crate::{
 /// How many events a search reads at once, and finds before it stops.
 const SEARCH_STEP: usize = 256;
 
-/// What can be known of an event without parsing it.
-#[derive(Clone, Debug)]
-pub struct Summary {
-    pub auth: Vec<EventIndex>,
-    pub slot: Option<Slot>,
-    pub membership: Option<Membership>,
-    pub intact: bool,
-}
-
 #[derive(Debug)]
 pub struct Found {
+    pub hash: EventHash,
     pub index: EventIndex,
     pub summary: Summary,
     pub standing: Standing,
@@ -41,60 +33,6 @@ pub struct EventRecord {
     pub is_targeted: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Record<'a> {
-    intact: bool,
-    membership: Option<Membership>,
-    auth: Vec<EventIndex>,
-    /// How many of `auth` the packing needs: not the create event that a room ID implies.
-    cited: usize,
-    parents: Vec<Parent>,
-    rest: &'a [u8],
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Parent {
-    /// Its number is so much below the event's.
-    Back(u32),
-    Unheld(EventHash),
-}
-
-impl Record<'_> {
-    fn summary(self) -> Result<Summary> {
-        let Self { intact, membership, auth, rest, .. } = self;
-        Ok(Summary { auth, slot: PackedPdu::slot(rest).ok_or_else(garbled)?, membership, intact })
-    }
-
-    /// The events whose hashes it takes to bring back this one, `index`.
-    fn mentions(&self, index: EventIndex) -> impl Iterator<Item = EventIndex> {
-        let parents = self.parents.iter().filter_map(move |parent| match parent {
-            Parent::Back(distance) => Some(EventIndex(index.0.wrapping_sub(*distance))),
-            Parent::Unheld(_) => None,
-        });
-        self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
-    }
-
-    fn event(self, room: &RoomId, index: EventIndex, hashes: &Hashes) -> Result<Event> {
-        let parent = |parent: &Parent| match *parent {
-            Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
-            Parent::Unheld(hash) => Ok(hash),
-        };
-        let packed = PackedPdu {
-            auth: self
-                .auth
-                .iter()
-                .take(self.cited)
-                .map(|&cited| hashes.hash(cited))
-                .collect::<Result<_>>()?,
-            parents: self.parents.iter().map(parent).collect::<Result<_>>()?,
-            rest: self.rest.to_vec(),
-        };
-        let json = packed.unpack(room).ok_or_else(garbled)?;
-        let pdu = Pdu::from_storage(hashes.hash(index)?, json).map_err(Error::damaged)?;
-        Ok(Event::new(index, pdu, self.auth))
-    }
-}
-
 /// What one shelf has for some events.
 struct Records(BTreeMap<u64, Vec<u8>>);
 
@@ -102,22 +40,6 @@ impl Records {
     fn get(&self, index: EventIndex) -> Result<&[u8]> {
         self.0.get(&index.0.into()).map(Vec::as_slice).ok_or_else(gone)
     }
-}
-
-struct Hashes(BTreeMap<EventIndex, EventHash>);
-
-impl Hashes {
-    fn hash(&self, index: EventIndex) -> Result<EventHash> {
-        self.0.get(&index).copied().ok_or_else(gone)
-    }
-}
-
-fn gone() -> Error {
-    Error::damaged("an event is gone")
-}
-
-fn garbled() -> Error {
-    Error::damaged("an event cannot be unpacked")
 }
 
 impl Store {
@@ -177,13 +99,45 @@ impl Store {
         unpack::<Record<'_>>(&bytes)?.summary()
     }
 
-    pub fn find_event(&self, room: RoomNumber, hash: EventHash) -> Result<Option<Found>> {
-        let Some(index) = self.index_of(room, hash)? else { return Ok(None) };
-        Ok(Some(Found {
-            index,
-            summary: self.summary(room, index)?,
-            standing: self.standing(room, index)?,
-        }))
+    /// Visits those of `hashes` that are held, in the order on disk, and gives back the others.
+    pub fn find_events(
+        &self,
+        room: RoomNumber,
+        hashes: Vec<EventHash>,
+        mut visit: impl FnMut(Found),
+    ) -> Result<Vec<EventHash>> {
+        let (mut candidates, mut is_held) = (Vec::new(), vec![false; hashes.len()]);
+        for (at, &hash) in hashes.iter().enumerate() {
+            let here = self.events_like(hash)?.into_iter().filter(|like| like.0 == room);
+            candidates.extend(here.map(|(_, index)| (index, at)));
+        }
+        candidates.sort_unstable();
+        for some in candidates.chunks(SEARCH_STEP) {
+            let indexes = || some.iter().map(|&(index, _)| index);
+            let (theirs, records) =
+                (self.hashes_of(room, indexes())?, self.of_events(Shelf::Events, room, indexes())?);
+            let standings = self.of_events(Shelf::Standings, room, indexes())?;
+            for &(index, at) in some {
+                let hash = theirs.hash(index)?;
+                if hash == hashes[at] {
+                    is_held[at] = true;
+                    let summary = unpack::<Record<'_>>(records.get(index)?)?.summary()?;
+                    let standing = standings.0.get(&index.0.into()).map(|bytes| unpack(bytes));
+                    visit(Found {
+                        hash,
+                        index,
+                        summary,
+                        standing: standing.transpose()?.unwrap_or_default(),
+                    });
+                }
+            }
+        }
+        Ok(hashes
+            .into_iter()
+            .zip(is_held)
+            .filter(|(_, is_held)| !is_held)
+            .map(|(hash, _)| hash)
+            .collect())
     }
 
     fn hashes_of(
@@ -263,35 +217,22 @@ impl Batch {
         parents: &[Option<EventIndex>],
     ) {
         self.changes.put(Shelf::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
-        self.put_event(room, event, body, parents);
+        self.changes.put(
+            Shelf::Events,
+            room,
+            event.index.0.into(),
+            Record::pack(event, body, parents),
+        );
     }
 
     /// Swaps a stripped copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
-        self.put_event(room, event, Body::Intact, &[]);
-    }
-
-    fn put_event(
-        &mut self,
-        room: RoomNumber,
-        event: &Event,
-        body: Body,
-        parents: &[Option<EventIndex>],
-    ) {
-        let packed = PackedPdu::of(event);
-        let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
-            Some(parent) => Parent::Back(event.index.0.wrapping_sub(parent.0)),
-            None => Parent::Unheld(hash),
-        };
-        let record = Record {
-            intact: body == Body::Intact,
-            membership: event.membership(),
-            auth: event.auth.clone(),
-            cited: packed.auth.len(),
-            parents: packed.parents.iter().enumerate().map(parent).collect(),
-            rest: &packed.rest,
-        };
-        self.changes.put(Shelf::Events, room, event.index.0.into(), pack(&record));
+        self.changes.put(
+            Shelf::Events,
+            room,
+            event.index.0.into(),
+            Record::pack(event, Body::Intact, &[]),
+        );
     }
 
     pub fn add_auth_edge(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {

@@ -5,6 +5,7 @@ mod log;
 mod memberships;
 mod outbox;
 mod pending;
+mod record;
 mod speakers;
 mod standings;
 mod transactions;
@@ -16,11 +17,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
 pub use self::{
-    events::{EventRecord, Found, Summary},
+    events::{EventRecord, Found},
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
+    record::Summary,
     speakers::{Speaker, Utterance},
     standings::{Footing, Judgement, Provisional, Standing, Verdict},
     transactions::ClientTransaction,

@@ -7,6 +7,7 @@
 mod block;
 mod changes;
 mod filing;
+mod finding;
 mod ids;
 mod memory;
 mod reading;

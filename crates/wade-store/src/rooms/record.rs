@@ -1,0 +1,105 @@
+//! How one event lies on its shelf: packed, with numbers for the events that it names.
+
+use std::collections::BTreeMap;
+
+use ruma::RoomId;
+use serde::{Deserialize, Serialize};
+use wade_graph::{Body, Event, EventHash, EventIndex, Membership, PackedPdu, Pdu, Slot};
+
+use crate::{Error, Result, value::pack};
+
+/// What can be known of an event without parsing it.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub auth: Vec<EventIndex>,
+    pub slot: Option<Slot>,
+    pub membership: Option<Membership>,
+    pub intact: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record<'a> {
+    intact: bool,
+    membership: Option<Membership>,
+    auth: Vec<EventIndex>,
+    /// How many of `auth` the packing needs: not the create event that a room ID implies.
+    cited: usize,
+    parents: Vec<Parent>,
+    pub(super) rest: &'a [u8],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Parent {
+    /// Its number is so much below the event's.
+    Back(u32),
+    Unheld(EventHash),
+}
+
+impl Record<'_> {
+    /// `parents` has the numbers of those of its `prev_events` that are held, in their order.
+    pub(super) fn pack(event: &Event, body: Body, parents: &[Option<EventIndex>]) -> Vec<u8> {
+        let packed = PackedPdu::of(event);
+        let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
+            Some(parent) => Parent::Back(event.index.0.wrapping_sub(parent.0)),
+            None => Parent::Unheld(hash),
+        };
+        pack(&Record {
+            intact: body == Body::Intact,
+            membership: event.membership(),
+            auth: event.auth.clone(),
+            cited: packed.auth.len(),
+            parents: packed.parents.iter().enumerate().map(parent).collect(),
+            rest: &packed.rest,
+        })
+    }
+
+    pub(super) fn summary(self) -> Result<Summary> {
+        let Self { intact, membership, auth, rest, .. } = self;
+        Ok(Summary { auth, slot: PackedPdu::slot(rest).ok_or_else(garbled)?, membership, intact })
+    }
+
+    /// The events whose hashes it takes to bring back this one, `index`.
+    pub(super) fn mentions(&self, index: EventIndex) -> impl Iterator<Item = EventIndex> {
+        let parents = self.parents.iter().filter_map(move |parent| match parent {
+            Parent::Back(distance) => Some(EventIndex(index.0.wrapping_sub(*distance))),
+            Parent::Unheld(_) => None,
+        });
+        self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
+    }
+
+    pub(super) fn event(self, room: &RoomId, index: EventIndex, hashes: &Hashes) -> Result<Event> {
+        let parent = |parent: &Parent| match *parent {
+            Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
+            Parent::Unheld(hash) => Ok(hash),
+        };
+        let packed = PackedPdu {
+            auth: self
+                .auth
+                .iter()
+                .take(self.cited)
+                .map(|&cited| hashes.hash(cited))
+                .collect::<Result<_>>()?,
+            parents: self.parents.iter().map(parent).collect::<Result<_>>()?,
+            rest: self.rest.to_vec(),
+        };
+        let json = packed.unpack(room).ok_or_else(garbled)?;
+        let pdu = Pdu::from_storage(hashes.hash(index)?, json).map_err(Error::damaged)?;
+        Ok(Event::new(index, pdu, self.auth))
+    }
+}
+
+pub(super) struct Hashes(pub(super) BTreeMap<EventIndex, EventHash>);
+
+impl Hashes {
+    pub(super) fn hash(&self, index: EventIndex) -> Result<EventHash> {
+        self.0.get(&index).copied().ok_or_else(gone)
+    }
+}
+
+pub(super) fn gone() -> Error {
+    Error::damaged("an event is gone")
+}
+
+pub(super) fn garbled() -> Error {
+    Error::damaged("an event cannot be unpacked")
+}

@@ -1,0 +1,71 @@
+//! Finding an event by its hash: in the [index](super::ids) in memory, and then in that on disk.
+
+use std::collections::BTreeSet;
+
+use wade_graph::{EventHash, EventIndex};
+
+use super::{Shelf, ids::fingerprint};
+use crate::{
+    Result, Store,
+    rooms::{RoomNumber, index_of},
+    value::params,
+};
+
+impl Store {
+    /// The event's number, if the room holds it.
+    pub fn index_of(&self, room: RoomNumber, hash: EventHash) -> Result<Option<EventIndex>> {
+        let has_it = |candidates: Vec<(RoomNumber, EventIndex)>| {
+            for (_, index) in candidates.into_iter().filter(|candidate| candidate.0 == room) {
+                if self
+                    .record(Shelf::Hashes, room, index.0.into())?
+                    .is_some_and(|its| its == hash.0)
+                {
+                    self.hashes.insert((room, index), hash);
+                    return Ok(Some(index));
+                }
+            }
+            Ok(None)
+        };
+        let (unswept, has_swept) = self.unswept_like(hash)?;
+        match has_it(unswept)? {
+            None if has_swept => has_it(self.swept_like(hash)?),
+            found => Ok(found),
+        }
+    }
+
+    /// The rooms that may hold the event.
+    pub fn rooms_with_event(&self, hash: EventHash) -> Result<BTreeSet<RoomNumber>> {
+        Ok(self.events_like(hash)?.into_iter().map(|(room, _)| room).collect())
+    }
+
+    /// Every event that may have this hash.
+    pub(crate) fn events_like(
+        &self,
+        hash: EventHash,
+    ) -> Result<BTreeSet<(RoomNumber, EventIndex)>> {
+        let (unswept, has_swept) = self.unswept_like(hash)?;
+        let swept = if has_swept { self.swept_like(hash)? } else { Vec::new() };
+        Ok(unswept.into_iter().chain(swept).collect())
+    }
+
+    fn unswept_like(&self, hash: EventHash) -> Result<(Vec<(RoomNumber, EventIndex)>, bool)> {
+        self.remembered(|memory| {
+            (memory.ids.with(fingerprint(&hash.0)).collect(), memory.ids.has_swept)
+        })
+    }
+
+    fn swept_like(&self, hash: EventHash) -> Result<Vec<(RoomNumber, EventIndex)>> {
+        let sql = "SELECT key FROM event_ids WHERE fingerprint = ?1";
+        let keys = self.values(sql, params![i64::from(fingerprint(&hash.0))])?;
+        Ok(keys.into_iter().map(|key| (RoomNumber::of_key(key), index_of(key))).collect())
+    }
+
+    /// The highest number of a room that is listed or has any events.
+    pub(crate) fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
+        let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
+        let unfiled = self.remembered(|memory| memory.ids.highest_room())?;
+        let filed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
+        let listed = highest("SELECT MAX(room) FROM rooms")?.map(|room| RoomNumber(room as u32));
+        Ok(unfiled.max(filed).max(listed))
+    }
+}
