@@ -109,6 +109,12 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 200 [History is judged by hindsight](200-history-is-judged-by-hindsight.md)
 - 201 [An auth event that nothing vouches for](201-an-auth-event-that-nothing-vouches-for.md)
 
+## What an event costs to keep
+
+- 170 [An event in three hundred bytes](170-an-event-in-three-hundred-bytes.md)
+- 171 [A commit is one row](171-a-commit-is-one-row.md)
+- 172 [The index of IDs waits in memory](172-the-index-of-ids-waits-in-memory.md)
+
 ## The simulator
 
 - 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Batch, Database, Error, Limits, Result,
-    runs::Run,
+    runs::{Run, last_position},
     shelves::{Changes, Memory},
     value::column_type,
 };
@@ -45,6 +45,8 @@ struct Turn {
     /// Positions are not reused after a failure, for the same reason.
     given: StreamPosition,
     unrecorded: Option<Run>,
+    /// The memory as it was before a failure. Loading it anew each time would stall a full disk.
+    doubted: Option<Memory>,
 }
 
 impl Committer {
@@ -53,7 +55,7 @@ impl Committer {
             memory: RwLock::new(Some(Memory::load(&*database)?)),
             database,
             waiting: Mutex::default(),
-            turn: Mutex::new(Turn { given: last, unrecorded: Some(run) }),
+            turn: Mutex::new(Turn { given: last, unrecorded: Some(run), doubted: None }),
             durable: last.0.into(),
         })
     }
@@ -77,7 +79,7 @@ impl Committer {
             return;
         }
         let outcomes = self.commit(&mut turn, batches, limits).unwrap_or_else(|error| {
-            self.forget();
+            turn.doubted = self.memory.write().take().or(turn.doubted.take());
             vec![Err(error); replies.len()]
         });
         for (reply, outcome) in replies.into_iter().zip(outcomes) {
@@ -126,7 +128,7 @@ impl Committer {
             if let Some(memory) = &*self.memory.read() {
                 return Ok(look(memory));
             }
-            self.recall(&self.turn.lock())?;
+            self.recall(&mut self.turn.lock())?;
         }
     }
 
@@ -139,17 +141,15 @@ impl Committer {
 
     /// For when the shelves' tables have been changed directly.
     pub(crate) fn reload(&self) {
-        let _turn = self.turn.lock();
-        self.forget();
+        let mut turn = self.turn.lock();
+        (*self.memory.write(), turn.doubted) = (None, None);
     }
 
-    fn forget(&self) {
-        *self.memory.write() = None;
-    }
-
-    fn recall(&self, _: &Turn) -> Result<()> {
+    fn recall(&self, turn: &mut Turn) -> Result<()> {
         if self.memory.read().is_none() {
-            let memory = Memory::load(&*self.database)?;
+            let last = last_position(&*self.database)?;
+            let unchanged = turn.doubted.take().filter(|memory| memory.position == last);
+            let memory = unchanged.map_or_else(|| Memory::load(&*self.database), Ok)?;
             *self.memory.write() = Some(memory);
         }
         Ok(())

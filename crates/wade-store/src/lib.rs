@@ -4,6 +4,9 @@
 //! [`Database`] trait. Reads are blocking methods of [`Store`]. Writes are methods of [`Batch`],
 //! and a batch is visible to nobody until it is on disk (ruling 8).
 //!
+//! The busiest tables are behind `shelves`, which make a commit one row and write the tables later
+//! in bulk. So only this crate's methods can say what a room has, and never SQL alone.
+//!
 //! This crate knows what the records are, and never what they mean for a room or a user.
 
 pub mod accounts;

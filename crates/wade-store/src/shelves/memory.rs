@@ -33,6 +33,8 @@ impl Limits {
 }
 
 pub(crate) struct Memory {
+    /// Of the last commit that it has followed.
+    pub(crate) position: StreamPosition,
     pub(super) changes: Changes,
     /// Of the rows of `recent`.
     weight: usize,
@@ -41,6 +43,7 @@ pub(crate) struct Memory {
 
 /// How a commit's changes were written.
 pub(crate) struct Written {
+    position: StreamPosition,
     /// `None` if everything was filed.
     weight: Option<usize>,
     stroke: Option<Stroke>,
@@ -62,12 +65,13 @@ impl Store {
 impl Memory {
     /// No commit may be under way.
     pub(crate) fn load(database: &dyn Database) -> Result<Self> {
-        let mut memory = Self { changes: Changes::default(), weight: 0, ids: Ids::load(database)? };
-        for row in database.query("SELECT changes FROM recent ORDER BY position", &[])? {
-            let (changes,): (Option<Packed<Changes>>,) = Row::read(row)?;
+        let (position, ids) = (StreamPosition::default(), Ids::load(database)?);
+        let mut memory = Self { position, changes: Changes::default(), weight: 0, ids };
+        for row in database.query("SELECT position, changes FROM recent ORDER BY position", &[])? {
+            let (position, changes): (_, Option<Packed<Changes>>) = Row::read(row)?;
             let changes = changes.map(|Packed(changes)| changes).unwrap_or_default();
             let weight = Some(memory.weight + changes.weight());
-            memory.follow(changes, Written { weight, stroke: None });
+            memory.follow(changes, Written { position, weight, stroke: None });
         }
         Ok(memory)
     }
@@ -92,14 +96,14 @@ impl Memory {
         }
         let unfiled = weight.map(|_| Packed(changes));
         to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unfiled.into()])?;
-        Ok(Written { weight, stroke })
+        Ok(Written { position, weight, stroke })
     }
 
     /// What was written is on disk.
     pub(crate) fn follow(&mut self, changes: Changes, written: Written) {
         written.stroke.into_iter().for_each(|stroke| self.ids.swept(stroke));
         changes.hashes().for_each(|(room, index, hash)| self.ids.add(room, index, hash));
-        self.weight = written.weight.unwrap_or(0);
+        (self.position, self.weight) = (written.position, written.weight.unwrap_or(0));
         match written.weight {
             Some(_) => self.changes.extend(changes),
             None => self.changes = Changes::default(),
