@@ -12,7 +12,7 @@ use ruma::api::{
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
 
-use crate::{MatrixError, Result};
+use crate::{Coding, MatrixError, Result};
 
 /// How long a caller may take over sending a body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -71,10 +71,12 @@ impl Incoming {
     }
 
     /// A coding that comes with a weight is taken for unwanted, which is always safe.
-    pub(crate) fn accepts_gzip(&self) -> bool {
+    pub(crate) fn best_coding(&self) -> Option<Coding> {
         let lists = self.http.headers().get_all(header::ACCEPT_ENCODING);
-        let mut codings = lists.iter().flat_map(|list| list.as_bytes().split(|&b| b == b','));
-        codings.any(|coding| coding.trim_ascii().eq_ignore_ascii_case(b"gzip"))
+        [Coding::Zstd, Coding::Gzip].into_iter().find(|coding| {
+            let mut names = lists.iter().flat_map(|list| list.as_bytes().split(|&b| b == b','));
+            names.any(|name| name.trim_ascii().eq_ignore_ascii_case(coding.name().as_bytes()))
+        })
     }
 
     /// Parses the path, query, headers and body as one of ruma's endpoints.

@@ -33,7 +33,7 @@ pub use self::{
     error::{MatrixError, Result},
     events::EventStream,
     incoming::{Incoming, RemoteAddress},
-    reply::{Json, Reply},
+    reply::{Coding, Json, Reply},
     routes::{Route, Routes},
     stream::JsonStream,
 };

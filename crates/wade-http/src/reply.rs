@@ -7,12 +7,28 @@ use serde::Serialize;
 
 use crate::{MatrixError, Result};
 
+/// A way of compressing an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coding {
+    Zstd,
+    Gzip,
+}
+
+impl Coding {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Zstd => "zstd",
+            Self::Gzip => "gzip",
+        }
+    }
+}
+
 /// A ruma response, a [`Json`] value or a [`JsonStream`](crate::JsonStream).
 pub trait Reply: Sized {
     fn render(self) -> Result<Response>;
 
-    /// For a caller that accepts gzip. Only answers that may be long are worth compressing.
-    fn render_compressed(self) -> Result<Response> {
+    /// For a caller that accepts a coding. Only answers that may be long are worth compressing.
+    fn render_compressed(self, _: Coding) -> Result<Response> {
         self.render()
     }
 }

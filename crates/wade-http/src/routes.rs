@@ -76,9 +76,12 @@ impl<S: Send + Sync + 'static> Routes<S> {
             let state = Arc::clone(&state);
             Box::pin(async move {
                 let caller = C::authenticate(&incoming, &state).await?;
-                let render = if incoming.accepts_gzip() { A::render_compressed } else { A::render };
-                let answer = handler(T::from_ref(&state), caller, incoming);
-                render(answer.await?)
+                let coding = incoming.best_coding();
+                let answer = handler(T::from_ref(&state), caller, incoming).await?;
+                match coding {
+                    Some(coding) => answer.render_compressed(coding),
+                    None => answer.render(),
+                }
             })
         });
         let route = Route { method, path };

@@ -18,7 +18,7 @@ use tokio::{
     task::JoinHandle,
 };
 
-use crate::{Reply, Result, reply::json_response};
+use crate::{Coding, Reply, Result, reply::json_response};
 
 const CHUNK_BYTES: usize = 64 * 1024;
 const CHUNKS_AHEAD: usize = 4;
@@ -72,6 +72,12 @@ impl JsonStream {
             out.write_all(after.as_bytes())
         })
     }
+
+    fn through<W: Write>(self, encoder: W) -> io::Result<W> {
+        let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, encoder);
+        self.write_to(&mut buffered)?;
+        buffered.into_inner().map_err(IntoInnerError::into_error)
+    }
 }
 
 impl Reply for JsonStream {
@@ -89,18 +95,16 @@ impl Reply for JsonStream {
         Ok(json_response(Body::from_stream(body)))
     }
 
-    fn render_compressed(self) -> Result<Response> {
+    fn render_compressed(self, coding: Coding) -> Result<Response> {
         if matches!(&self.0, Source::Whole(json) if json.len() < WORTH_COMPRESSING) {
             return self.render();
         }
-        let compressed = Self::spawn(|out| {
-            let gzip = GzEncoder::new(out, Compression::fast());
-            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, gzip);
-            self.write_to(&mut buffered)?;
-            buffered.into_inner().map_err(IntoInnerError::into_error)?.try_finish()
+        let compressed = Self::spawn(move |out| match coding {
+            Coding::Zstd => self.through(zstd::Encoder::new(out, 1)?)?.do_finish(),
+            Coding::Gzip => self.through(GzEncoder::new(out, Compression::fast()))?.try_finish(),
         });
         let mut response = compressed.render()?;
-        response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static(coding.name()));
         Ok(response)
     }
 }

@@ -141,6 +141,7 @@ async fn a_stream_is_compressed_only_for_a_caller_that_asks() {
     };
 
     assert_eq!(body_for("gzip;q=0").await, "[1]");
+    assert_eq!(zstd::decode_all(&*body_for("gzip, zstd").await).unwrap(), b"[1]");
     let compressed = body_for("br, gzip").await;
     assert_eq!(io::read_to_string(flate2::read::GzDecoder::new(&*compressed)).unwrap(), "[1]");
 }

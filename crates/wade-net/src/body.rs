@@ -12,12 +12,19 @@ use http::{HeaderMap, Response, header::CONTENT_ENCODING};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::{task, time};
+use zstd::stream::{
+    raw::{self, DParameter},
+    zio,
+};
 
 use crate::Error;
 
 /// How much of a spooled body must arrive within each stall timeout. Counting any byte as progress
 /// would let a peer trickle for ever.
 const SPOOL_STEP: usize = 256 * 1024;
+
+/// The most memory that a zstd body may ask for: 8 MiB (RFC 9659).
+const MAX_WINDOW_LOG: u32 = 23;
 
 pub(crate) async fn read(
     response: Response<Incoming>,
@@ -74,6 +81,7 @@ pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Err
 enum Decoder<W: Write> {
     Identity(Capped<W>),
     Gzip(Box<GzDecoder<Capped<W>>>),
+    Zstd(zio::Writer<Capped<W>, raw::Decoder<'static>>),
 }
 
 impl<W: Write> Decoder<W> {
@@ -82,6 +90,12 @@ impl<W: Write> Decoder<W> {
         match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
             None | Some(b"identity") => Ok(Self::Identity(capped)),
             Some(b"gzip" | b"x-gzip") => Ok(Self::Gzip(Box::new(GzDecoder::new(capped)))),
+            Some(b"zstd") => {
+                let mut zstd = raw::Decoder::new().map_err(Error::Local)?;
+                zstd.set_parameter(DParameter::WindowLogMax(MAX_WINDOW_LOG))
+                    .map_err(Error::Local)?;
+                Ok(Self::Zstd(zio::Writer::new(capped, zstd)))
+            }
             Some(_) => Err(Error::bad_answer("unknown content encoding")),
         }
     }
@@ -90,6 +104,7 @@ impl<W: Write> Decoder<W> {
         match self {
             Self::Identity(capped) => capped.write_all(chunk),
             Self::Gzip(gzip) => gzip.write_all(chunk),
+            Self::Zstd(zstd) => zstd.write_all(chunk),
         }
         .map_err(blame)
     }
@@ -98,6 +113,7 @@ impl<W: Write> Decoder<W> {
         match self {
             Self::Identity(capped) => Ok(capped.sink),
             Self::Gzip(gzip) => Ok(gzip.finish().map_err(blame)?.sink),
+            Self::Zstd(mut zstd) => zstd.finish().map(|()| zstd.into_inner().0.sink).map_err(blame),
         }
     }
 }

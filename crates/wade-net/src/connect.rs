@@ -144,7 +144,7 @@ impl Connection {
         let headers = request.headers_mut();
         headers.insert(header::HOST, self.authority.clone());
         headers.insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
-        headers.entry(header::ACCEPT_ENCODING).or_insert(HeaderValue::from_static("gzip"));
+        headers.entry(header::ACCEPT_ENCODING).or_insert(HeaderValue::from_static("zstd, gzip"));
         self.sender.ready().await.map_err(Error::unreachable)?;
         self.sender.send_request(request.map(Full::new)).await.map_err(Error::unreachable)
     }

@@ -40,6 +40,8 @@ const OWNERS_AT_ONCE: usize = 128;
 
 /// Among this many servers one is likely dead, so the others are asked while the grace runs.
 const LIKELY_TO_NEED_OTHERS: usize = 16;
+/// In haste, any more than the servers that a join is made through.
+const MAY_NEED_OTHERS: usize = 4;
 
 /// The rest are asked only if these leave a need unmet, or have taken this long.
 const FIRST_WITNESSES: usize = 3;
@@ -57,24 +59,44 @@ const QUERY_LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_byte
 /// Who answered a query, and with what.
 type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
 
+#[derive(Clone, Copy)]
+enum Pace {
+    Thrifty,
+    /// Every witness is asked at once.
+    Hasty,
+}
+
 impl KeyRing {
     /// Looks for keys until every need is met or every source has answered or timed out. A need
     /// that is still unmet afterwards may be met by a later call.
-    pub(crate) async fn fetch(&self, mut needs: Vec<Need>, witnesses: &Witnesses) {
+    pub(crate) async fn fetch(&self, needs: Vec<Need>, witnesses: &Witnesses) {
+        self.search(needs, witnesses, Pace::Thrifty).await;
+    }
+
+    /// As [`Self::fetch`], for keys that a user is waiting for.
+    pub(crate) async fn fetch_in_haste(&self, needs: Vec<Need>, witnesses: &Witnesses) {
+        self.search(needs, witnesses, Pace::Hasty).await;
+    }
+
+    async fn search(&self, mut needs: Vec<Need>, witnesses: &Witnesses, pace: Pace) {
         let is_unmet = |need: &Need| !self.meets(need, &witnesses.room);
         needs.retain(is_unmet);
         let owners: BTreeSet<_> = needs.iter().map(|need| need.server.clone()).collect();
-        let first = self.0.notaries.iter().chain(witnesses.all().take(FIRST_WITNESSES));
+        let (at_first, fewest_owners) = match pace {
+            Pace::Thrifty => (FIRST_WITNESSES, LIKELY_TO_NEED_OTHERS),
+            Pace::Hasty => (usize::MAX, MAY_NEED_OTHERS),
+        };
+        let first = self.0.notaries.iter().chain(witnesses.all().take(at_first));
         let first = Vec::from_iter(first.cloned());
         let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first);
 
-        let early = (LIKELY_TO_NEED_OTHERS..=SERVERS_PER_QUERY).contains(&owners.len());
+        let early = (fewest_owners..=SERVERS_PER_QUERY).contains(&owners.len());
         let early_answers = early.then(|| query(&needs));
         let questions = self.ask_owners(owners).await;
 
         needs.retain(is_unmet);
         let answers = early_answers.unwrap_or_else(|| query(&needs));
-        self.weigh(&mut needs, witnesses, questions, answers).await;
+        self.weigh(&mut needs, witnesses, at_first, questions, answers).await;
 
         let mut fruitless = self.0.fruitless.lock();
         for need in needs {
@@ -211,12 +233,13 @@ impl KeyRing {
         &self,
         needs: &mut Vec<Need>,
         witnesses: &Witnesses,
+        already_asked: usize,
         questions: Vec<Question>,
         mut answers: Answers,
     ) {
         let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
         let mut testimony = Testimony::default();
-        let rest = witnesses.all().skip(FIRST_WITNESSES);
+        let rest = witnesses.all().skip(already_asked);
         let rest = Vec::from_iter(rest.filter(|w| !self.0.notaries.contains(w)).cloned());
         let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
         // The first witness to speak is not believed until the others have had time to differ.
@@ -240,6 +263,8 @@ impl KeyRing {
                         },
                         Err(error) => tracing::error!(%error, "a key query was lost"),
                     }
+                    // Waiting would not stop two who lie together: they could invent a key's ID.
+                    self.believe(&testimony, needs, witnesses, |_| false);
                     if answers.is_empty() {
                         verdict_due = Some(Instant::now());
                     }
@@ -254,15 +279,26 @@ impl KeyRing {
                     // Nobody chose a moderator's server, so it does not win by being the quickest.
                     let all_are_heard = answers.is_empty() && rest_due.is_none();
                     let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
-                    for server in BTreeSet::from_iter(needs.iter().map(|need| &*need.server)) {
-                        for (word, key) in testimony.findings(server, suffices) {
-                            self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
-                        }
-                    }
+                    self.believe(&testimony, needs, witnesses, suffices);
                 }
                 else => return,
             }
             needs.retain(|need| !self.meets(need, &witnesses.room));
+        }
+    }
+
+    /// Takes the keys that several witnesses stand for, or a lone one that `suffices`.
+    fn believe(
+        &self,
+        testimony: &Testimony,
+        needs: &[Need],
+        witnesses: &Witnesses,
+        suffices: impl Fn(&ServerName) -> bool,
+    ) {
+        for server in BTreeSet::from_iter(needs.iter().map(|need| &*need.server)) {
+            for (word, key) in testimony.findings(server, &suffices) {
+                self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
+            }
         }
     }
 

@@ -1,6 +1,10 @@
 //! The joiner's side of an [express](crate::extension::express) `make_join`.
 
+use std::time::Duration;
+
+use futures_util::FutureExt;
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
+use tokio::{task::JoinHandle, time};
 use wade_graph::RoomVersion;
 use wade_net::Limits;
 
@@ -20,6 +24,16 @@ use crate::{
 
 /// The resident, and those that are first asked for keys or may have to take its place.
 const GREETED: usize = 3;
+
+/// After this long, the join's own search for keys takes over.
+const KEY_PATIENCE: Duration = Duration::from_millis(1200);
+
+/// What has been started on a Wade resident's word, before it has taken the join.
+pub(super) struct Headway {
+    /// Ends when the keys for the answer are here.
+    pub(super) keys: JoinHandle<()>,
+    pub(super) feed: Feed,
+}
 
 impl Remote {
     /// Their keys are needed anyway. Asking now opens connections, and shows who is up.
@@ -44,8 +58,7 @@ impl Remote {
         Ok(Offer { outlook: offer.outlook.filter(|_| is_express), ..offer })
     }
 
-    /// Starts on what a Wade resident has said that we will need, before it has taken the join.
-    pub(super) fn look_ahead(&self, join: &mut Signed, via: &[OwnedServerName]) -> Option<Feed> {
+    pub(super) fn look_ahead(&self, join: &mut Signed, via: &[OwnedServerName]) -> Option<Headway> {
         let Outlook { signers, moderators, speakers } = join.outlook.take()?;
         let room = join.event.room_id();
         // Then the room has its own witnesses, and everybody pushes to us already.
@@ -59,10 +72,11 @@ impl Remote {
             needs.map(|(server, ids, at)| Need::new(server, ids.iter().map(|id| &**id), *at));
         let (keys, needs, among) =
             (self.retrieval.keys.clone(), needs.collect(), witnesses.clone());
-        tokio::spawn(async move {
+        let search = tokio::spawn(async move {
             let speakers = async { keys.meet(speakers.iter().take(MAX_LISTED)) };
-            tokio::join!(biased; keys.fetch(needs, &among), speakers)
+            tokio::join!(biased; keys.fetch_in_haste(needs, &among), speakers)
         });
-        Some(Feed::open(self.retrieval.clone(), join.clone(), witnesses))
+        let keys = tokio::spawn(time::timeout(KEY_PATIENCE, search).map(drop));
+        Some(Headway { keys, feed: Feed::open(self.retrieval.clone(), join.clone(), witnesses) })
     }
 }

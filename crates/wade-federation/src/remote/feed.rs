@@ -31,7 +31,7 @@ const LONGEST: Duration = Duration::from_secs(15);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
-const KEY_PATIENCE: Duration = Duration::from_millis(700);
+const KEY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Pages that are being fetched and checked while the join is still under way. Dropping it ends that.
 pub(super) struct Feed(oneshot::Sender<Room>);

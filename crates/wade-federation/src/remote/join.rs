@@ -15,7 +15,7 @@ use wade_store::joins::BegunJoin;
 
 use super::{
     Remote,
-    feed::Feed,
+    express::Headway,
     handshake::{Signed, Wish, countersigned},
 };
 use crate::{
@@ -31,6 +31,8 @@ const FIRST_BYTE: Duration = Duration::from_secs(300);
 
 /// Enough for an owner's grace and then a witness. A larger answer has more owners to ask.
 const KEY_PATIENCE: Duration = Duration::from_millis(1200);
+/// For the few owners that a resident did not foresee.
+const KEY_PATIENCE_AFTER_HEADWAY: Duration = Duration::from_millis(400);
 const KEY_PATIENCE_PER_EVENT: Duration = Duration::from_micros(200);
 /// For the keys without which there is no join.
 const LAST_KEY_PATIENCE: Duration = Duration::from_secs(30);
@@ -47,7 +49,7 @@ const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 struct Sent {
     signed: Signed,
     answer: Answer,
-    feed: Option<Feed>,
+    headway: Option<Headway>,
 }
 
 /// Until this much is here, another resident may be tried.
@@ -129,7 +131,7 @@ impl Remote {
 
     async fn send_join(&self, mut signed: Signed, via: &[OwnedServerName]) -> Result<Sent> {
         tracing::debug!(resident = %signed.server, "sending the join");
-        let (is_brief, feed) = (signed.outlook.is_some(), self.look_ahead(&mut signed, via));
+        let (is_brief, headway) = (signed.outlook.is_some(), self.look_ahead(&mut signed, via));
         let (join, bulk) = (&signed.event, &self.retrieval.bulk);
         let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
         let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
@@ -141,11 +143,11 @@ impl Remote {
         } else {
             Answer::Begun(begun)
         };
-        Ok(Sent { signed, answer, feed })
+        Ok(Sent { signed, answer, headway })
     }
 
     async fn enter(&self, sent: Sent, via: &[OwnedServerName]) -> Result<()> {
-        let Sent { signed: Signed { server: resident, version, event: join, .. }, answer, feed } =
+        let Sent { signed: Signed { server: resident, version, event: join, .. }, answer, headway } =
             sent;
         let blame = |failure| match failure {
             Failure::Room(Error::Store(_)) => failure,
@@ -190,7 +192,14 @@ impl Remote {
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
             Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
         };
-        match enter(KEY_PATIENCE + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32).await {
+        let (patience, feed) = match headway {
+            Some(Headway { keys, feed }) => {
+                joined(keys).await;
+                (KEY_PATIENCE_AFTER_HEADWAY, Some(feed))
+            }
+            None => (KEY_PATIENCE, None),
+        };
+        match enter(patience + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32).await {
             Err(Failure::Room(Error::Lacks(_))) => enter(LAST_KEY_PATIENCE).await,
             entered => entered,
         }

@@ -45,6 +45,10 @@ fn gzipped(body: &[u8]) -> impl IntoResponse + Clone + use<> {
     ([(header::CONTENT_ENCODING, "gzip")], encoder.finish().unwrap())
 }
 
+fn in_zstd(body: &[u8]) -> impl IntoResponse + Clone + use<> {
+    ([(header::CONTENT_ENCODING, "zstd")], zstd::encode_all(body, 1).unwrap())
+}
+
 #[tokio::test]
 async fn a_request_is_signed_over_its_target_and_body() {
     let world = World::new().await;
@@ -106,12 +110,15 @@ async fn malformed_json_is_a_bad_answer() {
 
 #[tokio::test]
 async fn the_size_limit_counts_decompressed_bytes() {
-    let (transport, name) = peer(any(gzipped(&vec![b' '; 1 << 20]))).await;
-    let read = |max_bytes| {
-        transport.send_raw(&name, Version::new(), Limits { max_bytes, ..Limits::default() })
-    };
-    assert_eq!(read(1 << 20).await.unwrap().body().len(), 1 << 20);
-    assert!(matches!(read((1 << 20) - 1).await, Err(Error::BadAnswer(_))));
+    let body = vec![b' '; 1 << 20];
+    for answer in [any(gzipped(&body)), any(in_zstd(&body))] {
+        let (transport, name) = peer(answer).await;
+        let read = |max_bytes| {
+            transport.send_raw(&name, Version::new(), Limits { max_bytes, ..Limits::default() })
+        };
+        assert_eq!(read(1 << 20).await.unwrap().body().len(), 1 << 20);
+        assert!(matches!(read((1 << 20) - 1).await, Err(Error::BadAnswer(_))));
+    }
 }
 
 #[tokio::test]
@@ -125,7 +132,8 @@ async fn a_silent_server_times_out() {
 #[tokio::test]
 async fn a_large_answer_is_spooled_whole() {
     let body: String = (0..400_000).map(|n| format!("{n},")).collect();
-    for answer in [any(body.clone()), any(gzipped(body.as_bytes()))] {
+    for answer in [any(body.clone()), any(gzipped(body.as_bytes())), any(in_zstd(body.as_bytes()))]
+    {
         let (transport, name) = peer(answer).await;
         let file = tempfile::tempfile().unwrap();
         let begun = transport.begin(&name, Version::new(), PATIENT).await.unwrap();
