@@ -9,6 +9,7 @@ mod join;
 mod knock;
 mod leave;
 mod resume;
+mod sweep;
 
 use std::sync::Arc;
 

@@ -57,11 +57,15 @@ pub(super) struct Driver {
 
     tasks: JoinSet<Done>,
     inquiries: HashMap<OwnedEventId, AbortHandle>,
+    /// An edge that the Wade witnesses have yet to be asked about, and whether they are being asked.
+    unasked: Option<OwnedEventId>,
+    is_settling: bool,
 }
 
 enum Done {
     Asked(gaps::Request, Result<Answer, Failure>),
     Inquired(edges::Request, edges::Outcome),
+    Settled,
     /// The room has been given something, and took this long.
     Changed(wade_rooms::Result<()>, Duration),
 }
@@ -81,6 +85,8 @@ impl Driver {
             resync: None,
             tasks: JoinSet::new(),
             inquiries: HashMap::new(),
+            unasked: None,
+            is_settling: false,
         }
     }
 
@@ -91,6 +97,7 @@ impl Driver {
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
             self.observe(status);
+            self.settle_edges();
             // The resident may have left out of its list the very servers that would contradict it.
             if is_new_resync && let Ok(witnesses) = Witnesses::of(&self.room).await {
                 self.sources.include(witnesses.all());
@@ -152,11 +159,28 @@ impl Driver {
         }
         let open_edges = std::mem::replace(&mut self.open_edges, status.edges.clone());
         for change in open_edges.diff(&status.edges) {
+            if let DiffItem::Add(edge, _) = change {
+                self.unasked = Some(edge.clone());
+            }
             self.step_edges(match change {
                 DiffItem::Add(event, origin) | DiffItem::Update { new: (event, origin), .. } => {
                     edges::Input::Edge { event: event.clone(), origin: origin.clone() }
                 }
                 DiffItem::Remove(event, _) => edges::Input::Closed(event.clone()),
+            });
+        }
+    }
+
+    /// Once guessing has ended, the whole timeline soon waits behind a new edge. An inquiry first
+    /// gives its parents time to come, but asking Wade witnesses costs too little for that.
+    fn settle_edges(&mut self) {
+        if let Some(edge) = self.unasked.take_if(|_| !self.is_settling) {
+            self.is_settling = true;
+            let opinions = self.opinions.clone();
+            self.tasks.spawn(async move {
+                // Whatever stops this will stop the inquiry too, which reports it.
+                opinions.settle_undisputed(&edge).await.ok();
+                Done::Settled
             });
         }
     }
@@ -218,6 +242,7 @@ impl Driver {
                 };
                 self.step_gaps(gaps::Input::Ended(request, outcome));
             }
+            Done::Settled => self.is_settling = false,
             Done::Inquired(request, outcome) => {
                 self.inquiries.remove(&request.event);
                 self.step_edges(edges::Input::Ended(request, outcome));

@@ -209,8 +209,8 @@ impl Gaps {
             _ => {}
         }
 
-        let has_room = |server: &_| self.in_flight.get(server).is_none_or(|&n| n < MAX_PER_SERVER);
-        let Some(server) = hunt.choose(sources, has_room) else {
+        let in_flight = |server: &_| self.in_flight.get(server).copied().unwrap_or(0);
+        let Some(server) = hunt.choose(sources, in_flight) else {
             if hunt.outstanding.is_empty() {
                 self.agenda.remove(&wanted);
                 self.crowded_out.push_back(wanted);

@@ -17,6 +17,7 @@ use super::{
     Remote,
     express::Headway,
     handshake::{Signed, Wish, countersigned},
+    sweep,
 };
 use crate::{
     bulk::{Listed, Spooled},
@@ -205,7 +206,11 @@ impl Remote {
         }
         .map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        feed.into_iter().for_each(|feed| feed.pour_into(room.clone()));
+        if let Some(feed) = feed {
+            feed.pour_into(room.clone());
+        } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {
+            tokio::spawn(sweep::sweep(self.retrieval.clone(), room.clone(), resident.clone()));
+        }
 
         // If another of our users is in the room, the join waits for its parents like any event.
         let shown = time::timeout(WAIT_TO_SHOW, until_joined(&room, join.sender())).await;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use ruma::{EventId, OwnedServerName};
 use wade_rooms::{Need, Want};
 
-use super::Trail;
+use super::{MAX_PER_SERVER, Trail};
 use crate::{
     fetch::Sources,
     source::{Copies, Question},
@@ -23,6 +23,10 @@ pub(crate) const STRANDING: Duration = Duration::from_secs(60);
 const EAGER_ATTEMPTS: u32 = 3;
 /// After this many servers it is the origin's turn again.
 const ROUND: usize = 8;
+
+/// With this many requests open to a server that relays others' events, their authors are asked.
+/// A newcomer lacks the member event of nearly everyone who speaks.
+pub(crate) const BUSY: usize = 6;
 
 /// Most gaps are an event or two, and in a wide graph whatever else is sent is held already.
 pub(crate) const FIRST_PAGE: usize = 10;
@@ -79,13 +83,16 @@ impl Hunt {
     pub(super) fn choose(
         &mut self,
         sources: &mut Sources,
-        has_room: impl Fn(&OwnedServerName) -> bool,
+        in_flight: impl Fn(&OwnedServerName) -> usize,
     ) -> Option<OwnedServerName> {
         let mut untried = |tried: &[OwnedServerName]| {
-            let will_do =
-                |s: &_| has_room(s) && !tried.contains(s) && !self.outstanding.contains(s);
-            let obvious = [&self.want.origin, &self.want.author].into_iter().find(|s| will_do(s));
-            obvious.cloned().or_else(|| sources.find(will_do))
+            let will_do = |s: &_| {
+                in_flight(s) < MAX_PER_SERVER && !tried.contains(s) && !self.outstanding.contains(s)
+            };
+            let Want { origin, author, .. } = &self.want;
+            let obvious = if in_flight(origin) < BUSY { [origin, author] } else { [author, origin] };
+            let obvious = obvious.into_iter().find(|server| will_do(server)).cloned();
+            obvious.or_else(|| sources.find(will_do))
         };
         let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
         in_this_round.or_else(|| {

@@ -28,7 +28,11 @@ impl Story {
     }
 
     fn want(&mut self, wanted: &str, need: Need, by: &str) -> Vec<Effect> {
-        let (origin, author) = (server("origin"), server("origin"));
+        self.want_for(wanted, need, by, "origin")
+    }
+
+    fn want_for(&mut self, wanted: &str, need: Need, by: &str, author: &str) -> Vec<Effect> {
+        let (origin, author) = (server("origin"), server(author));
         let want = Want { need, wanted_by: event(by), origin, author };
         self.step(Input::Wanted(event(wanted), want))
     }
@@ -246,4 +250,17 @@ fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list
     assert!(
         done.iter().any(|effect| matches!(effect, Effect::Ask(ask) if ask.server == "stranger"))
     );
+}
+
+#[test]
+fn the_authors_of_relayed_events_are_asked_once_the_relay_is_busy() {
+    let mut story = Story::in_a_big_room();
+    let mut asked = Vec::new();
+    for n in 0..=BUSY {
+        for effect in story.want_for(&format!("member{n}"), Need::Auth, &format!("said{n}"), "b") {
+            let Effect::Ask(request) = effect else { panic!("{effect:?}") };
+            asked.push(request.server);
+        }
+    }
+    assert_eq!(asked, [vec![server("origin"); BUSY], vec![server("b")]].concat());
 }
