@@ -24,6 +24,10 @@ const SLOWEST_SAMPLE: Duration = Duration::from_secs(2);
 const STORING: Duration = Duration::from_secs(5);
 pub(super) const MAX_PER_SERVER: usize = 24;
 const MAX_IN_FLIGHT: usize = 256;
+/// When this many requests are open they are slow because of us, or of the keys that their answers
+/// need. Asking a stranger as well would add a cold connection to each.
+pub(super) const CROWD: usize = 16;
+pub(super) const HEDGE_IN_A_CROWD: Duration = Duration::from_secs(1);
 /// After an outage thousands of events lack parents, and their gaps are nearly all the same one.
 /// Single events cannot overlap, so the rest are asked for singly.
 pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
@@ -195,7 +199,8 @@ impl Gaps {
         let hunt = self.hunts.get_mut(&wanted)?;
         let mut question = hunt.question(&wanted);
         let for_all = (hunt.want.wanted_by.clone(), hunt.want.need);
-        self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0));
+        let least = if self.total_in_flight < CROWD { Duration::ZERO } else { HEDGE_IN_A_CROWD };
+        self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0).max(least));
         match question {
             Question::Gap { .. } | Question::AuthChain(_)
                 if self.asked_for_all.get(&for_all).is_some() =>

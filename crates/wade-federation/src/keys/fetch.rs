@@ -114,7 +114,13 @@ impl KeyRing {
         key_id: &str,
     ) -> Option<VerifyKey> {
         // The request is a sign of life, so a long rest that the server earned while down is over.
-        let Some(question) = self.ask_owner(server, SHORTEST_REST) else {
+        let mut question = self.ask_owner(server, SHORTEST_REST);
+        // It may have been restarting when we last asked, and a join is not tried twice.
+        if question.is_none() && !self.has_met(server) {
+            time::sleep(SHORTEST_REST).await;
+            question = self.ask_owner(server, SHORTEST_REST);
+        }
+        let Some(question) = question else {
             return self.request_key(server, key_id);
         };
         time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();

@@ -90,7 +90,8 @@ impl Hunt {
                 in_flight(s) < MAX_PER_SERVER && !tried.contains(s) && !self.outstanding.contains(s)
             };
             let Want { origin, author, .. } = &self.want;
-            let obvious = if in_flight(origin) < BUSY { [origin, author] } else { [author, origin] };
+            let obvious =
+                if in_flight(origin) < BUSY { [origin, author] } else { [author, origin] };
             let obvious = obvious.into_iter().find(|server| will_do(server)).cloned();
             obvious.or_else(|| sources.find(will_do))
         };

@@ -264,3 +264,13 @@ fn the_authors_of_relayed_events_are_asked_once_the_relay_is_busy() {
     }
     assert_eq!(asked, [vec![server("origin"); BUSY], vec![server("b")]].concat());
 }
+
+#[test]
+fn many_open_requests_are_not_doubled_as_soon_as_one_would_be() {
+    let mut story = Story::in_a_big_room();
+    let (start, count) = (story.now, 4 * CROWD);
+    for n in 0..count {
+        story.want_for(&format!("member{n}"), Need::Auth, &format!("said{n}"), &format!("s{n}"));
+    }
+    assert_eq!((story.wait().len(), story.now), (CROWD, start + HEDGE));
+}
