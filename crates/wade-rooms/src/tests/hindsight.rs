@@ -119,12 +119,12 @@ fn history_keeps_what_was_said_under_power_levels_that_lost_a_resolution() {
         parent = vec![model.add_after(message(FOUNDER, "over here"), &parent, &[])];
     }
     let lost = model.add_after(model.levels(MALLORY, json!({MALLORY: 50, EVE: 1})), &parent, &[]);
-    let said = model.add_after(message(FOUNDER, "hello"), &[lost], &[]);
+    let said = model.add_after(message(FOUNDER, "hello"), std::slice::from_ref(&lost), &[]);
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
 
-    scroll_back(&mut server, &model);
+    assert_eq!(scroll_back(&mut server, &model), [lost]);
 
     assert!(server.shown(Display::Quiet).contains(&said));
 }
