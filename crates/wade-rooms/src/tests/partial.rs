@@ -27,13 +27,12 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
         server.join(&model, &join);
 
         server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
-        let joined_at = model.order.len();
         let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
         for (step, mut rng) in case.steps(80).enumerate() {
             let rng = &mut rng;
             let status = server.engine.status();
             match rng.random_range(0..12) {
-                0..5 => in_flight.push(random::grow(&mut model, rng, joined_at)),
+                0..5 => in_flight.push(random::grow(&mut model, rng, 0)),
                 5..8 if !in_flight.is_empty() => {
                     server
                         .push(&model, &in_flight.swap_remove(rng.random_range(0..in_flight.len())));
