@@ -17,7 +17,9 @@ the state. It errs towards hiding an honest message that crossed its sender's ba
 there would often have soft-failed. During partial state it knows few members, so the review that ends
 partial state goes over the backfilled rows again, and withdraws with the usual notice.
 
-A sender can fool it by claiming a smaller depth. That gains nothing: with old parents the same event is
+On 400 of the random tests' graphs, which are nothing but forks and fights for power, hindsight alone hid 185 of 11,998
+accepted events, and showed 11 of the 36 that only check 5 rejects. So it is no verdict. A sender can fool it with a
+right that they held on a branch beside the event, or by claiming a smaller depth. That gains nothing: with old parents the same event is
 valid everywhere. All the same, a Wade peer lists in its answer the events that it rejects. Its word is worth
 as much as a state that it might tell, and costs nothing. It can hide only what it could have withheld.
 

@@ -4,7 +4,8 @@ The same joiner was shown 15 rejected messages live, and never withdrew them. We
 review of edges. But the messages came after the join, and the state before them did allow them. They *cited*
 power levels that had been forged just before the join. We fetched those as an auth event, which is checked only
 against its own auth events, and nothing ever judged them. Every older server had rejected them, and so the
-messages too.
+messages too. The random test of partial joins had been written so that no event cites one that was rejected before the
+join, and now lets them.
 
 An event that is in a state, or that a state's entry has replaced, was accepted by whoever made that state.
 Any other unjudged auth event is now a *suspect*: it is placed as an edge, with the usual witnesses, and the

@@ -5,6 +5,7 @@ mod gather;
 mod handover;
 mod heads;
 mod ids;
+mod mending;
 mod outliers;
 mod question;
 mod sighting;
@@ -34,6 +35,7 @@ pub(crate) struct Retrieval {
     pub(crate) bulk: Bulk,
     checkpoints: Checkpoints,
     whole_states: Turns,
+    menders: mending::Menders,
 }
 
 impl Retrieval {
@@ -46,7 +48,15 @@ impl Retrieval {
         folder: &Path,
     ) -> Self {
         let bulk = Bulk::new(transport.clone(), examiner.clone(), folder);
-        Self { transport, keys, examiner, bulk, checkpoints, whole_states: Turns::default() }
+        Self {
+            transport,
+            keys,
+            examiner,
+            bulk,
+            checkpoints,
+            whole_states: Turns::default(),
+            menders: Default::default(),
+        }
     }
 
     pub(crate) fn source(&self, room: &Room, server: OwnedServerName) -> Source {

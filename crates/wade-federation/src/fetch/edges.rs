@@ -196,7 +196,8 @@ impl Edges {
         match outcome {
             Outcome::Denied | Outcome::Unusable => inquiry.deny(now, server),
             Outcome::TimedOut => inquiry.time_out(),
-            Outcome::Told | Outcome::GaveParents | Outcome::Failed => {}
+            Outcome::GaveParents => inquiry.give_another_turn(&server),
+            Outcome::Told | Outcome::Failed => {}
         }
         if !inquiry.is_hopeless(now, sources) || self.is_join(&event) {
             return None;

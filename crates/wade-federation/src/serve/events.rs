@@ -32,12 +32,14 @@ pub(crate) async fn event(
     Peer(origin): Peer,
     event::Request { event_id, .. }: event::Request,
 ) -> wade_http::Result<event::Response> {
-    let mut denial = MatrixError::not_found("No such event is held here");
+    let unknown = || MatrixError::not_found("No such event is held here");
+    let mut denial = unknown();
     for room in rooms.with_event(&event_id).await.map_err(MatrixError::internal)? {
         let id = event_id.clone();
         let read = move |view: &View, server: &_| as_seen_by(view, server, held(view, &id)?);
         match read_as_member(&rooms, room.id(), &origin, read).await {
-            Ok(pdu) => {
+            Ok(None) => denial = unknown(),
+            Ok(Some(pdu)) => {
                 let now = MilliSecondsSinceUnixEpoch::now();
                 return Ok(event::Response::new(us.server_name.clone(), now, pdu));
             }
@@ -63,7 +65,7 @@ pub(crate) async fn missing_events(
         let theirs = earliest_events.into_iter().chain(latest_events).collect();
         let events = walk_back(view, &parents, theirs, limit)?.into_iter().rev();
         let events = events.filter(|event| event.depth() >= min_depth.into());
-        events.map(|event| as_seen_by(view, server, event)).collect()
+        events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
     Ok(missing::Response::new(read_as_member(&rooms, &room_id, &origin, read).await?))
 }
@@ -81,7 +83,7 @@ pub(crate) async fn backfill(
             if hears_verdicts && view.standing(event.index)?.is_rejected() {
                 rejected.push(event.id().to_owned());
             }
-            pdus.push(as_seen_by(view, server, event)?);
+            pdus.extend(as_seen_by(view, server, event)?);
         }
         let (origin, origin_server_ts) =
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
@@ -112,15 +114,17 @@ pub(super) fn walk_back(
     Ok(events)
 }
 
-/// What a server may not read it gets redacted, so that its graph still has no hole.
+/// What a server may not read it gets redacted, so that its graph still has no hole. Of a message
+/// that has no place here yet we cannot say, and a redacted copy might be kept for good.
 pub(super) fn as_seen_by(
     view: &View,
     server: &ServerName,
     event: Arc<Event>,
-) -> Result<Box<RawValue>> {
-    Ok(if view.server_may_see(server, &event)? {
-        view.shown(event)?.event.json().to_owned()
-    } else {
-        event.redacted(view.version()).json().to_owned()
-    })
+) -> Result<Option<Box<RawValue>>> {
+    if view.server_may_see(server, &event)? {
+        return Ok(Some(view.shown(event)?.event.json().to_owned()));
+    }
+    let standing = view.standing(event.index)?;
+    let is_judged = standing.place.is_some() || standing.told.is_some() || standing.is_rejected();
+    Ok(is_judged.then(|| event.redacted(view.version()).json().to_owned()))
 }

@@ -135,8 +135,9 @@ impl<'a> Walk<'a> {
         self.support_for(&event)?;
         self.parents.insert(event.id().to_owned());
         self.carried.insert(event.index);
-        if self.is_for_this_page {
-            let json = as_seen_by(self.view, self.server, event)?;
+        if self.is_for_this_page
+            && let Some(json) = as_seen_by(self.view, self.server, event)?
+        {
             self.bytes += json.get().len();
             self.page.news.push(json);
         }
@@ -161,8 +162,9 @@ impl<'a> Walk<'a> {
                 continue;
             }
             needed.extend(self.members_cited_by(&event)?);
-            if self.is_for_this_page {
-                let json = as_seen_by(self.view, self.server, event)?;
+            if self.is_for_this_page
+                && let Some(json) = as_seen_by(self.view, self.server, event)?
+            {
                 self.bytes += json.get().len();
                 self.page.support.push(json);
             }

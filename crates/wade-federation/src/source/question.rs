@@ -57,6 +57,13 @@ pub(crate) struct Answer {
 
 impl Source {
     pub(crate) async fn ask(&self, question: Question) -> Result<Answer> {
+        let makes_do = matches!(question, Question::Event(_, Copies::Any));
+        let answer = self.ask_only(question).await?;
+        answer.events.iter().filter(|_| makes_do).for_each(|copy| self.mend_later(copy));
+        Ok(answer)
+    }
+
+    pub(super) async fn ask_only(&self, question: Question) -> Result<Answer> {
         let room = self.room.id().to_owned();
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {

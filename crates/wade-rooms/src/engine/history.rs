@@ -162,10 +162,11 @@ impl Engine {
         gap.oldest = gap.oldest.previous();
         let (place, state) = (gap.oldest, RoomState::Partial(PartialState(gap.state)));
         self.ledger.set_log_row(LogRow { place, event: event.index, display, state });
-        if display == Display::Hidden {
+        if display != Display::Hidden {
+            self.note_reliance(event, place)?;
+        } else if self.ledger.standing(event.index)?.place.is_some() {
             return Ok(());
         }
-        self.note_reliance(event, place)?;
         self.ledger.amend(event.index, |standing| standing.place = Some(place))
     }
 

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use ruma::{
     OwnedUserId, ServerName, UserId,
+    api::Direction::Forward,
     events::{StateEventType, TimelineEventType},
 };
 use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
-use wade_store::rooms::{LogIndex, MembershipRecord};
+use wade_store::rooms::{Display, LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View};
 
@@ -99,7 +100,8 @@ impl View {
             return Ok(true);
         }
         let standing = self.standing(event.index)?;
-        let backfilled = self.log_entry(event.index)?.filter(LogEntry::is_backfilled);
+        let row = standing.place.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
+        let backfilled = row.transpose()?.into_iter().flatten().find(LogEntry::is_backfilled);
         let state = match (standing.state_before(), backfilled) {
             (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
             // We do not know who else was in the room then.

@@ -93,6 +93,11 @@ impl Inquiry {
         ((now - *self.first_failed.get_or_insert(now)) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
     }
 
+    /// It has helped in another way, and has not been asked for the state yet.
+    pub(super) fn give_another_turn(&mut self, server: &OwnedServerName) {
+        self.tried.retain(|tried| tried != server);
+    }
+
     pub(super) fn time_out(&mut self) {
         self.timeouts += 1;
     }

@@ -205,3 +205,13 @@ fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_s
     assert!(effects.contains(&ask("join", "via")));
     assert!(!effects.contains(&Effect::SetAside(event("join"))));
 }
+
+#[test]
+fn a_resident_that_first_gave_us_parents_is_still_the_first_to_be_asked_for_the_state() {
+    let mut story = Story::just_joined();
+    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+
+    story.step(Input::Ended(request("parent", "resident"), Outcome::GaveParents));
+
+    assert_eq!(story.wait(), [ask("parent", "resident")]);
+}
