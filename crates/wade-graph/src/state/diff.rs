@@ -40,13 +40,22 @@ impl State {
             if old_node.digest == new_node.digest {
                 return Ok(());
             }
+            if let (Shape::Leaf(old), Shape::Leaf(new)) = (&old_node.shape, &new_node.shape) {
+                let [old, new] = [old, new].map(|entries| entries.iter().copied().map(Ok));
+                return compare(old, new, &mut |change| {
+                    if within.contains(&change.slot) {
+                        visit(change);
+                    }
+                });
+            }
             if let (Shape::Branch(old), Shape::Branch(new)) = (&old_node.shape, &new_node.shape) {
                 let prefix = old.prefix.common(&new.prefix);
                 if !prefix.covers(&within) && !within.covers(&prefix) {
                     return Ok(());
                 }
                 let pairs = old.children_at(old_id, &prefix).into_iter();
-                return pairs.zip(new.children_at(new_id, &prefix)).try_for_each(|(old, new)| {
+                let pairs = pairs.zip(new.children_at(new_id, &prefix));
+                return pairs.filter(|(old, new)| old != new).try_for_each(|(old, new)| {
                     Self(old).visit_diff(graph, Self(new), within, visit)
                 });
             }
