@@ -1,10 +1,13 @@
 //! What the algorithms need from whoever keeps a room.
 
-use std::{num::NonZeroU64, sync::Arc};
+use std::{
+    num::NonZeroU64,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Node, Pdu, resolve::Remembered};
+use crate::{Entry, Node, Pdu, RoomVersion, Slot, resolve::Remembered};
 
 /// An event's number within one room on this server. Never sent to peers.
 ///
@@ -25,11 +28,26 @@ pub struct Event {
     /// The numbers of [`Pdu::authorizers`].
     pub auth: Vec<EventIndex>,
     pub(crate) mainline: Remembered,
+    part: OnceLock<Option<Box<Part>>>,
+}
+
+/// What a merge asks of a state event. In a wide graph hundreds of merges ask it of each.
+#[derive(Clone, Debug)]
+pub(crate) struct Part {
+    pub(crate) entry: Entry,
+    /// `None` if the rules cannot even say.
+    pub(crate) auth_slots: Option<Vec<Slot>>,
 }
 
 impl Event {
     pub fn new(index: EventIndex, pdu: Pdu, auth: Vec<EventIndex>) -> Self {
-        Self { index, pdu, auth, mainline: Remembered::default() }
+        Self { index, pdu, auth, mainline: Remembered::default(), part: OnceLock::new() }
+    }
+
+    pub(crate) fn part(&self, version: RoomVersion) -> Option<&Part> {
+        let part =
+            || Some(Part { entry: self.entry()?, auth_slots: self.auth_slots(version).ok() });
+        self.part.get_or_init(|| part().map(Box::new)).as_deref()
     }
 
     /// The event as a part of some state, if it is a state event.

@@ -33,6 +33,8 @@ pub struct RoomSpec {
     pub history_messages: usize,
     /// The last of those, which were sent at the peak rate and which every server holds.
     pub recent_messages: usize,
+    /// So many of those come between two changes of state.
+    pub messages_per_change: usize,
     /// The peak rate. With `propagation_ms` it decides how wide the graph gets.
     pub messages_per_s: f64,
     /// The mean time for an event to get from one server to another.
@@ -90,6 +92,7 @@ impl RoomSpec {
             other_state: scaled(100).max(2),
             history_messages: scaled(400_000) + recent_messages,
             recent_messages,
+            messages_per_change: 5,
             messages_per_s: 300.0 * count as f64 / 2400.0,
             propagation_ms: 150,
             dead_share: 0.0,

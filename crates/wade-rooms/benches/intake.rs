@@ -1,7 +1,9 @@
 //! How fast one server takes in the Riverbend room's traffic: parsed, verified, judged and on disk,
 //! in full transactions and without HTTP. Then how fast it reviews all that after a late surprise.
 //!
-//!     taskset -c 0,1 cargo bench -p wade-rooms --bench intake [-- SERVERS]
+//!     taskset -c 0,1 cargo bench -p wade-rooms --bench intake [-- SERVERS [MESSAGES_PER_CHANGE]]
+//!
+//! The lab's scenarios change the state once in 150 messages. Once in 5 makes it a test of merges.
 
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
@@ -24,12 +26,12 @@ const IN_FLIGHT: usize = 8;
 
 type Keys = HashMap<OwnedServerName, VerifyKey>;
 
-fn generate(servers: usize) -> Result<(Vec<String>, Keys)> {
+fn generate(servers: usize, messages_per_change: usize) -> Result<(Vec<String>, Keys)> {
     let names = (0..servers).map(|rank| ServerName::parse(format!("server{rank}.example")));
     let mut spec = RoomSpec::riverbend(1, names.collect::<Result<_, _>>()?);
     spec.recent_messages += EVENTS;
     spec.history_messages += EVENTS;
-    spec.messages_per_s = 300.0;
+    (spec.messages_per_s, spec.messages_per_change) = (300.0, messages_per_change);
     let (room, mut file) = (Room::generate(spec)?, Vec::new());
     room.write(Form::Short, &mut file)?;
     let keys = room.servers().iter().filter_map(|server| {
@@ -63,8 +65,10 @@ async fn measure(name: &str, work: impl Future<Output = Result<()>>) -> Result<(
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let servers = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(2400);
-    let (mut history, keys) = generate(servers)?;
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
+    let (servers, messages_per_change) = (numbers.next(), numbers.next());
+    let (mut history, keys) =
+        generate(servers.unwrap_or(2400), messages_per_change.unwrap_or(150))?;
     let (traffic, keys) = (history.split_off(history.len() - EVENTS), Arc::new(keys));
 
     let folder = tempfile::tempdir()?;

@@ -1,6 +1,6 @@
 //! A room's committed events and state nodes, behind caches that all rooms and threads share.
 
-use std::{hash::Hash, sync::Arc};
+use std::{collections::BTreeSet, hash::Hash, sync::Arc};
 
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
@@ -103,6 +103,16 @@ impl Archive {
     pub(crate) fn body(&self, index: EventIndex) -> Result<Body> {
         let is_intact = self.store.summary(self.number, index)?.intact;
         Ok(if is_intact { Body::Intact } else { Body::Stripped })
+    }
+
+    /// Reads in one go those of some committed events that are not at hand.
+    pub(crate) fn preload(&self, events: impl Iterator<Item = EventIndex>) -> Result<()> {
+        let is_absent =
+            |&index: &EventIndex| !self.caches.events.contains_key(&(self.number, index));
+        let absent = Vec::from_iter(events.filter(is_absent).collect::<BTreeSet<_>>());
+        let events = self.store.events(self.number, &self.id, &absent)?;
+        events.into_iter().for_each(|event| self.remember_event(event.into()));
+        Ok(())
     }
 
     /// Only for what has been committed: after a failed commit the numbers are given out again.

@@ -24,7 +24,7 @@ type Key = (OwnedRoomId, Range<OutboxIndex>, u64);
 
 pub(super) struct Stretch {
     pub(super) events: Vec<Arc<Event>>,
-    pub(super) acl: ServerAcl,
+    pub(super) acl: Arc<ServerAcl>,
 }
 
 #[derive(Clone)]
@@ -46,7 +46,7 @@ impl Stretches {
         let key = (room.id().to_owned(), range.clone(), self.began.elapsed().as_secs());
         let read = move |view: &View| {
             let shown = view.outbox(range)?.into_iter().map(|event| Ok(view.shown(event)?.event));
-            let acl = ServerAcl::in_state(view, view.status().state)?;
+            let acl = view.status().acl.clone();
             Ok(Arc::new(Stretch { events: shown.collect::<Result<_>>()?, acl }))
         };
         self.kept.get_or_insert_async(&key, self.read(room, read)).await

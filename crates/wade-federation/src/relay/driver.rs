@@ -16,7 +16,6 @@ use tokio::{
     task::{AbortHandle, Id, JoinSet},
     time,
 };
-use wade_graph::ServerAcl;
 use wade_rooms::{Room, View};
 
 use super::{
@@ -167,7 +166,7 @@ impl Driver {
     async fn choose(&mut self) {
         let wade = self.means.rosters.of(&self.room).wade;
         let draw = move |view: &View| -> wade_rooms::Result<_> {
-            let acl = ServerAcl::in_state(view, view.status().state)?;
+            let acl = view.status().acl.clone();
             let mut some = wade.iter().sample(&mut rand::rng(), CANDIDATES);
             some.shuffle(&mut rand::rng());
             Ok(some.into_iter().filter(|server| acl.allows(server)).cloned().collect())

@@ -9,7 +9,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{self, Instant},
 };
-use wade_graph::{ServerAcl, Unverified, Verified};
+use wade_graph::{Unverified, Verified};
 use wade_rooms::{Arrival, Room, View};
 
 use super::{
@@ -152,7 +152,7 @@ impl Worker {
 fn check(view: &View, keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
     let prints = events.iter().map(|(print, _)| *print).collect();
     let outcomes = || {
-        if !ServerAcl::in_state(view, view.status().state)?.allows(&neighbour) {
+        if !view.status().acl.allows(&neighbour) {
             return Err(Failure::bad_answer(&neighbour, "it is banned from the room"));
         }
         Ok(events.into_iter().map(|(_, event)| keys.check(event)).collect())

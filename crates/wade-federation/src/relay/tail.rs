@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName, events::TimelineEventType};
 use tokio::sync::mpsc;
-use wade_graph::{Event, ServerAcl};
+use wade_graph::Event;
 use wade_rooms::{LogIndex, Result, Room, View};
 
 use super::{
@@ -99,7 +99,7 @@ impl Tail {
         let read = move |view: &View| -> Result<_> {
             let (status, mut portions) = (view.status(), Vec::new());
             let news = news(view, start..status.log_end, &keys, &seen)?;
-            let acl = ServerAcl::in_state(view, status.state)?;
+            let acl = status.acl.clone();
             for (server, is_behind) in readers {
                 let is_last = !status.audience.contains(&server) || !acl.allows(&server);
                 let frame = match news.as_deref().filter(|_| !is_behind) {

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Instant};
 use rand::seq::SliceRandom;
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
-use wade_graph::ServerAcl;
 use wade_rooms::{LogIndex, Result, Room, View};
 
 use super::{
@@ -95,7 +94,7 @@ pub(super) async fn peers_of(room: &Room, means: &Means) -> Result<Peers> {
     let keys = means.retrieval.keys.clone();
     let list = move |view: &View| {
         let status = view.status();
-        let acl = ServerAcl::in_state(view, status.state)?;
+        let acl = status.acl.clone();
         let members = status.audience.servers().filter(|_| status.local_members > 0);
         let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
         servers.shuffle(&mut rand::rng());

@@ -2,7 +2,6 @@
 
 use http::StatusCode;
 use ruma::{RoomId, ServerName};
-use wade_graph::ServerAcl;
 use wade_http::MatrixError;
 use wade_rooms::{Error, Farewell, Room, Rooms, View};
 
@@ -115,7 +114,7 @@ pub(super) async fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
 }
 
 fn check_acl(view: &View, server: &ServerName) -> Result<()> {
-    if ServerAcl::in_state(view, view.status().state)?.allows(server) {
+    if view.status().acl.allows(server) {
         Ok(())
     } else {
         Err(MatrixError::forbidden("Your server is banned from the room").into())

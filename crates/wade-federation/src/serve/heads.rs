@@ -4,7 +4,6 @@
 //! still catch up as far as the event that took it out (journal/131).
 
 use ruma::{OwnedEventId, ServerName};
-use wade_graph::ServerAcl;
 use wade_rooms::{Acquaintance, Farewell, LogIndex, Missed, Pupil, Rooms, View};
 
 use super::gate::{Result, read_up_to_farewell};
@@ -48,7 +47,7 @@ fn news(
     for head in &heads {
         has_news |= !matches!(view.acquaintance(head)?, Acquaintance::Known);
     }
-    let is_heard = has_news && ServerAcl::in_state(view, view.status().state)?.allows(server);
+    let is_heard = has_news && view.status().acl.allows(server);
     Ok(is_heard.then_some(heads))
 }
 

@@ -69,15 +69,20 @@ impl<'a> Conflict<'a> {
                 edits.insert(slot, Some(entry));
             }
         }
-        // Usually one input simply wins, and reusing its root makes the next merge free.
-        let winners = edits.iter().try_fold(self.all_inputs(), |mut winners, (&slot, &entry)| {
-            winners.intersect_with(self.holders.get(&holding(slot, entry))?);
-            Some(winners)
-        });
-        Ok(match winners.and_then(|winners| winners.minimum()) {
-            Some(input) => self.states[input].into(),
-            None => Resolution { base: self.states[0], edits },
-        })
+        // Starting from the closest input writes the fewest nodes. Usually it simply wins.
+        let holders = |slot, entry| self.holders.get(&holding(slot, entry));
+        let mut agreements = vec![0_isize; self.states.len()];
+        for inputs in edits.iter().filter_map(|(&slot, &entry)| holders(slot, entry)) {
+            // Counted from the other side where that is shorter, which shifts all counts alike.
+            if 2 * inputs.count_ones(..) <= inputs.len() {
+                inputs.ones().for_each(|input| agreements[input] += 1);
+            } else {
+                inputs.zeroes().for_each(|input| agreements[input] -= 1);
+            }
+        }
+        let closest = (0..self.states.len()).min_by_key(|&input| -agreements[input]).unwrap_or(0);
+        edits.retain(|&slot, &mut entry| holders(slot, entry).is_none_or(|i| !i.contains(closest)));
+        Ok(Resolution { base: self.states[closest], edits })
     }
 }
 

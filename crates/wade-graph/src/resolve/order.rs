@@ -27,7 +27,7 @@ pub(super) fn take_power_events<G: Graph>(
     events: &mut Events,
 ) -> Result<Vec<Arc<Event>>, G::Error> {
     let mut wanted: Vec<_> =
-        events.values().filter(|e| is_power_event(e)).map(|e| e.index).collect();
+        events.values().filter(|e| is_power_event(version, e)).map(|e| e.index).collect();
     let mut taken = Events::new();
     while let Some(index) = wanted.pop() {
         if let Some(event) = events.remove(&index) {
@@ -57,9 +57,9 @@ pub(super) fn take_power_events<G: Graph>(
     Ok(sorted.into_iter().map(|id| details[id].0.clone()).collect())
 }
 
-fn is_power_event(event: &Event) -> bool {
+fn is_power_event(version: RoomVersion, event: &Event) -> bool {
     use TimelineEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
-    match event.membership() {
+    match event.part(version).and_then(|part| part.entry.membership) {
         Some(Membership::Leave | Membership::Ban) => {
             event.state_key() != Some(event.stated_sender())
         }

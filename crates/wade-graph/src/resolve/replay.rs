@@ -11,7 +11,7 @@ use std::{
 use ruma::events::StateEventType;
 
 use super::{conflict::Conflict, order};
-use crate::{AuthEvents, Entry, Event, EventIndex, Graph, RoomVersion, Slot};
+use crate::{AuthEvents, Entry, Event, EventIndex, Graph, RoomVersion, Slot, graph::Part};
 
 /// Replays the full conflicted set, and gives the events that passed last in each slot.
 pub(super) fn replay<G: Graph>(
@@ -50,10 +50,10 @@ impl<G: Graph> Replay<'_, G> {
 
     fn apply(&mut self, events: Vec<Arc<Event>>) -> Result<(), G::Error> {
         for event in events {
-            if let (Some(entry), Ok(slots)) = (event.entry(), event.auth_slots(self.version))
-                && self.allows(&event, &slots)?
+            if let Some(Part { entry, auth_slots: Some(slots) }) = event.part(self.version)
+                && self.allows(&event, slots)?
             {
-                self.passed.insert(entry.slot, entry);
+                self.passed.insert(entry.slot, *entry);
             }
         }
         Ok(())

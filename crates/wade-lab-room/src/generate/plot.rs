@@ -91,7 +91,7 @@ impl Plot {
         let mut earlier = Vec::new();
         for (who, step) in interleave(lives, rng).into_iter().rev() {
             let is_alive = servers[people[who].server.0].fate == Fate::Alive;
-            if is_alive && peak.len() < spec.recent_messages / 5 {
+            if is_alive && peak.len() < spec.recent_messages / spec.messages_per_change.max(1) {
                 peak.push_front(step);
             } else {
                 earlier.push(step);

@@ -26,6 +26,8 @@ pub(super) struct Chase {
     barely_outrun: u32,
     /// The state events that have come since the running resolution began.
     changes: u32,
+    /// Messages have moved the heads in this turn, and the state has yet to follow.
+    is_stale: bool,
 }
 
 impl Chase {
@@ -49,6 +51,13 @@ impl Engine {
         judgement: Judgement,
         fits: bool,
     ) -> Result<()> {
+        // A message only carries on its parents' states, so merging the heads anew can wait for the
+        // next change of state or the end of the turn. That spares most merges of the heads.
+        let is_in_a_turn = self.pending.get(event.id()).is_some();
+        if event.state_key().is_none() && is_in_a_turn && !self.comes_over_an_edge(event)? {
+            self.chase.is_stale = true;
+            return Ok(());
+        }
         if !self.progress.is_interim
             && let Some(state) = self.resolve_if_cheap(&self.heads.merge())?
         {
@@ -69,13 +78,14 @@ impl Engine {
 
     /// Ends an interim state if that has become cheap, or else sees that it is being worked on.
     pub(super) fn refresh_current(&mut self) -> Result<()> {
-        if !self.progress.is_interim {
+        if !std::mem::take(&mut self.chase.is_stale) && !self.progress.is_interim {
             return Ok(());
         }
         let heads = self.heads.merge();
         if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
             self.set_current(state);
         } else if self.chase.running.is_none() {
+            self.progress.is_interim = true;
             self.chase.running = Some((heads.clone(), self.progress.state));
             self.merges.request(heads, None);
         }

@@ -151,6 +151,12 @@ impl Engine {
             Ok(slots) => slots,
             Err(why) => return Ok(Err(why)),
         };
+        // Nearly always it cites just what the state has, and then no event need be loaded.
+        let entries = slots.iter().filter_map(|&slot| state.get(&self.ledger, slot).transpose());
+        let entries = entries.collect::<Result<Vec<_>>>()?;
+        if entries.len() == auth.len() && entries.iter().all(|entry| auth.contains(&entry.event)) {
+            return Ok(Ok(Cites::ThatState));
+        }
         let cited = AuthEvents::load(&self.ledger, auth)?;
         let actual = AuthEvents::select(&self.ledger, world.knowing(state), &slots, &cited)?;
         Ok(match actual.same_as(&cited) {

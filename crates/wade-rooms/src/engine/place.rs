@@ -105,7 +105,7 @@ impl Engine {
         Ok(self.check_at(World::Settled, event, &event.auth, current)?.is_err())
     }
 
-    fn comes_over_an_edge(&mut self, event: &Event) -> Result<bool> {
+    pub(super) fn comes_over_an_edge(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
             if self.ledger.find_standing(parent)?.is_some_and(|(_, parent)| parent.presumed_past) {
                 return Ok(true);

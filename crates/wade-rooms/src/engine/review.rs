@@ -88,7 +88,9 @@ impl Engine {
         };
         let (archive, rest) = (self.archive(), review.next..self.progress.log_end);
         let (forward, all) = (Direction::Forward, Display::Hidden);
-        for row in archive.store.log(archive.number, rest, forward, all, ROWS_AT_ONCE)? {
+        let rows = archive.store.log(archive.number, rest, forward, all, ROWS_AT_ONCE)?;
+        archive.preload(rows.iter().map(|row| row.event))?;
+        for row in rows {
             self.checkpoint_if_due(row.place, Some((&review.heads, &review.behind)));
             self.review_row(&mut review, row)?;
             if review.is_blocked {

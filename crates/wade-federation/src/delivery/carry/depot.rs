@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::watch, time};
-use wade_graph::{HistoryVisibility, ServerAcl};
+use wade_graph::HistoryVisibility;
 use wade_http::MatrixError;
 use wade_rooms::{Room, Rooms, View};
 
@@ -138,7 +138,7 @@ impl Depot {
     async fn entitled(&self, room: &Room, cargo: Cargo) -> wade_rooms::Result<Servers> {
         let wade = self.carriers.rosters.of(room).wade;
         let read = move |view: &View| {
-            let acl = ServerAcl::in_state(view, view.status().state)?;
+            let acl = view.status().acl.clone();
             let mut entitled = only(&wade, |server| acl.allows(server));
             for (hash, _) in cargo.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };

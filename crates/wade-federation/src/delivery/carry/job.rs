@@ -49,7 +49,7 @@ impl Job {
                 MatrixError::too_large(format!("Over {MAX_COMMISSIONS} commissions")).into()
             );
         }
-        let acl = ServerAcl::in_state(view, status.state)?;
+        let acl = status.acl.clone();
         commissions.into_iter().map(|commission| Self::vet(view, room, &acl, commission)).collect()
     }
 
