@@ -51,7 +51,12 @@ fn main() {
     let verify = |event: Unverified| drop(event.verify(|name, _| keys.get(name).copied()).unwrap());
 
     measure("parse and hash", &events, |event| drop(black_box(event)));
-    // A yardstick that does not change when our code does.
+    // Two yardsticks that do not change when our code does.
+    measure("and again, by ruma", &events[..100_000], |event| {
+        let object = serde_json::from_str(event.json().get()).unwrap();
+        black_box(ruma::signatures::reference_hash(&object, VERSION.rules())).unwrap();
+        black_box(ruma::signatures::content_hash(&object)).unwrap();
+    });
     let signer = ed25519_dalek::SigningKey::from_bytes(&[1; 32]);
     let (key, signature) = (signer.verifying_key(), signer.sign(&[0; 530]));
     measure("and dalek's verify_strict", &events[..20_000], |_| {

@@ -93,3 +93,37 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
 
     ada.sees(&room, join.id().as_str()).await;
 }
+
+#[tokio::test]
+async fn a_server_that_floods_a_room_is_told_to_wait_and_holds_up_nobody_else() {
+    let world = World::new();
+    let (hub, flooder, other) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    let side_room = ada.create_public_room().await;
+    let flooding = Pen::of(&flooder, &hub, &ada, &room).await;
+    let elsewhere = Pen::of(&flooder, &hub, &ada, &side_room).await;
+    let honest = Pen::of(&other, &hub, &ada, &room).await;
+
+    let never_sent = format!("${}", "A".repeat(43));
+    let mut orphans = (0..).map(|n| pdu(&flooding.message(&format!("{n:60000}"), &never_sent)));
+    for transactions in 0.. {
+        assert!(transactions < 20, "there is no end to what it may make us keep");
+        let answer = push(&flooder, &hub, &Vec::from_iter(orphans.by_ref().take(50))).await;
+        if answer.status != 200 {
+            assert!(answer.refused(429, "M_LIMIT_EXCEEDED")["retry_after_ms"].is_u64());
+            break;
+        }
+    }
+
+    // Another server's events may even wait for each other.
+    let first = honest.message("First", &ada.say(&room, "Anyone?").await);
+    let second = honest.message("Second", first.id().as_str());
+    push(&other, &hub, &[pdu(&second)]).await.ok();
+    push(&other, &hub, &[pdu(&first)]).await.ok();
+    ada.sees(&room, second.id().as_str()).await;
+
+    let aside = elsewhere.message("Aside", &ada.say(&side_room, "And here?").await);
+    push(&flooder, &hub, &[pdu(&aside)]).await.ok();
+    ada.sees(&side_room, aside.id().as_str()).await;
+}
