@@ -21,8 +21,8 @@ const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
 /// About 10 ms of work. A transaction is smaller, and so never queues behind a resync.
 const SLICE: usize = 128;
 
-/// A message or two take less time to check than to hand to another thread and back.
-const MAX_INLINE_BYTES: usize = 4096;
+/// A few messages take little more time to check than to hand to another thread and back.
+const MAX_INLINE_BYTES: usize = 8192;
 
 /// More threads than this would only wait for the room's writer.
 const MAX_THREADS: usize = 8;
@@ -116,10 +116,8 @@ impl Examiner {
     ) -> Vec<(OwnedEventId, Result<Verified, Unproven>)> {
         let keys = self.keys.clone();
         let check = move |pdu| parse(pdu).map(|event| (event.id().to_owned(), keys.check(event)));
-        let checked = match pdus.iter().map(|pdu| pdu.get().len()).sum() {
-            ..MAX_INLINE_BYTES => pdus.into_iter().map(check).collect(),
-            _ => self.map(pdus, check).await,
-        };
+        let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
+        let checked = self.check(bytes, move || Vec::from_iter(pdus.into_iter().map(check))).await;
         let (ids, outcomes): (Vec<_>, _) = checked.into_iter().flatten().unzip();
         ids.into_iter().zip(self.look_for_keys(outcomes, search).await).collect()
     }
@@ -195,6 +193,15 @@ impl Examiner {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         on_one_of(&self.bulk_threads, work).await
+    }
+
+    /// [`Self::run`] for the checks on so many `bytes` of events, which must read nothing.
+    pub(crate) async fn check<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes < MAX_INLINE_BYTES { work() } else { self.run(work).await }
     }
 
     /// Does about a transaction's worth of work away from the async threads.

@@ -106,8 +106,10 @@ impl Worker {
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
             let (next, runs) = (Instant::now() + TICK, std::mem::take(&mut runs));
             let (view, keys) = (self.room.view(), self.means.retrieval.keys.clone());
+            let events = runs.iter().flat_map(|run| &run.events);
+            let bytes = events.map(|(_, event)| event.json().get().len()).sum();
             let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&view, &keys, r)));
-            let checked = self.means.retrieval.examiner.run(check).await;
+            let checked = self.means.retrieval.examiner.check(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             time::sleep_until(next).await;
