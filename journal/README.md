@@ -88,6 +88,13 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
 - 095 [What one hostile member could do](095-what-one-hostile-member-could-do.md)
 
+## Receiving
+
+- 180 [The same signature check, from tables](180-the-same-signature-check-from-tables.md)
+- 181 [A delivery is mostly fixed cost](181-a-delivery-is-mostly-fixed-cost.md)
+- 182 [Merges in a wide graph](182-merges-in-a-wide-graph.md)
+- 183 [A crowd of heads](183-a-crowd-of-heads.md)
+
 ## Nothing lost
 
 - 100 [A token from a lost future is refused for ever](100-tokens-from-a-lost-future.md)
