@@ -19,10 +19,10 @@ use wade_rooms::{Room, Rooms};
 
 use self::driver::{Driver, lacks_something};
 pub(crate) use self::sources::Sources;
-use crate::source::Retrieval;
+use crate::{repair::Repair, source::Retrieval};
 
 /// Keeps a driver running for every room that needs one, for as long as the server runs.
-pub(crate) async fn supervise(rooms: Rooms, retrieval: Retrieval) {
+pub(crate) async fn supervise(rooms: Rooms, retrieval: Retrieval, repair: Repair) {
     let (mut drivers, mut driven) = (JoinSet::new(), HashMap::<task::Id, Room>::new());
     loop {
         let needy = tokio::select! {
@@ -35,7 +35,7 @@ pub(crate) async fn supervise(rooms: Rooms, retrieval: Retrieval) {
         };
         for room in needy {
             if driven.values().all(|other| other.id() != room.id()) {
-                let driver = Driver::new(room.clone(), retrieval.clone());
+                let driver = Driver::new(room.clone(), retrieval.clone(), repair.clone());
                 driven.insert(drivers.spawn(driver.run()).id(), room);
             }
         }

@@ -110,7 +110,6 @@ impl Federation {
             spool_folder,
         );
         let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
-        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone()));
         tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
@@ -118,6 +117,7 @@ impl Federation {
         let rosters = Rosters::new(keys.clone(), dialect, relay_above);
         let (repair, repairing) =
             Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
+        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), repair.clone()));
         let relay = Relay::new(relay::Means {
             rooms: rooms.clone(),
             rosters: rosters.clone(),

@@ -24,6 +24,7 @@ use wade_rooms::{Room, Rooms};
 
 use self::{driver::Driver, visit::Visit};
 use crate::{
+    extension::Extension,
     failure::Result,
     inbox::Inbox,
     source::{MAX_HEADS, Retrieval},
@@ -84,6 +85,24 @@ impl Repair {
         self.claims.try_send((room, (peer, heads))).ok();
     }
 
+    /// The gap before `event` has turned out to be long. If `peer` is a Wade server, it is pulled
+    /// from its other end at once, and meanwhile it is not walked back.
+    pub(crate) fn pull_backlog(&self, room: &Room, peer: &OwnedServerName, event: OwnedEventId) {
+        let Retrieval { keys, backlogs, .. } = &self.means.retrieval;
+        if keys.shares(peer, Extension::Heads) && backlogs.begin(room) {
+            let visit = self.visit(room, peer);
+            tokio::spawn(async move {
+                if let Err(failure) = visit.pull(&[event]).await {
+                    tracing::debug!(room = %visit.room.id(), "a backlog was not pulled: {failure}");
+                }
+            });
+        }
+    }
+
+    fn visit(&self, room: &Room, peer: &OwnedServerName) -> Visit {
+        Visit { room: room.clone(), peer: peer.clone(), means: self.means.clone() }
+    }
+
     /// Pulls from a Wade server what we lack of its `heads`, unless that comes soon by itself.
     pub(crate) async fn draw_level(
         &self,
@@ -92,8 +111,7 @@ impl Repair {
         mut heads: Vec<OwnedEventId>,
     ) -> Result<()> {
         heads.truncate(MAX_HEADS);
-        let visit = Visit { room: room.clone(), peer: peer.clone(), means: self.means.clone() };
-        visit.pull_unless_they_come(&heads).await
+        self.visit(room, peer).pull_unless_they_come(&heads).await
     }
 }
 

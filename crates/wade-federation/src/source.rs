@@ -1,5 +1,6 @@
 //! What one server can be asked about one room. Whom to ask, and when, is decided elsewhere.
 
+mod backlogs;
 mod download;
 mod gather;
 mod handover;
@@ -17,6 +18,7 @@ use ruma::OwnedServerName;
 use wade_net::Transport;
 use wade_rooms::Room;
 
+use self::backlogs::Backlogs;
 pub(crate) use self::{
     heads::MAX_HEADS,
     ids::Accounts,
@@ -33,6 +35,7 @@ pub(crate) struct Retrieval {
     pub(crate) keys: KeyRing,
     pub(crate) examiner: Examiner,
     pub(crate) bulk: Bulk,
+    pub(crate) backlogs: Backlogs,
     checkpoints: Checkpoints,
     whole_states: Turns,
     menders: mending::Menders,
@@ -53,6 +56,7 @@ impl Retrieval {
             keys,
             examiner,
             bulk,
+            backlogs: Backlogs::default(),
             checkpoints,
             whole_states: Turns::default(),
             menders: Default::default(),

@@ -23,8 +23,9 @@ use super::{
 };
 use crate::{
     failure::Failure,
+    repair::Repair,
     second_opinion::SecondOpinions,
-    source::{Answer, Retrieval, Source},
+    source::{Answer, Question, Retrieval, Source},
     witnesses::Witnesses,
 };
 
@@ -43,6 +44,7 @@ pub(super) fn lacks_something(status: &Status) -> bool {
 pub(super) struct Driver {
     room: Room,
     retrieval: Retrieval,
+    repair: Repair,
     opinions: SecondOpinions,
 
     gaps: Gaps,
@@ -71,13 +73,14 @@ enum Done {
 }
 
 impl Driver {
-    pub(super) fn new(room: Room, retrieval: Retrieval) -> Self {
+    pub(super) fn new(room: Room, retrieval: Retrieval, repair: Repair) -> Self {
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
             opinions: SecondOpinions::new(retrieval.clone(), room.clone()),
             room,
             retrieval,
+            repair,
             gaps: Gaps::new(),
             edges: Edges::default(),
             wants: OrdMap::new(),
@@ -186,6 +189,7 @@ impl Driver {
     }
 
     fn step_gaps(&mut self, input: gaps::Input) {
+        self.gaps.expect_backlog(self.retrieval.backlogs.flows_until(self.room.id()));
         for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 gaps::Effect::Ask(request) => {
@@ -227,6 +231,11 @@ impl Driver {
     fn conclude(&mut self, done: Done) {
         match done {
             Done::Asked(request, Ok(Answer { size, events })) => {
+                if let Question::Gap { before, limit } = &request.question
+                    && events.len() >= *limit
+                {
+                    self.repair.pull_backlog(&self.room, &request.server, before.clone());
+                }
                 let brought = events.iter().map(|event| event.id().to_owned()).collect();
                 self.give_to_room(events, request.server.clone());
                 self.step_gaps(gaps::Input::Ended(

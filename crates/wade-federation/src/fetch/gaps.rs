@@ -36,6 +36,9 @@ pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
 /// of no use. Synapse never asks again (ruling 10).
 const WALK_AFTER_A_SHORT_PAGE: u32 = 128;
 
+/// A peer could serve an endless backlog of its own making.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
 const REMEMBERED: usize = 4096;
 
 #[derive(Debug)]
@@ -103,6 +106,7 @@ pub(super) struct Gaps {
     /// The events for which all that they lack has been asked in one request.
     asked_for_all: Cache<(OwnedEventId, Need), ()>,
     join: Option<OwnedEventId>,
+    backlog_until: Option<Instant>,
 
     /// A server that is overloaded finds everything late, and must not answer by asking for more.
     storing: Smoothed,
@@ -131,6 +135,7 @@ impl Gaps {
             trails: Cache::new(REMEMBERED),
             asked_for_all: Cache::new(REMEMBERED),
             join: None,
+            backlog_until: None,
             storing: Smoothed::default(),
             answering: Smoothed::default(),
         }
@@ -139,6 +144,11 @@ impl Gaps {
     /// When to give [`Input::Woke`].
     pub(super) fn next_due(&self) -> Option<Instant> {
         self.agenda.next_due().filter(|_| self.total_in_flight < MAX_IN_FLIGHT)
+    }
+
+    /// A backlog is coming in from its oldest end, so no parent is asked for before `until`.
+    pub(super) fn expect_backlog(&mut self, until: Option<Instant>) {
+        self.backlog_until = until;
     }
 
     pub(super) fn step(
@@ -162,6 +172,14 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
+            let may_wait =
+                |hunt: &Hunt| hunt.want.need == Need::Parent && now < hunt.since + LONGEST_DEFERRAL;
+            if let Some(until) = self.backlog_until.filter(|&until| now < until)
+                && self.hunts.get(&event).is_some_and(may_wait)
+            {
+                self.agenda.set(&event, until);
+                continue;
+            }
             effects.extend(self.strand(now, &event));
             effects.extend(self.attempt(now, event, sources).map(Effect::Ask));
         }

@@ -16,7 +16,7 @@ use tokio::{
     task::{AbortHandle, Id, JoinSet},
     time,
 };
-use wade_rooms::{Room, View};
+use wade_rooms::Room;
 
 use super::{
     Hub, Means,
@@ -108,7 +108,7 @@ impl Driver {
                     status.mark_unchanged();
                     self.write().await;
                 }
-                Some(()) = at(choice_due) => self.choose().await,
+                Some(()) = at(choice_due) => self.choose(),
                 _ = heartbeat.tick() => self.tail.beat(),
             }
             self.tidy();
@@ -163,15 +163,11 @@ impl Driver {
         }
     }
 
-    async fn choose(&mut self) {
-        let wade = self.means.rosters.of(&self.room).wade;
-        let draw = move |view: &View| -> wade_rooms::Result<_> {
-            let acl = view.status().acl.clone();
-            let mut some = wade.iter().sample(&mut rand::rng(), CANDIDATES);
-            some.shuffle(&mut rand::rng());
-            Ok(some.into_iter().filter(|server| acl.allows(server)).cloned().collect())
-        };
-        let candidates = self.room.read(draw).await.unwrap_or_default();
+    fn choose(&mut self) {
+        let (wade, acl) = (self.means.rosters.of(&self.room).wade, self.room.status().acl);
+        let mut some = wade.iter().sample(&mut rand::rng(), CANDIDATES);
+        some.shuffle(&mut rand::rng());
+        let candidates = some.into_iter().filter(|server| acl.allows(server)).cloned().collect();
         for host in self.neighbours.choose(Instant::now(), candidates) {
             self.follow(host, Role::Guest);
         }

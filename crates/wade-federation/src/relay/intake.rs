@@ -10,7 +10,7 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_graph::{Unverified, Verified};
-use wade_rooms::{Arrival, Room, View};
+use wade_rooms::{Arrival, Room};
 
 use super::{
     Means,
@@ -49,7 +49,7 @@ struct Run {
 struct Checked {
     neighbour: OwnedServerName,
     prints: Vec<Print>,
-    outcomes: Result<Vec<Result<Verified, Unproven>>>,
+    outcomes: Vec<Result<Verified, Unproven>>,
 }
 
 struct Worker {
@@ -105,10 +105,10 @@ impl Worker {
         let mut runs = Vec::new();
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
             let (next, runs) = (Instant::now() + TICK, std::mem::take(&mut runs));
-            let (view, keys) = (self.room.view(), self.means.retrieval.keys.clone());
+            let keys = self.means.retrieval.keys.clone();
             let events = runs.iter().flat_map(|run| &run.events);
             let bytes = events.map(|(_, event)| event.json().get().len()).sum();
-            let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&view, &keys, r)));
+            let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&keys, r)));
             let checked = self.means.retrieval.examiner.check(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
@@ -129,13 +129,16 @@ impl Worker {
     async fn receive(
         &self,
         neighbour: &OwnedServerName,
-        outcomes: Result<Vec<Result<Verified, Unproven>>>,
+        outcomes: Vec<Result<Verified, Unproven>>,
     ) -> Result<()> {
+        if !self.room.watch().borrow().acl.allows(neighbour) {
+            return Err(Failure::bad_answer(neighbour, "it is banned from the room"));
+        }
         let (mut verified, mut unproven) = (Vec::new(), Vec::new());
-        for outcome in outcomes? {
+        for outcome in outcomes {
             outcome.map_or_else(|why| unproven.push(why), |event| verified.push(event));
         }
-        if !verified.is_empty() && self.room.status().is_live() {
+        if !verified.is_empty() && self.room.watch().borrow().is_live() {
             self.room.receive(verified, neighbour.clone(), Arrival::Pushed).await?;
         }
         for why in unproven {
@@ -151,13 +154,8 @@ impl Worker {
     }
 }
 
-fn check(view: &View, keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
-    let prints = events.iter().map(|(print, _)| *print).collect();
-    let outcomes = || {
-        if !view.status().acl.allows(&neighbour) {
-            return Err(Failure::bad_answer(&neighbour, "it is banned from the room"));
-        }
-        Ok(events.into_iter().map(|(_, event)| keys.check(event)).collect())
-    };
-    Checked { outcomes: outcomes(), neighbour, prints }
+fn check(keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
+    let check = |(print, event)| (print, keys.check(event));
+    let (prints, outcomes) = events.into_iter().map(check).unzip();
+    Checked { neighbour, prints, outcomes }
 }

@@ -29,6 +29,9 @@ const LOOK_AGAIN: Duration = Duration::from_millis(150);
 
 /// What one visit may cost. The next goes on from there.
 const MAX_PAGES: usize = 2000;
+/// A peer that has none of our heads may begin a little before our histories part.
+const MAX_IDLE_PAGES: usize = 4;
+const NAMED_OF_A_PAGE: usize = 32;
 const MAX_FETCHED_HEADS: usize = 8;
 const MAX_VOUCHERS: usize = 3;
 
@@ -152,18 +155,25 @@ impl Visit {
     }
 
     /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
-    async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
+    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let (mut last, mut idle_pages) = (Vec::new(), 0);
         for _ in 0..MAX_PAGES {
             let _turn = self.means.pulling.take(self.room.id()).await;
             if self.difference(heads).await?.lacking.is_empty() {
                 break;
             }
             let before = self.room.status().log_end;
-            let page = self.source(&self.peer).missed().await?;
+            let page = self.source(&self.peer).missed(last).await?;
+            last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
             let (room, count) = (self.room.id(), page.pdus.len());
             tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
             self.means.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
-            if !page.has_more || self.room.status().log_end == before {
+            if self.room.status().log_end == before {
+                idle_pages += 1;
+            } else if page.has_more {
+                self.means.retrieval.backlogs.expect_more(&self.room);
+            }
+            if !page.has_more || idle_pages == MAX_IDLE_PAGES {
                 break;
             }
         }

@@ -14,8 +14,8 @@ use crate::{
     source::MAX_HEADS,
 };
 
-/// Enough for the heads and the milestones.
-const MAX_KNOWN: usize = 2 * MAX_HEADS;
+/// Enough for the heads, the milestones and the end of the last page.
+const MAX_KNOWN: usize = 3 * MAX_HEADS;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
 pub(crate) async fn heads(

@@ -6,9 +6,10 @@ use ruma::{
     OwnedEventId, ServerName, api::federation::membership::prepare_join_event::v1 as make_join,
 };
 use serde::Deserialize;
-use wade_graph::MAX_PDU_BYTES;
+use serde_json::value::RawValue;
+use wade_graph::{MAX_PDU_BYTES, Unverified};
 use wade_net::Limits;
-use wade_rooms::View;
+use wade_rooms::{Acquaintance, View};
 
 use super::Source;
 use crate::{
@@ -53,10 +54,17 @@ impl Source {
         Ok(prev_events)
     }
 
-    /// The oldest of the events that a Wade server has and we lack.
-    pub(crate) async fn missed(&self) -> Result<missed::Response> {
-        let list = |view: &View| -> Result<_> {
-            Ok([view.head_ids(MAX_HEADS)?, view.milestones()?].concat())
+    /// The oldest of the events that a Wade server has and we lack. It may have none of our heads,
+    /// so we also name those of its `last` page that we have placed.
+    pub(crate) async fn missed(&self, last: Vec<Box<RawValue>>) -> Result<missed::Response> {
+        let list = move |view: &View| -> Result<_> {
+            let mut known = [view.head_ids(MAX_HEADS)?, view.milestones()?].concat();
+            for event in last.iter().filter_map(|pdu| Unverified::parse(view.version(), pdu).ok()) {
+                if matches!(view.acquaintance(event.id())?, Acquaintance::Known) {
+                    known.push(event.id().to_owned());
+                }
+            }
+            Ok(known)
         };
         let (known, horizon) = (self.room.read(list).await?, self.room.status().horizon);
         let request = missed::Request::new(self.room.id().to_owned(), known, horizon);

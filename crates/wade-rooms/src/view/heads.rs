@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    iter,
     ops::Range,
     sync::Arc,
 };
@@ -12,9 +13,10 @@ use wade_store::rooms::{Display, LogIndex};
 
 use crate::{Horizon, Result, View};
 
-/// How many of a peer's events are traced back. What it lacks from before them is either a head or
-/// cited by something later, and then it will ask for that itself.
+/// How many of a peer's events are traced back at first. That doubles while what it lacks cites
+/// something earlier still, as when it spoke at length on its own side of a partition.
 const TRACED: usize = 512;
+const MOST_TRACED: usize = 32_768;
 
 /// How far one of a peer's heads has come here.
 #[derive(Clone, Debug)]
@@ -43,6 +45,37 @@ pub struct Missed {
     pub has_more: bool,
 }
 
+/// A walk back through what a peer has, latest first.
+#[derive(Default)]
+struct Trace {
+    /// From this place on, `theirs` is all that the peer is known to have.
+    start: Option<LogIndex>,
+    theirs: HashSet<EventIndex>,
+    frontier: BTreeMap<LogIndex, Arc<Event>>,
+    reached: Vec<OwnedEventId>,
+}
+
+impl Trace {
+    fn go_back(&mut self, view: &View, steps: usize) -> Result<()> {
+        for _ in 0..steps {
+            for id in self.reached.drain(..) {
+                if let Some(event) = view.find(&id)?.filter(|it| self.theirs.insert(it.index)) {
+                    let place = view.place_in_this_stay(event.index)?;
+                    self.frontier.extend(place.map(|place| (place, event)));
+                }
+            }
+            let Some((place, latest)) = self.frontier.pop_last() else { break };
+            self.start = Some(self.start.map_or(place, |start| place.min(start)));
+            self.reached.extend_from_slice(latest.prev_events());
+        }
+        Ok(())
+    }
+
+    fn is_at_end(&self) -> bool {
+        self.frontier.is_empty() && self.reached.is_empty()
+    }
+}
+
 impl View {
     /// Up to `limit` heads, oldest first.
     pub fn head_ids(&self, limit: usize) -> Result<Vec<OwnedEventId>> {
@@ -50,12 +83,13 @@ impl View {
         Ok(heads.iter().map(|hash| hash.event_id()).collect())
     }
 
-    /// Events at doubling distances from the end of the log. A peer that has none of our heads
+    /// Events at growing distances from the end of the log. A peer that has none of our heads
     /// finds among them about where our histories part.
     pub fn milestones(&self) -> Result<Vec<OwnedEventId>> {
         let end = self.status.log_end;
         let length = end.0.saturating_sub(LogIndex::start_of(end.stay()).0);
-        let distances = (0..u64::BITS).map(|n| 1 << n).take_while(|&distance| distance < length);
+        let distances = iter::successors(Some(1), |distance| Some(distance + distance / 4 + 1));
+        let distances = distances.take_while(|&distance| distance < length);
         let mut milestones = Vec::new();
         for distance in distances.chain([length]) {
             let row =
@@ -86,8 +120,27 @@ impl View {
         within: Range<LogIndex>,
         limit: usize,
     ) -> Result<Missed> {
-        let Some((start, theirs)) = self.trace(pupil.known)? else { return Ok(Missed::default()) };
-        let (range, most) = (start.max(within.start)..within.end, TRACED + 2 * limit);
+        let mut trace = Trace { reached: pupil.known.to_vec(), ..Trace::default() };
+        loop {
+            trace.go_back(self, trace.theirs.len().max(TRACED))?;
+            let Some(start) = trace.start else { return Ok(Missed::default()) };
+            let missed = self.missed_from(start, &trace.theirs, pupil, &within, limit)?;
+            let is_spent = trace.is_at_end() || trace.theirs.len() >= MOST_TRACED;
+            if is_spent || !self.cite_any(&missed, &trace.theirs, pupil, within.start..start)? {
+                return Ok(missed);
+            }
+        }
+    }
+
+    fn missed_from(
+        &self,
+        start: LogIndex,
+        theirs: &HashSet<EventIndex>,
+        pupil: &Pupil<'_>,
+        within: &Range<LogIndex>,
+        limit: usize,
+    ) -> Result<Missed> {
+        let (range, most) = (start.max(within.start)..within.end, theirs.len() + 2 * limit);
         let (room, all) = (self.archive.number, Display::Hidden);
         let rows = self.archive.store.log(room, range, Direction::Forward, all, most)?;
 
@@ -146,23 +199,30 @@ impl View {
         Ok(events)
     }
 
-    /// A place in this stay, and all of `known` and their ancestors from that place on.
-    fn trace(&self, known: &[OwnedEventId]) -> Result<Option<(LogIndex, HashSet<EventIndex>)>> {
-        let stay = LogIndex::start_of(self.status.log_end.stay());
-        let (mut frontier, mut seen) = (BTreeMap::new(), HashSet::new());
-        let (mut reached, mut start) = (known.to_vec(), None);
-        for _ in 0..TRACED {
-            for id in reached.drain(..) {
-                if let Some(event) = self.find(&id)?.filter(|event| seen.insert(event.index)) {
-                    let place = self.standing(event.index)?.place.filter(|&place| place >= stay);
-                    frontier.extend(place.map(|place| (place, event)));
-                }
+    /// Whether the events have a parent in the `untraced` stretch that the pupil may lack too.
+    fn cite_any(
+        &self,
+        missed: &Missed,
+        theirs: &HashSet<EventIndex>,
+        pupil: &Pupil<'_>,
+        untraced: Range<LogIndex>,
+    ) -> Result<bool> {
+        let given: HashSet<_> = missed.events.iter().map(|event| event.id()).collect();
+        let parents = missed.events.iter().flat_map(|event| event.prev_events());
+        for id in parents.filter(|&id| !given.contains(&**id)) {
+            if let Some(parent) = self.find(id)?.filter(|parent| !theirs.contains(&parent.index))
+                && self.place_in_this_stay(parent.index)?.is_some_and(|at| untraced.contains(&at))
+                && !pupil.horizon.is_after(&parent)
+            {
+                return Ok(true);
             }
-            let Some((place, latest)) = frontier.pop_last() else { break };
-            start = Some(start.map_or(place, |start| place.min(start)));
-            reached.extend_from_slice(latest.prev_events());
         }
-        Ok(start.map(|start| (start, seen)))
+        Ok(false)
+    }
+
+    fn place_in_this_stay(&self, event: EventIndex) -> Result<Option<LogIndex>> {
+        let stay = LogIndex::start_of(self.status.log_end.stay());
+        Ok(self.standing(event)?.place.filter(|&place| place >= stay))
     }
 
     fn worth_passing_on(&self, index: EventIndex, pupil: &Pupil<'_>) -> Result<Option<Arc<Event>>> {

@@ -274,3 +274,18 @@ fn many_open_requests_are_not_doubled_as_soon_as_one_would_be() {
     }
     assert_eq!((story.wait().len(), story.now), (CROWD, start + HEDGE));
 }
+
+#[test]
+fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
+    let mut story = Story::in_a_big_room();
+    let start = story.now;
+    story.want("parent", Need::Parent, "child");
+    loop {
+        story.gaps.expect_backlog(Some(story.now + Duration::from_secs(5)));
+        story.now += Duration::from_secs(1);
+        if !story.step(Input::Woke).is_empty() {
+            break;
+        }
+    }
+    assert!((60..70).contains(&(story.now - start).as_secs()));
+}

@@ -65,7 +65,7 @@ impl<'a> Pen<'a> {
         self
     }
 
-    fn message(&self, text: &str, parent: &str) -> Verified {
+    pub(crate) fn message(&self, text: &str, parent: &str) -> Verified {
         self.event("m.room.message", None, json!({ "msgtype": "m.text", "body": text }), parent)
     }
 

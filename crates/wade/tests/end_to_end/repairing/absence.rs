@@ -3,9 +3,13 @@
 use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
+use wade_federation::missed;
 
 use super::{Member, Scene};
-use crate::harness::{escape, eventually};
+use crate::{
+    harness::{Puppet, escape, eventually, texts},
+    joining::{Pen, pdu, push},
+};
 
 /// Returns the texts in the order that the hub shows them.
 async fn talk_while_both_are_away(scene: &mut Scene, count: usize) -> (Member, Vec<String>) {
@@ -80,6 +84,31 @@ async fn a_server_that_was_away_for_more_than_a_page_gets_it_all_oldest_first() 
 #[tokio::test]
 async fn so_it_does_when_the_newest_event_gets_there_first() {
     away_for(1200, Return::ToNews).await;
+}
+
+#[tokio::test]
+async fn what_it_said_while_it_was_cut_off_does_not_hide_what_it_missed() {
+    let Scene { world, room, hub, .. } = &Scene::new().await;
+    let peer = Puppet::new(world).await;
+    let pen = Pen::of(&peer, &hub.server, &hub.user, room).await;
+    let mut tip = hub.user.say(room, "Before").await;
+    for text in ["One", "Two", "Three"] {
+        hub.user.say(room, text).await;
+    }
+    for _ in 0..24 {
+        let next = |_| {
+            let event = pen.message("Meanwhile", &tip);
+            tip = event.id().to_string();
+            pdu(&event)
+        };
+        push(&peer, &hub.server, &Vec::from_iter((0..50).map(next))).await.ok();
+    }
+    follows(hub, room, &tip).await;
+
+    let known = vec![tip.parse().unwrap()];
+    let request = missed::Request::new(room.parse().unwrap(), known, Default::default());
+    let page = peer.ask(hub.name(), request).await.ok();
+    assert_eq!(texts(&page["pdus"], "/content/body"), ["One", "Two", "Three"]);
 }
 
 #[tokio::test]
