@@ -22,7 +22,7 @@ paid for it on every read.
 It would be easy to lose a byte of some odd event, and with it the signature. So the packer is not trusted:
 it unpacks what it has made, compares, and keeps the JSON if they differ. That is about an eighth of what it
 costs to hold an event. Reading also got dearer, since an event now needs the hashes of those it names:
-reading a state and its auth chain in bulk went from 7.8 to 10.6 µs an event.
+reading a state and its auth chain in bulk went from 7.8 µs an event to between 10 and 16.
 
 **Small records.** A standing, a row of the log and a mark are 10 to 25 bytes, and each cost as much again
 in row and key. They now lie 32 to a row, each written as the bytes in which it differs from the one before.
@@ -36,6 +36,6 @@ in row and key. They now lie 32 to a row, each written as the bytes in which it 
 - At peak nearly every event is a merge, and different merges build equal subtrees under different numbers.
   27,000 events of the generator's peak, a sixth of them state events, added 600 MB, and took 2.8 to 7.1 ms
   of CPU each, much of it in diffs that loaded two nodes to find them equal. The writer now remembers the
-  digests of its last 8,192 nodes. On 2,700 events of a like peak that gave 0.9 to 1.0 ms.
+  digests of its last 8,192 nodes. On 2,700 events of a like peak that gave 0.7 to 1.3 ms.
 
-All times here are CPU times on a machine at a load of 100 to 400, from `examples/keeping.rs`, one run each.
+All times here are CPU times on a machine at a load of 100 to 400, from `examples/keeping.rs`, one run each unless a range is given.

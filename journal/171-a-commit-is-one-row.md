@@ -4,7 +4,7 @@ A live commit wrote a page of each of about eight tables, and one more for each 
 to a thread of its own and back. And it emptied the cache of every reading connection, just before the
 syncs that it woke came to read.
 
-We thought of another store. An LSM tree writes a fiftieth of the bytes, but held 70 MiB
+We thought of another store. An LSM tree writes far fewer bytes, but held 70 MiB
 ([004](004-the-store.md)), and we would lose SQL. So we took just its log. A commit now appends one row to
 the table `recent`, with all that it changed, and those changes stay in memory, where readers look first.
 After 512 KiB they are *filed* in their own tables, in order, in the same transaction as some commit. A
@@ -37,4 +37,4 @@ the rooms' tests and the simulator run with `Limits::TINY`.
 
 **The allocator was not it.** We suspected the page faults that come of returning freed memory at once
 ([031](031-the-allocator.md)). Of four like servers in one run, the one with a delay of a second had 39,000
-faults and the others 38,000 to 43,000. Nearly all were growth, so the setting stays.
+faults and the others 38,000 to 43,000. So the setting stays.

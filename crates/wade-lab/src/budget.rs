@@ -19,7 +19,7 @@ const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
 // What the server costs, from `servers` in the reports of `smoke` and `lone-join`.
 const DISK_PER_SERVER: f64 = 6.0 * MIB;
-const DISK_PER_STORED_EVENT: f64 = 400.0;
+const DISK_PER_STORED_EVENT: f64 = 320.0;
 const MEMORY_PER_SERVER: f64 = 30.0 * MIB;
 const SERVER_MEMORY_PER_STATE_EVENT: f64 = 500.0;
 
