@@ -14,7 +14,7 @@ use futures_util::{StreamExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{EventHash, Slot, Unverified, Verified};
+use wade_graph::{Listed, Unverified, Verified};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::Room;
 
@@ -53,13 +53,6 @@ pub(crate) struct Bulk {
 pub(crate) struct Spooled {
     file: Arc<File>,
     pub(crate) index: Index,
-}
-
-/// An event that an answer lists as state. It may not verify.
-#[derive(Clone, Copy)]
-pub(crate) struct Listed {
-    pub(crate) hash: EventHash,
-    pub(crate) slot: Slot,
 }
 
 /// What the second pass made of one batch.
@@ -158,8 +151,7 @@ impl Bulk {
         let (view, keys) = (room.view(), self.examiner.keys());
         let check = move |item| -> Result<_> {
             let Some((listing, event)) = read(item)? else { return Ok((None, None)) };
-            let slot = (listing == Listing::State).then(|| event.claimed_slot()).flatten();
-            let in_state = slot.map(|slot| Listed { hash: event.hash(), slot });
+            let in_state = (listing == Listing::State).then(|| event.listed()).flatten();
             Ok((in_state, (!view.holds(event.id())?).then(|| keys.check(event))))
         };
         let (mut new, mut state, mut keyless) = (Vec::new(), Vec::new(), Vec::new());

@@ -2,17 +2,16 @@
 //!
 //! The server that is asked for a state, its *teller*, answers with a [`Manifest`]: the subtrees
 //! of a recent *checkpoint* of the members, and how the state differs from that. It packs and
-//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it on a [`Shelf`] for a while,
+//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it in [`Stock`] for a while,
 //! and is named to the next newcomers as a *relay*. A relay can withhold a chunk and do no worse,
 //! so the state is the teller's word alone, just as that of `/state_ids` is.
 
 pub(crate) mod chunk;
 mod manifest;
-mod pace;
 mod plan;
 mod records;
 mod relays;
-mod shelf;
+mod stock;
 
 use std::{
     collections::HashMap,
@@ -27,19 +26,19 @@ use tokio::time;
 use wade_graph::{Digest, FullState, Identity};
 use wade_rooms::{Room, View};
 
+use self::plan::Plan;
 pub(crate) use self::{
     manifest::{Asker, Manifest, PARAMETER},
     relays::{Relays, Service},
-    shelf::Shelf,
+    stock::Stock,
 };
-use self::{pace::Pace, plan::Plan};
 use crate::failure::Result;
 
 /// A smaller room is fetched in the standard way in no more time.
 const FEWEST_MEMBERS: u32 = 256;
 
 /// In each room. The older ones are for newcomers that are still at work on them.
-const MAX_SHELVES: usize = 3;
+const MAX_STOCKS: usize = 3;
 const KEPT_IDLE: Duration = Duration::from_mins(5);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
@@ -56,28 +55,20 @@ struct Shared {
     rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
     /// Cutting and packing take one thread between them, however many newcomers there are.
     workbench: Arc<tokio::sync::Mutex<()>>,
-    pace: Pace,
 }
 
 #[derive(Clone)]
 struct Checkpoint {
-    shelf: Arc<Shelf>,
+    stock: Arc<Stock>,
     /// If we are its teller.
     plan: Option<Arc<Plan>>,
-}
-
-pub(crate) enum Served {
-    Chunk(Vec<u8>),
-    Missing,
-    Busy,
 }
 
 impl Checkpoints {
     /// Chunks are kept in `folder`, in files without a name.
     pub(crate) fn new(identity: Arc<Identity>, folder: &Path) -> Self {
         let (rooms, workbench) = Default::default();
-        let (folder, pace) = (folder.into(), Pace::new());
-        Self(Arc::new(Shared { identity, folder, rooms, workbench, pace }))
+        Self(Arc::new(Shared { identity, folder: folder.into(), rooms, workbench }))
     }
 
     /// `None` if the room is small, or `state` is far from its present one.
@@ -114,40 +105,43 @@ impl Checkpoints {
     }
 
     /// Where to put the chunks of another server's checkpoint. It blocks.
-    pub(crate) fn shelf_for(&self, room: &RoomId, id: u32) -> Result<Arc<Shelf>> {
+    pub(crate) fn stock_for(&self, room: &RoomId, id: u32) -> Result<Arc<Stock>> {
         self.add(room, id, None)
     }
 
-    pub(crate) async fn serve(&self, room: &Room, id: u32, digest: Digest) -> Result<Served> {
-        let Some(Checkpoint { shelf, plan }) = self.find(room.id(), |c| c.shelf.id == id) else {
-            return Ok(Served::Missing);
+    /// Sealed, and packed now if it is ours and nobody has asked for it before.
+    pub(crate) async fn chunk(
+        &self,
+        room: &Room,
+        id: u32,
+        digest: Digest,
+    ) -> Result<Option<Vec<u8>>> {
+        let Some(Checkpoint { stock, plan }) = self.find(room.id(), |c| c.stock.id == id) else {
+            return Ok(None);
         };
         match plan {
-            Some(plan) if !shelf.has(digest) => self.pack(room, &shelf, plan, digest).await?,
-            _ => time::timeout(RELAY_WAIT, shelf.awaits(digest)).await.unwrap_or_default(),
+            Some(plan) if !stock.has(digest) => self.pack(room, &stock, plan, digest).await?,
+            _ => time::timeout(RELAY_WAIT, stock.awaits(digest)).await.unwrap_or_default(),
         }
-        let Some(size) = shelf.size_of(digest) else { return Ok(Served::Missing) };
-        let Some(turn) = self.0.pace.book(size) else { return Ok(Served::Busy) };
-        time::sleep_until(turn).await;
-        room.read(move |_| Ok(shelf.get(digest)?.map_or(Served::Missing, Served::Chunk))).await
+        room.read(move |_| Ok(stock.get(digest)?)).await
     }
 
     async fn pack(
         &self,
         room: &Room,
-        shelf: &Arc<Shelf>,
+        stock: &Arc<Stock>,
         plan: Arc<Plan>,
         digest: Digest,
     ) -> Result<()> {
         let turn = self.0.workbench.clone().lock_owned().await;
-        let (identity, shelf, id) = (self.0.identity.clone(), shelf.clone(), room.id().to_owned());
+        let (identity, stock, id) = (self.0.identity.clone(), stock.clone(), room.id().to_owned());
         room.read(move |view| {
             let _turn = turn;
-            if !shelf.has(digest)
+            if !stock.has(digest)
                 && let Some(events) = plan.events_of(view, digest)?
             {
                 let name = chunk::Name { room: &id, checkpoint: plan.id, digest };
-                shelf.put(digest, &chunk::seal(name, &events, &identity)?)?;
+                stock.put(digest, &chunk::seal(name, &events, &identity)?)?;
             }
             Ok(())
         })
@@ -156,28 +150,28 @@ impl Checkpoints {
 
     fn find(&self, room: &RoomId, is_it: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {
         let found = self.0.rooms.lock().get(room)?.iter().rfind(|c| is_it(c)).cloned()?;
-        found.shelf.touch();
+        found.stock.touch();
         Some(found)
     }
 
-    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<Shelf>> {
-        let shelf = Arc::new(Shelf::new(id, &self.0.folder)?);
+    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<Stock>> {
+        let stock = Arc::new(Stock::new(id, &self.0.folder)?);
         let mut rooms = self.0.rooms.lock();
         let checkpoints = rooms.entry(room.to_owned()).or_default();
-        checkpoints.drain(..checkpoints.len().saturating_sub(MAX_SHELVES - 1));
-        checkpoints.push(Checkpoint { shelf: shelf.clone(), plan });
-        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&shelf)));
-        Ok(shelf)
+        checkpoints.drain(..checkpoints.len().saturating_sub(MAX_STOCKS - 1));
+        checkpoints.push(Checkpoint { stock: stock.clone(), plan });
+        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&stock)));
+        Ok(stock)
     }
 
-    async fn clear_when_idle(self, room: OwnedRoomId, shelf: Weak<Shelf>) {
-        while let Some(idle) = shelf.upgrade().map(|shelf| shelf.idle()).filter(|&i| i < KEPT_IDLE)
+    async fn clear_when_idle(self, room: OwnedRoomId, stock: Weak<Stock>) {
+        while let Some(idle) = stock.upgrade().map(|stock| stock.idle()).filter(|&i| i < KEPT_IDLE)
         {
             time::sleep(KEPT_IDLE - idle).await;
         }
         let mut rooms = self.0.rooms.lock();
         if let Some(checkpoints) = rooms.get_mut(&room) {
-            checkpoints.retain(|checkpoint| Arc::as_ptr(&checkpoint.shelf) != shelf.as_ptr());
+            checkpoints.retain(|checkpoint| Arc::as_ptr(&checkpoint.stock) != stock.as_ptr());
         }
         rooms.retain(|_, checkpoints| !checkpoints.is_empty());
     }

@@ -14,6 +14,7 @@ pub(crate) mod invite;
 pub(crate) mod membership;
 mod offer;
 mod outlook;
+mod pace;
 pub(crate) mod query;
 pub(crate) mod relay;
 mod restricted;

@@ -35,7 +35,7 @@ pub use self::{
     membership::Membership,
     packing::PackedPdu,
     pdu::Pdu,
-    receipt::{Body, MAX_PDU_BYTES, Malformed, Unverified, Verified},
+    receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},
     reconcile::{Trust, reconcile},
     resolve::{Resolution, resolve},
     state::{

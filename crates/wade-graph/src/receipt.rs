@@ -51,6 +51,14 @@ pub enum Body {
     Stripped,
 }
 
+/// An event that a peer lists as state. It may not verify, but its hash covers the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct Listed {
+    pub hash: EventHash,
+    pub slot: Slot,
+    pub membership: Option<Membership>,
+}
+
 /// A well-formed event whose signatures have not been checked.
 #[derive(Clone, Debug)]
 pub struct Unverified {
@@ -130,9 +138,13 @@ impl Unverified {
         self.pdu.sender()
     }
 
-    /// Where it would go in the state.
-    pub fn claimed_slot(&self) -> Option<Slot> {
-        self.pdu.slot()
+    /// What it would be in a state.
+    pub fn listed(&self) -> Option<Listed> {
+        Some(Listed {
+            hash: self.hash(),
+            slot: self.pdu.slot()?,
+            membership: self.pdu.membership(),
+        })
     }
 
     /// The moment at which the signing keys must have been valid.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
 use tokio::sync::{Mutex, watch};
 use wade_graph::{
-    Draft, Edits, Event, EventHash, EventIndex, FullState, Prefix, RoomVersion, State, Trust,
-    Verified,
+    Draft, Edits, Event, EventHash, EventIndex, FullState, Listed, Prefix, RoomVersion, State,
+    Trust, Verified,
 };
 use wade_store::rooms::ClientTransaction;
 
@@ -233,7 +233,7 @@ impl Room {
 
     /// Puts the `listed` events in place of the [gathered](Self::gathered) members under `within`,
     /// less those that we reject. Gives back those that are not held.
-    pub async fn gather(&self, within: Prefix, listed: Vec<EventHash>) -> Result<Vec<EventHash>> {
+    pub async fn gather(&self, within: Prefix, listed: Vec<Listed>) -> Result<Vec<EventHash>> {
         self.writer.call(move |engine| engine.gather(within, &listed)).await
     }
 

@@ -1,7 +1,7 @@
 //! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
 };
 
@@ -62,8 +62,8 @@ impl Plan {
         let old = || changes.iter().filter_map(|change| change.old);
         let new = || changes.iter().filter_map(|change| change.new);
         let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
-        let roots = new().map(|entry| entry.event).collect();
-        let Some(events) = self.with_chains(view, roots, &in_chunks)? else { return Ok(None) };
+        let roots = Vec::from_iter(new().map(|entry| entry.event));
+        let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
         let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
         Ok(Some(Manifest {
             id: self.id,
@@ -83,8 +83,9 @@ impl Plan {
             return Ok(None);
         };
         let members = self.state.entries(view, subtree.prefix).map(|entry| Ok(entry?.event));
-        let members = members.collect::<Result<HashSet<_>>>()?;
-        let events = self.with_chains(view, members.clone(), &HashSet::new())?;
+        let members = members.collect::<Result<Vec<_>>>()?;
+        let events = self.with_chains(view, &members, &HashSet::new())?;
+        let members = HashSet::<_>::from_iter(members);
         let listed = |event: Arc<Event>| match members.contains(&event.index) {
             true => (Listing::State, event),
             false => (Listing::AuthChain, event),
@@ -92,15 +93,15 @@ impl Plan {
         Ok(events.map(|events| events.into_iter().map(listed).collect()))
     }
 
-    /// `roots` and what they cite, as far as the spine and the `known`, in ascending order.
+    /// `roots` and what they cite, as far as the spine and the `known`.
     fn with_chains(
         &self,
         view: &View,
-        roots: HashSet<EventIndex>,
+        roots: &[EventIndex],
         known: &HashSet<EventIndex>,
     ) -> Result<Option<Vec<Arc<Event>>>> {
-        let (mut events, mut bytes) = (BTreeMap::new(), 0);
-        let (mut next, mut seen) = (Vec::from_iter(roots.iter().copied()), roots);
+        let (mut events, mut bytes) = (HashMap::new(), 0);
+        let (mut next, mut seen) = (roots.to_vec(), HashSet::<_>::from_iter(roots.to_vec()));
         while !next.is_empty() && bytes <= MAX_JSON_BYTES {
             next.sort_unstable();
             view.visit_shown::<Error>(std::mem::take(&mut next), |shown| {
@@ -113,7 +114,7 @@ impl Plan {
                 Ok(())
             })?;
         }
-        Ok((bytes <= MAX_JSON_BYTES).then(|| events.into_values().collect()))
+        Ok((bytes <= MAX_JSON_BYTES).then(|| chain_by_chain(roots, events)))
     }
 
     fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {
@@ -135,4 +136,21 @@ impl Plan {
         askers.push_back(asker);
         relays
     }
+}
+
+/// Each root straight after what it cites. One user's events then compress together, one server's
+/// are checked together, and whoever stores an event still has its auth events at hand.
+fn chain_by_chain(
+    roots: &[EventIndex],
+    mut events: HashMap<EventIndex, Arc<Event>>,
+) -> Vec<Arc<Event>> {
+    let (mut ordered, mut stack) = (Vec::new(), Vec::from_iter(roots.iter().rev().copied()));
+    while let Some(index) = stack.pop() {
+        let mut cited = events.get(&index).into_iter().flat_map(|event| &event.auth);
+        match cited.find(|cited| events.contains_key(cited)) {
+            Some(&cited) => stack.extend([index, cited]),
+            None => ordered.extend(events.remove(&index)),
+        }
+    }
+    ordered
 }

@@ -8,7 +8,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use tokio::time;
-use wade_graph::{AuthEvents, Membership, RoomVersion, Slot, Verified};
+use wade_graph::{AuthEvents, Listed, Membership, RoomVersion, Slot, Verified};
 use wade_net::Begun;
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
@@ -20,7 +20,7 @@ use super::{
     sweep,
 };
 use crate::{
-    bulk::{Listed, Spooled},
+    bulk::Spooled,
     examine::{KeySearch, joined},
     failure::{Failure, RemoteError, Result},
     turns::Turns,

@@ -13,12 +13,15 @@ use wade_graph::EventIndex;
 use wade_http::{JsonStream, MatrixError};
 use wade_rooms::View;
 
+use super::pace::Pace;
+
 /// Of each [`Length`]. Every stream takes a thread, and whole states share the uplink, so more of
 /// them would only make all of them late.
 const MAX_STREAMS: [usize; 2] = [128, 16];
 const MAX_STREAMS_PER_SERVER: usize = 4;
 
 /// The two never wait for each other's turns.
+#[derive(Clone, Copy)]
 pub(super) enum Length {
     /// It does not grow with the members, and a user or a live event is waiting for it.
     Modest,
@@ -30,6 +33,7 @@ pub(super) enum Length {
 pub(crate) struct Streams {
     turns: [Arc<Semaphore>; 2],
     by_server: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
+    pub(super) pace: Pace,
 }
 
 /// Either the room could not be read or the peer stopped reading.
@@ -37,7 +41,11 @@ pub(super) type Interrupted = Box<dyn std::error::Error + Send + Sync>;
 
 impl Streams {
     pub(crate) fn new() -> Self {
-        Self { turns: MAX_STREAMS.map(|n| Semaphore::new(n).into()), by_server: Arc::default() }
+        Self {
+            turns: MAX_STREAMS.map(|n| Semaphore::new(n).into()),
+            by_server: Arc::default(),
+            pace: Pace::new(),
+        }
     }
 
     /// Waits for a turn, and then has `write` produce the answer.
@@ -53,9 +61,14 @@ impl Streams {
             .acquire_owned()
             .await
             .map_err(MatrixError::internal)?;
+        let pace = self.pace.clone();
         Ok(JsonStream::spawn(move |out| {
             let _turn = (own, shared);
-            write(out).map_err(io::Error::other)
+            match length {
+                Length::Modest => write(out),
+                Length::WholeState => write(&mut pace.slow_down(out)),
+            }
+            .map_err(io::Error::other)
         }))
     }
 

@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
+use tokio::time;
 use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
 
 use super::{Streams, gate::read_as_member};
 use crate::{
     Peer,
-    checkpoint::{Checkpoints, Served},
+    checkpoint::Checkpoints,
     digests::Encoded,
     extension::chunk::{Request, Response},
 };
+
+/// Whoever would have to wait longer for the uplink is told to try elsewhere.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// It is served during partial state too: a chunk is its teller's word, and not ours.
 pub(crate) async fn chunk(
@@ -21,13 +25,14 @@ pub(crate) async fn chunk(
 ) -> Result<Response> {
     read_as_member(&rooms, &request.room_id, &origin, |_, _| Ok(())).await?;
     let missing = || MatrixError::not_found("No such chunk is held here");
-    let name = request.checkpoint.parse().ok().zip(Encoded::parse(&request.digest));
+    let name = request.checkpoint.parse().ok().zip(Encoded::parse(&request.digest).map(Into::into));
     let (room, (id, digest)) = rooms.get(&request.room_id).zip(name).ok_or_else(missing)?;
     let _turn = streams.turn_of(&origin).await?;
-    let served = checkpoints.serve(&room, id, digest.into()).await;
-    match served.map_err(MatrixError::internal)? {
-        Served::Chunk(sealed) => Ok(Response { sealed }),
-        Served::Missing => Err(missing()),
-        Served::Busy => Err(MatrixError::limit_exceeded(Duration::from_secs(1))),
+    let sealed = checkpoints.chunk(&room, id, digest).await.map_err(MatrixError::internal)?;
+    let sealed = sealed.ok_or_else(missing)?;
+    if streams.pace.backlog() > LONGEST_WAIT {
+        return Err(MatrixError::limit_exceeded(LONGEST_WAIT));
     }
+    time::sleep(streams.pace.book(sealed.len())).await;
+    Ok(Response { sealed })
 }

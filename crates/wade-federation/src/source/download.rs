@@ -1,4 +1,4 @@
-//! Getting the chunks of a teller's checkpoint onto our shelf, from its relays where they can help.
+//! Getting the chunks of a teller's checkpoint into our stock, from its relays where they can help.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,7 +13,7 @@ use super::Source;
 use crate::{
     Need,
     checkpoint::{
-        Manifest, Relays, Service, Shelf,
+        Manifest, Relays, Service, Stock,
         chunk::{self, MAX_JSON_BYTES, Name},
     },
     digests::Encoded,
@@ -35,7 +35,7 @@ pub(super) struct Download<'a> {
     key: VerifyKey,
     patience: Duration,
     relays: Mutex<Relays>,
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) stock: Arc<Stock>,
 }
 
 impl<'a> Download<'a> {
@@ -53,12 +53,12 @@ impl<'a> Download<'a> {
         let key = key.ok_or_else(|| Failure::bad_answer(server, "its key is unavailable"))?;
         let (checkpoints, id, checkpoint) =
             (means.checkpoints.clone(), room.id().to_owned(), manifest.id);
-        let shelf = room.read(move |_| checkpoints.shelf_for(&id, checkpoint)).await?;
+        let stock = room.read(move |_| checkpoints.stock_for(&id, checkpoint)).await?;
         let relays = Relays::new(Instant::now(), manifest.relays.clone()).into();
-        Ok(Self { teller, checkpoint, key, patience, relays, shelf })
+        Ok(Self { teller, checkpoint, key, patience, relays, stock })
     }
 
-    /// Puts the chunk on the shelf, and gives the keys that its events need.
+    /// Puts the chunk in stock, and gives the keys that its events need.
     pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<Need>> {
         let deadline = Instant::now() + BUSY_PATIENCE;
         loop {
@@ -115,11 +115,11 @@ impl<'a> Download<'a> {
         let answer = means.transport.send_raw(server, request, limits).await;
         let sealed = answer.map_err(Failure::at(server))?.into_body();
 
-        let (shelf, key, server) = (self.shelf.clone(), self.key, server.to_owned());
+        let (stock, key, server) = (self.stock.clone(), self.key, server.to_owned());
         room.read(move |_| {
             let needs = chunk::inspect(Name { room: &id, checkpoint, digest }, &sealed, &key);
             let needs = needs.ok_or_else(|| Failure::bad_answer(&server, "a chunk is forged"))?;
-            shelf.put(digest, &sealed)?;
+            stock.put(digest, &sealed)?;
             Ok(needs)
         })
         .await

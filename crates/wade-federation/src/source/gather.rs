@@ -1,6 +1,6 @@
 //! Following a [`Manifest`]: fetching its chunks, finding their keys, and having the room hold them.
 //!
-//! The three overlap. Chunks come as fast as they can and wait on the shelf, so a dead server's key
+//! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
 //! holds up only its own chunk, and memory holds only the few that are being checked.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use wade_rooms::{StateIds, View};
 use super::{Source, download::Download, state::KEY_PATIENCE};
 use crate::{
     bulk::{BATCH, Progress},
-    checkpoint::{Manifest, Shelf, chunk},
+    checkpoint::{Manifest, Stock, chunk},
     examine::KeySearch,
     failure::{Failure, Result},
     witnesses::Witnesses,
@@ -61,7 +61,7 @@ impl Source {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
         let mut progress = Progress::new(self.room.id(), wanted.len());
         let fetching = async move {
-            let _expecting = download.shelf.expect(wanted.iter().map(|chunk| chunk.digest));
+            let _expecting = download.stock.expect(wanted.iter().map(|chunk| chunk.digest));
             let fetch = |chunk: Subtree| async move {
                 Ok::<_, Failure>((chunk, download.fetch(chunk.digest).await?))
             };
@@ -81,7 +81,7 @@ impl Source {
             }
         };
         let loading = stream::poll_fn(|context| readied.poll_recv(context))
-            .map(|chunk| self.load(download.shelf.clone(), chunk, redacted, search))
+            .map(|chunk| self.load(download.stock.clone(), chunk, redacted, search))
             .buffer_unordered(LOADED_AT_ONCE)
             .inspect(|_| progress.advance(1))
             .try_concat();
@@ -92,14 +92,14 @@ impl Source {
 
     async fn load(
         &self,
-        shelf: Arc<Shelf>,
+        stock: Arc<Stock>,
         Subtree { prefix, digest }: Subtree,
         redacted: &BTreeSet<OwnedEventId>,
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
         let (version, room) = (self.room.version(), self.room.id().to_owned());
         let open = move || -> Result<_> {
-            Ok(shelf.get(digest)?.and_then(|sealed| chunk::open(&sealed, version, &room)))
+            Ok(stock.get(digest)?.and_then(|sealed| chunk::open(&sealed, version, &room)))
         };
         let events = self.means.examiner.run_in_bulk(open).await?;
         let events =
@@ -113,8 +113,7 @@ impl Source {
         while new.len() > 0 {
             self.hold(new.by_ref().take(BATCH).collect()).await?;
         }
-        let listed = batch.state.iter().map(|listed| listed.hash).collect();
-        let lacking = self.room.gather(prefix, listed).await?;
+        let lacking = self.room.gather(prefix, batch.state).await?;
         tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
         Ok(lacking)
     }

@@ -16,7 +16,7 @@ use wade_graph::Digest;
 /// Ten times the largest room that we know of.
 const MAX_BYTES: u64 = 1 << 30;
 
-pub(crate) struct Shelf {
+pub(crate) struct Stock {
     pub(super) id: u32,
     file: File,
     contents: watch::Sender<Contents>,
@@ -32,7 +32,7 @@ struct Contents {
 }
 
 /// While it lives, a request for one of the expected chunks is worth keeping waiting.
-pub(crate) struct Expecting<'a>(&'a Shelf);
+pub(crate) struct Expecting<'a>(&'a Stock);
 
 impl Drop for Expecting<'_> {
     fn drop(&mut self) {
@@ -40,7 +40,7 @@ impl Drop for Expecting<'_> {
     }
 }
 
-impl Shelf {
+impl Stock {
     pub(super) fn new(id: u32, folder: &Path) -> io::Result<Self> {
         let (file, last_used) = (tempfile::tempfile_in(folder)?, Instant::now().into());
         Ok(Self { id, file, contents: watch::Sender::default(), end: 0.into(), last_used })
@@ -58,11 +58,7 @@ impl Shelf {
     }
 
     pub(super) fn has(&self, digest: Digest) -> bool {
-        self.size_of(digest).is_some()
-    }
-
-    pub(super) fn size_of(&self, digest: Digest) -> Option<usize> {
-        self.contents.borrow().places.get(&digest).map(|&(_, size)| size)
+        self.contents.borrow().places.contains_key(&digest)
     }
 
     pub(crate) fn put(&self, digest: Digest, sealed: &[u8]) -> io::Result<()> {
