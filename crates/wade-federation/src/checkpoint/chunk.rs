@@ -10,9 +10,9 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use sha2::{Digest as _, Sha256};
-use wade_graph::{Digest, Event, Identity, RoomVersion, Unverified, VerifyKey};
+use wade_graph::{Digest, Event, Identity, VerifyKey};
 
-use super::records::{self, Records};
+use super::records::{self, Reader, Records};
 use crate::{Need, bulk::Listing};
 
 /// Four times what the members of a full chunk and their earlier names usually take.
@@ -65,14 +65,10 @@ pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<
 }
 
 /// The events in a chunk that has passed [`inspect`].
-pub(crate) fn open(
-    sealed: &[u8],
-    version: RoomVersion,
-    room: &RoomId,
-) -> Option<Vec<(Listing, Unverified)>> {
+pub(crate) fn open(sealed: &[u8]) -> Option<Reader> {
     let (_, records): (Header, Records) =
         postcard::from_bytes(sealed.get(SIGNATURE_BYTES..)?).ok()?;
-    records.read(version, room)
+    Reader::new(records)
 }
 
 impl Header {

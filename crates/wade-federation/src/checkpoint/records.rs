@@ -3,7 +3,7 @@
 //! Event IDs are most of what does not compress, so each is spelt out once in a chunk at most, and
 //! that of an event in the chunk never: the reader works it out anyway.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, io, vec};
 
 use ruma::RoomId;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,6 @@ use crate::{bulk::Listing, examine::parse};
 /// As many as an event may have of parents and auth events together.
 const MAX_CITED: usize = 30;
 
-/// Followed by what is left of the event, of which the names and content compress well.
 #[derive(Serialize, Deserialize)]
 struct Record<'a> {
     listing: Listing,
@@ -26,13 +25,14 @@ struct Record<'a> {
     rest: &'a [u8],
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Records<'a> {
+    /// Apart from the rest, since they would only spoil its compression.
     spelt: Vec<EventHash>,
     compressed: &'a [u8],
 }
 
-pub(super) fn write(events: &Events, out: Vec<u8>) -> std::io::Result<Vec<u8>> {
+pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
     let (mut places, mut count) = (HashMap::<_, u32>::new(), 0);
     let (mut spelt, mut records) = (Vec::new(), Vec::new());
     for (listing, event) in events {
@@ -51,41 +51,53 @@ pub(super) fn write(events: &Events, out: Vec<u8>) -> std::io::Result<Vec<u8>> {
         places.insert(event.hash(), count);
         count += 1;
         let record = Record { listing: *listing, auth, parents, rest: &rest };
-        records = postcard::to_extend(&record, records).map_err(std::io::Error::other)?;
+        records = postcard::to_extend(&record, records).map_err(io::Error::other)?;
     }
     let compressed = &zstd::bulk::compress(&records, 1)?;
-    postcard::to_extend(&Records { spelt, compressed }, out).map_err(std::io::Error::other)
+    postcard::to_extend(&Records { spelt, compressed }, out).map_err(io::Error::other)
 }
 
-impl Records<'_> {
+/// A parsed event takes twenty times the memory of its record, so they are read a few at a time.
+pub(crate) struct Reader {
+    records: Vec<u8>,
+    at: usize,
+    spelt: vec::IntoIter<EventHash>,
+    ids: Vec<EventHash>,
+    json_bytes: usize,
+}
+
+impl Reader {
+    pub(super) fn new(Records { spelt, compressed }: Records) -> Option<Self> {
+        let records = zstd::bulk::decompress(compressed, MAX_JSON_BYTES).ok()?;
+        Some(Self { records, at: 0, spelt: spelt.into_iter(), ids: Vec::new(), json_bytes: 0 })
+    }
+
+    pub(crate) fn has_more(&self) -> bool {
+        self.at < self.records.len()
+    }
+
     /// `None` if anything is amiss, since a teller holds nothing but well-formed events.
-    pub(super) fn read(
-        self,
+    pub(crate) fn next(
+        &mut self,
         version: RoomVersion,
         room: &RoomId,
-    ) -> Option<Vec<(Listing, Unverified)>> {
-        let records = zstd::bulk::decompress(self.compressed, MAX_JSON_BYTES).ok()?;
-        let (mut records, mut spelt) = (&records[..], self.spelt.into_iter());
-        let (mut ids, mut events, mut room_left) = (Vec::new(), Vec::new(), MAX_JSON_BYTES);
-        while !records.is_empty() {
-            let Record { listing, auth, parents, rest };
-            (Record { listing, auth, parents, rest }, records) =
-                postcard::take_from_bytes(records).ok()?;
-            if auth.len() + parents.len() > MAX_CITED || rest.len() > 2 * MAX_PDU_BYTES {
-                return None;
-            }
-            let mut id = |back: u32| match back {
-                0 => spelt.next().inspect(|&hash| ids.push(hash)),
-                _ => ids.get(ids.len().checked_sub(back as usize)?).copied(),
-            };
-            let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
-            let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
-            let json = PackedPdu { auth, parents, rest: rest.to_vec() }.unpack(room)?;
-            room_left = room_left.checked_sub(json.len())?;
-            let event = parse(version, room, &RawValue::from_string(json).ok()?).ok()?;
-            ids.push(event.hash());
-            events.push((listing, event));
+    ) -> Option<(Listing, Unverified)> {
+        let (Record { listing, auth, parents, rest }, after) =
+            postcard::take_from_bytes(&self.records[self.at..]).ok()?;
+        self.at = self.records.len() - after.len();
+        if auth.len() + parents.len() > MAX_CITED || rest.len() > 2 * MAX_PDU_BYTES {
+            return None;
         }
-        Some(events)
+        let mut id = |back: u32| match back {
+            0 => self.spelt.next().inspect(|&hash| self.ids.push(hash)),
+            _ => self.ids.get(self.ids.len().checked_sub(back as usize)?).copied(),
+        };
+        let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
+        let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
+        let json = PackedPdu { auth, parents, rest: rest.to_vec() }.unpack(room)?;
+        self.json_bytes = Some(self.json_bytes + json.len()).filter(|&n| n <= MAX_JSON_BYTES)?;
+        let event = parse(version, room, &RawValue::from_string(json).ok()?).ok()?;
+        self.ids.push(event.hash());
+        Some((listing, event))
     }
 }

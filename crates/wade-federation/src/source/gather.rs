@@ -3,7 +3,7 @@
 //! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
 //! holds up only its own chunk, and memory holds only the few that are being checked.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
@@ -22,8 +22,8 @@ use crate::{
 
 /// Enough to fill a small server's link, and so little that live events hardly queue behind them.
 const FETCHED_AT_ONCE: usize = 12;
-/// One with the room's writer, and the others being made ready for it.
-const LOADED_AT_ONCE: usize = 3;
+/// Each goes a batch at a time. Some are with the room's writer while the others are checked.
+const LOADED_AT_ONCE: usize = 4;
 
 impl Source {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
@@ -97,23 +97,30 @@ impl Source {
         redacted: &BTreeSet<OwnedEventId>,
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
-        let (version, room) = (self.room.version(), self.room.id().to_owned());
-        let open = move || -> Result<_> {
-            Ok(stock.get(digest)?.and_then(|sealed| chunk::open(&sealed, version, &room)))
-        };
-        let events = self.means.examiner.run_in_bulk(open).await?;
-        let events =
-            events.ok_or_else(|| Failure::bad_answer(&self.server, "a chunk is malformed"))?;
-        let batch =
-            self.means.bulk.examine(&self.room, events, |event| Ok(Some(event)), search).await?;
-        let mut new = batch.new.into_iter().map(|event| match redacted.contains(event.id()) {
-            true => Verified::from_storage(event.redacted(self.room.version()), Body::Stripped),
-            false => event,
-        });
-        while new.len() > 0 {
-            self.hold(new.by_ref().take(BATCH).collect()).await?;
+        let (examiner, version) = (&self.means.examiner, self.room.version());
+        let malformed = || Failure::bad_answer(&self.server, "a chunk is malformed");
+        let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
+        let mut reader = examiner.run_in_bulk(open).await?.ok_or_else(malformed)?;
+        let mut members = Vec::new();
+        while reader.has_more() {
+            let room = self.room.id().to_owned();
+            let read = move || {
+                let events =
+                    iter::from_fn(|| reader.has_more().then(|| reader.next(version, &room)));
+                Some((events.take(BATCH).collect::<Option<_>>()?, reader))
+            };
+            let events;
+            (events, reader) = examiner.run_in_bulk(read).await.ok_or_else(malformed)?;
+            let batch =
+                self.means.bulk.examine(&self.room, events, |it| Ok(Some(it)), search).await?;
+            let as_shown = |event: Verified| match redacted.contains(event.id()) {
+                true => Verified::from_storage(event.redacted(version), Body::Stripped),
+                false => event,
+            };
+            self.hold(batch.new.into_iter().map(as_shown).collect()).await?;
+            members.extend(batch.state);
         }
-        let lacking = self.room.gather(prefix, batch.state).await?;
+        let lacking = self.room.gather(prefix, members).await?;
         tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
         Ok(lacking)
     }

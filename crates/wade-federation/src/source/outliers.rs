@@ -21,6 +21,9 @@ impl Source {
     pub(crate) async fn hold(&self, events: Vec<Verified>) -> Result<()> {
         let mut early = self.room.hold(events).await?;
         for step in 0..=STEPS_BEFORE_ASKING_FOR_ALL {
+            if early.is_empty() {
+                break;
+            }
             let (citers, cited) = self.missing_links(&early).await?;
             let more = match step {
                 _ if cited.is_empty() => break,
