@@ -1,6 +1,10 @@
 //! The resident's side of an [express](crate::extension::express) `make_join`.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -11,7 +15,7 @@ use ruma::{
 };
 use serde_json::Value;
 use tokio::{sync::OnceCell, task::JoinHandle, time::Instant};
-use wade_graph::{Graph, Prefix, ServerAcl, Unverified};
+use wade_graph::{Event, Graph, Prefix, ServerAcl, Unverified};
 use wade_http::{Caller, Incoming, Satisfies};
 use wade_net::XMatrix;
 use wade_rooms::{Display, LogIndex, Result, Room, View};
@@ -108,9 +112,16 @@ fn survey(view: &View) -> Result<Outlook> {
     let status = view.status();
     let state = status.state.known().entries(view, Prefix::NOT_MEMBERS);
     let state = state.map(|entry| Ok(entry?.event)).collect::<Result<Vec<_>>>()?;
-    let mut latest = BTreeMap::new();
-    for index in view.auth_chain(state.iter().copied())?.chain(state.iter().copied()) {
+    // There may be thousands. A server's first and last show its keys, unless it has had many.
+    let mut by_server = BTreeMap::<OwnedServerName, [Arc<Event>; 2]>::new();
+    for index in BTreeSet::from_iter(view.auth_chain(state.clone())?.chain(state)) {
         let event = view.event(index)?;
+        let ends = by_server.entry(event.sender().server_name().to_owned());
+        let [_, last] = ends.or_insert_with(|| [event.clone(), event.clone()]);
+        *last = event;
+    }
+    let mut latest = BTreeMap::new();
+    for event in by_server.into_values().flatten() {
         let Some(event) = usable(Unverified::parse(view.version(), event.json())) else { continue };
         for by in event.required_signatures() {
             let keys = (by.server().to_owned(), Vec::from_iter(by.key_ids().map(str::to_owned)));

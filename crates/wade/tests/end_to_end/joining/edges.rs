@@ -9,7 +9,10 @@ use crate::harness::{Puppet, Speaks, World, escape};
 
 /// A moderator bans Mallory and then speaks, while the hub, which has heard neither, lets Bob in.
 /// Returns what the hub answered when it was asked for states.
-async fn a_ban_in_flight_beside_the_join(hub_speaks: Speaks) -> Vec<Value> {
+async fn a_ban_in_flight_beside_the_join(
+    hub_speaks: Speaks,
+    hubs_lie: fn(&mut Value),
+) -> Vec<Value> {
     let world = World::new();
     let ((hub, gate), (other, others_gate), newcomer, rogue) = tokio::join!(
         world.gated(hub_speaks),
@@ -24,10 +27,13 @@ async fn a_ban_in_flight_beside_the_join(hub_speaks: Speaks) -> Vec<Value> {
     let mallory = Pen::of(&rogue, &hub, &ada, &room).await;
     converge(&cleo, &ada, &room).await;
     let answers = Arc::new(Mutex::new(Vec::new()));
-    for gate in [&gate, &others_gate] {
+    for (gate, lie) in [(&gate, hubs_lie), (&others_gate, |_| {})] {
         for route in ["/state_ids/", ".states/"] {
             let record = answers.clone();
-            gate.falsify(route, move |answer| record.lock().unwrap().push(answer.clone()));
+            gate.falsify(route, move |answer| {
+                record.lock().unwrap().push(answer.clone());
+                lie(answer);
+            });
         }
     }
 
@@ -62,16 +68,26 @@ async fn a_ban_in_flight_beside_the_join(hub_speaks: Speaks) -> Vec<Value> {
 
 #[tokio::test]
 async fn a_ban_in_flight_beside_the_join_is_learned_from_plain_peers() {
-    let answers = a_ban_in_flight_beside_the_join(Speaks::PlainMatrix).await;
+    let answers = a_ban_in_flight_beside_the_join(Speaks::PlainMatrix, |_| {}).await;
     assert!(answers.iter().all(|answer| answer["pdu_ids"].is_array()));
 }
 
 #[tokio::test]
 async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_servers() {
-    let answers = a_ban_in_flight_beside_the_join(Speaks::Wade).await;
+    let answers = a_ban_in_flight_beside_the_join(Speaks::Wade, |_| {}).await;
     let mut states = answers.iter().filter_map(|answer| answer["states"].as_array()).flatten();
     let added = |state: &Value| state["difference"]["added"].as_array().map(Vec::len);
     assert!(states.any(|state| added(state) == Some(1)), "{answers:?}");
+}
+
+#[tokio::test]
+async fn a_ban_in_flight_counts_though_the_resident_says_that_all_edges_are_alike() {
+    a_ban_in_flight_beside_the_join(Speaks::Wade, |answer| {
+        for state in answer.get_mut("states").and_then(Value::as_array_mut).into_iter().flatten() {
+            state["difference"] = json!({ "removed": [], "added": [] });
+        }
+    })
+    .await;
 }
 
 /// The hub has not heard of Mallory's demotion when it lets Bob in, and she goes on using her power.

@@ -4,7 +4,7 @@ use serde_json::json;
 use wade_federation::feed;
 
 use super::{converge, public_room};
-use crate::harness::{Gate, Puppet, User, World, texts};
+use crate::harness::{Gate, Puppet, Speaks, User, World, texts};
 
 /// Ada speaks after the hub has made its offer, so that the join does not cite her message, and
 /// nobody pushes it to Bob.
@@ -66,6 +66,25 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
         converge(&bob, &ada, &room).await;
         assert_eq!(super::scroll_back(&bob, &room).await, ["Beside", "After"]);
     }
+}
+
+#[tokio::test]
+async fn a_plain_resident_of_a_large_room_is_asked_for_the_events_beside_the_join_in_bulk() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    gate.falsify("/send_join/", |answer| {
+        let servers = answer["servers_in_room"].as_array_mut().unwrap();
+        servers.extend((1..=100).map(|number| json!(format!("127.0.1.{number}:1"))));
+    });
+    for other_way in ["/event", "/get_missing_events/", "/state"] {
+        gate.hold(other_way);
+    }
+
+    let beside = a_message_beside_the_join(&gate, &ada, &bob, &room).await;
+    ada.say(&room, "After").await;
+
+    bob.sees(&room, &beside).await;
 }
 
 #[tokio::test]
