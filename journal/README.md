@@ -123,6 +123,12 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 171 [A commit is one row](171-a-commit-is-one-row.md)
 - 172 [The index of IDs waits in memory](172-the-index-of-ids-waits-in-memory.md)
 
+## Time to speak
+
+- 160 [Three waits side by side](160-a-join-in-nine-round-trips.md)
+- 161 [Feed a newcomer only what nobody will push](161-the-events-beside-a-join.md)
+- 162 [A hundred edges have four states](162-a-hundred-edges-and-four-states.md)
+
 ## The simulator
 
 - 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)
