@@ -117,6 +117,12 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 200 [History is judged by hindsight](200-history-is-judged-by-hindsight.md)
 - 201 [An auth event that nothing vouches for](201-an-auth-event-that-nothing-vouches-for.md)
 
+## The resync
+
+- 150 [Chunks from a swarm, sealed by one teller](150-chunks-from-a-swarm.md)
+- 151 [Chunks in binary, each member after its own chain](151-binary-chunks.md)
+- 152 [The plain way, in both directions](152-the-plain-way.md)
+
 ## What an event costs to keep
 
 - 170 [An event in three hundred bytes](170-an-event-in-three-hundred-bytes.md)
