@@ -26,10 +26,11 @@ and the format checks, are now ours. A test compares IDs and hashes with ruma's 
 | only the tree and both hashes, by ruma | 5.8 |
 | with `verify_strict` | 51 to 58 |
 | with one busy key | 23 to 33 |
-| grouped by server | 31 |
+| grouped by server | 29 to 31 |
+| grouped, with one inversion for 128 events | 26 to 28 |
 | in any order, as live traffic is | 45 |
 
-The machine had a load of about 140 on 32 cores, and a run without raised priority gave 58 for the last two rows.
+The machine had a load of about 140 on 32 cores, and a run without raised priority gave 58 for both orders.
 I had expected 12 to 15 for a busy key. dalek's public addition takes nine multiplications where a table of affine
-points needs seven, and the final inversion is about a fifth of the check. Sharing one inversion among a slice
-of events would change no verdict, and is the next thing to do.
+points needs seven, but that would be curve arithmetic of our own. Encoding the point takes an inversion, which a
+slice of events now shares. Each point is still compared alone, so that is no batch in the sense of ruling 2.

@@ -25,7 +25,6 @@ pub(crate) use self::{
     scanner::Scanner,
 };
 use crate::{
-    Unproven,
     examine::{Examiner, KeySearch, joined, parse, usable},
     failure::{Failure, Result},
 };
@@ -148,22 +147,19 @@ impl Bulk {
         read: impl Fn(T) -> io::Result<Option<(Listing, Unverified)>> + Send + Sync + 'static,
         search: &KeySearch,
     ) -> Result<Batch> {
-        let (view, keys) = (room.view(), self.examiner.keys());
+        let view = room.view();
         let check = move |item| -> Result<_> {
             let Some((listing, event)) = read(item)? else { return Ok((None, None)) };
             let in_state = (listing == Listing::State).then(|| event.listed()).flatten();
-            Ok((in_state, (!view.holds(event.id())?).then(|| keys.check(event))))
+            Ok((in_state, (!view.holds(event.id())?).then_some(event)))
         };
-        let (mut new, mut state, mut keyless) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut new, mut state) = (Vec::new(), Vec::new());
         for checked in self.examiner.map(items, check).await {
             let (in_state, unless_held) = checked?;
             state.extend(in_state);
-            match unless_held {
-                Some(Err(Unproven::KeyUnavailable { event, .. })) => keyless.push(*event),
-                decided => new.extend(decided.and_then(usable)),
-            }
+            new.extend(unless_held);
         }
-        new.extend(self.examiner.verify(keyless, search).await.into_iter().filter_map(usable));
+        let new = self.examiner.verify(new, search).await.into_iter().filter_map(usable).collect();
         Ok(Batch { new, state })
     }
 }

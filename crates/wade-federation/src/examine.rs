@@ -86,10 +86,6 @@ impl Examiner {
         Self { keys, bulk_threads, live_threads: Semaphore::new(2 * cores.min(MAX_THREADS)).into() }
     }
 
-    pub(crate) fn keys(&self) -> KeyRing {
-        self.keys.clone()
-    }
-
     /// The events of a peer's answer that verify and that `room` does not hold yet.
     pub(crate) async fn sift(
         &self,
@@ -115,10 +111,13 @@ impl Examiner {
         search: &KeySearch,
     ) -> Vec<(OwnedEventId, Result<Verified, Unproven>)> {
         let keys = self.keys.clone();
-        let check = move |pdu| parse(pdu).map(|event| (event.id().to_owned(), keys.check(event)));
         let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
-        let checked = self.check(bytes, move || Vec::from_iter(pdus.into_iter().map(check))).await;
-        let (ids, outcomes): (Vec<_>, _) = checked.into_iter().flatten().unzip();
+        let check = move || {
+            let events = Vec::from_iter(pdus.into_iter().filter_map(parse));
+            let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
+            (ids, keys.check_all(events))
+        };
+        let (ids, outcomes) = self.check(bytes, check).await;
         ids.into_iter().zip(self.look_for_keys(outcomes, search).await).collect()
     }
 
@@ -128,9 +127,8 @@ impl Examiner {
         events: Vec<Unverified>,
         search: &KeySearch,
     ) -> Vec<Result<Verified, Unproven>> {
-        let outcomes = Vec::from_iter(events.into_iter().map(|event| {
-            Err(Unproven::KeyUnavailable { needs: Need::of(&event).collect(), event: event.into() })
-        }));
+        let keys = self.keys.clone();
+        let outcomes = self.map_slices(events, move |slice| keys.check_all(slice)).await;
         self.look_for_keys(outcomes, search).await
     }
 
@@ -146,7 +144,7 @@ impl Examiner {
                 _ => &[],
             });
             let needs: Vec<_> = needs.filter(|need| is_sought(need)).cloned().collect();
-            if needs.is_empty() && !outcomes.iter().any(is_unsigned) {
+            if needs.is_empty() {
                 break;
             }
             self.find_keys(needs, search).await;
@@ -176,13 +174,21 @@ impl Examiner {
         items: Vec<T>,
         work: impl Fn(T) -> U + Send + Sync + 'static,
     ) -> Vec<U> {
+        self.map_slices(items, move |slice| slice.into_iter().map(&work).collect()).await
+    }
+
+    async fn map_slices<T: Send + 'static, U: Send + 'static>(
+        &self,
+        items: Vec<T>,
+        work: impl Fn(Vec<T>) -> Vec<U> + Send + Sync + 'static,
+    ) -> Vec<U> {
         if items.len() <= SLICE {
-            return self.run(move || items.into_iter().map(work).collect()).await;
+            return self.run(move || work(items)).await;
         }
         let work = Arc::new(work);
         let slices = stream::iter(items).chunks(SLICE).map(|slice| {
             let work = work.clone();
-            on_one_of(&self.bulk_threads, move || Vec::from_iter(slice.into_iter().map(&*work)))
+            on_one_of(&self.bulk_threads, move || work(slice))
         });
         future::join_all(slices.collect::<Vec<_>>().await).await.into_iter().flatten().collect()
     }
@@ -223,11 +229,6 @@ async fn on_one_of<T: Send + 'static>(
         work()
     }))
     .await
-}
-
-/// An invite by a third party needs no server's signature, and so no key.
-fn is_unsigned(outcome: &Result<Verified, Unproven>) -> bool {
-    matches!(outcome, Err(Unproven::KeyUnavailable { needs, .. }) if needs.is_empty())
 }
 
 /// Checks the format of an event that ought to be of `room`.

@@ -156,6 +156,15 @@ impl KeyRing {
         Err(Unproven::KeyUnavailable { event, needs })
     }
 
+    /// [`Self::check`] for each of `events`, at less cost.
+    pub(crate) fn check_all(&self, events: Vec<Unverified>) -> Vec<Result<Verified, Unproven>> {
+        let outcomes = Unverified::verify_usual(events, |event, server, id| {
+            let (room, at) = (event.room_id(), event.origin_server_ts());
+            self.0.ring.read(server, |held| held.for_event(room, id, at)).map(|(key, _)| key)
+        });
+        outcomes.into_iter().map(|outcome| outcome.or_else(|event| self.check(*event))).collect()
+    }
+
     /// Checks the signatures on `event`, fetching keys as `fetch` does if it must.
     pub(crate) async fn verify(
         &self,

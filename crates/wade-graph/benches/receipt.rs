@@ -33,7 +33,11 @@ fn join(identity: &Identity, number: usize) -> Box<RawValue> {
 fn measure(name: &str, events: &[Box<RawValue>], work: impl Fn(Unverified)) {
     let start = Instant::now();
     events.iter().for_each(|json| work(Unverified::parse(VERSION, json).unwrap()));
-    println!("{name:40} {:.1?} an event", start.elapsed() / events.len() as u32);
+    report(name, start, events.len());
+}
+
+fn report(name: &str, start: Instant, events: usize) {
+    println!("{name:40} {:.1?} an event", start.elapsed() / events as u32);
 }
 
 fn main() {
@@ -64,6 +68,13 @@ fn main() {
     });
     measure("and verify, one key", &events[..EVENTS_OF_THE_LARGEST], verify);
     measure("and verify, grouped by server", &events, verify);
+    let start = Instant::now();
+    for slice in events.chunks(128) {
+        let slice = slice.iter().map(|json| Unverified::parse(VERSION, json).unwrap()).collect();
+        let outcomes = Unverified::verify_usual(slice, |_, name, _| keys.get(name).copied());
+        assert!(outcomes.iter().all(Result::is_ok));
+    }
+    report("the same, 128 at a time", start, events.len());
     events.shuffle(&mut StdRng::seed_from_u64(1));
     measure("and verify, in any order", &events[..50_000], verify);
 }

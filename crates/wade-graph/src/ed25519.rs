@@ -43,12 +43,22 @@ impl VerifyKey {
     /// ruma's own check also accepts points of small order, which would let a key's owner show
     /// one event to Wade and not to Synapse.
     pub fn verifies(&self, message: &[u8], signature: &[u8]) -> bool {
-        self.verifies_with(BUSY_KEYS.count_use(self).as_deref(), message, signature)
+        self.equation(message, signature).is_some_and(|equation| equation.holds())
     }
 
-    fn verifies_with(&self, table: Option<&Multiples>, message: &[u8], signature: &[u8]) -> bool {
-        let ([r, s], []) = signature.as_chunks::<32>() else { return false };
-        let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
+    /// `None` if the signature is refused on sight.
+    pub(crate) fn equation(&self, message: &[u8], signature: &[u8]) -> Option<Equation> {
+        self.equation_with(BUSY_KEYS.count_use(self).as_deref(), message, signature)
+    }
+
+    fn equation_with(
+        &self,
+        table: Option<&Multiples>,
+        message: &[u8],
+        signature: &[u8],
+    ) -> Option<Equation> {
+        let (&[r, s], []) = signature.as_chunks::<32>() else { return None };
+        let s = Scalar::from_canonical_bytes(s).into_option()?;
         let hash = Sha512::new().chain_update(r).chain_update(self.bytes).chain_update(message);
         let k = Scalar::from_bytes_mod_order_wide(&hash.finalize().into());
         let expected = match table {
@@ -56,7 +66,27 @@ impl VerifyKey {
             None => EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &self.negated, &s),
         };
         // If the bytes agree then `expected` is `R`, which therefore need not be decompressed.
-        expected.compress().as_bytes() == r && !expected.is_small_order() && !self.is_weak
+        (!self.is_weak && !expected.is_small_order()).then_some(Equation { expected, r })
+    }
+}
+
+/// The last step of a check: whether a point encodes to the signature's `R`.
+pub(crate) struct Equation {
+    expected: EdwardsPoint,
+    r: [u8; 32],
+}
+
+impl Equation {
+    fn holds(&self) -> bool {
+        self.expected.compress().0 == self.r
+    }
+
+    /// Each is still compared alone. They share only the inversion that encoding a point takes.
+    pub(crate) fn each_holds(equations: &[Option<Self>]) -> impl Iterator<Item = bool> {
+        let point = |it: &Option<Self>| it.as_ref().map(|it| it.expected).unwrap_or_default();
+        let points = Vec::from_iter(equations.iter().map(point));
+        let encoded = EdwardsPoint::compress_batch_alloc(&points);
+        equations.iter().zip(encoded).map(|(it, is)| it.as_ref().is_some_and(|it| it.r == is.0))
     }
 }
 

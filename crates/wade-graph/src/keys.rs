@@ -87,6 +87,11 @@ impl Signatures {
         self.by_key_id.iter().map(|(key_id, _)| key_id.as_str())
     }
 
+    /// The key ID and the signature, if there is just one.
+    pub(crate) fn only(&self) -> Option<&(String, Vec<u8>)> {
+        self.by_key_id.first().filter(|_| self.by_key_id.len() == 1)
+    }
+
     /// At least one key must be known, and every signature under a known key must be right.
     pub(crate) fn verify(
         &self,

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
-    auth::AUTHORIZER, canonical::Object, redaction,
+    auth::AUTHORIZER, canonical::Object, ed25519::Equation, redaction,
 };
 
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).
@@ -171,6 +171,24 @@ impl Unverified {
             Ok(()) => Ok(self.vouch()),
             Err(error) => Err((Box::new(self), error)),
         }
+    }
+
+    /// A cheaper [`Self::verify`] for the usual event, which has one signature and a right one.
+    /// Every other comes back without a verdict.
+    pub fn verify_usual(
+        events: Vec<Self>,
+        key: impl Fn(&Self, &ServerName, &str) -> Option<VerifyKey>,
+    ) -> Vec<Result<Verified, Box<Self>>> {
+        let equations = Vec::from_iter(events.iter().map(|event| {
+            let [signatures] = &event.required[..] else { return None };
+            let (id, signature) = signatures.only()?;
+            key(event, signatures.server(), id)?.equation(event.signed_bytes.as_bytes(), signature)
+        }));
+        let verdict = |(event, holds): (Self, _)| match holds {
+            true => Ok(event.vouch()),
+            false => Err(event.into()),
+        };
+        events.into_iter().zip(Equation::each_holds(&equations)).map(verdict).collect()
     }
 
     /// Skips the signatures, for an event that we signed or that the operator imports.

@@ -69,6 +69,26 @@ fn an_unknown_key_is_not_a_bad_signature() {
 }
 
 #[test]
+fn events_that_are_checked_together_each_get_their_own_verdict() {
+    let with = |body, signatures: fn(&Value) -> Value| {
+        let mut event = message(body);
+        event["signatures"]["hub"] = signatures(&event["signatures"]["hub"]["ed25519:a"]);
+        parse(&event).unwrap()
+    };
+    let good = |body| parse(&message(body)).unwrap();
+    let events = vec![
+        with("cut short", |_| json!({"ed25519:a": "AA"})),
+        good("first"),
+        with("another's", |_| message("first")["signatures"]["hub"].clone()),
+        with("one of two is wrong", |right| json!({"ed25519:a": right, "ed25519:b": "AA"})),
+        good("last"),
+    ];
+    let outcomes = Unverified::verify_usual(events, |_, _, _| Some(identity(1).verify_key()));
+    let passed = Vec::from_iter(outcomes.iter().map(Result::is_ok));
+    assert_eq!(passed, [false, true, false, false, true]);
+}
+
+#[test]
 fn altered_content_leaves_a_stripped_copy_with_the_same_id() {
     let mut altered = message("hello");
     altered["content"]["body"] = json!("goodbye");

@@ -155,7 +155,6 @@ impl Worker {
 }
 
 fn check(keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
-    let check = |(print, event)| (print, keys.check(event));
-    let (prints, outcomes) = events.into_iter().map(check).unzip();
-    Checked { neighbour, prints, outcomes }
+    let (prints, events) = events.into_iter().unzip();
+    Checked { neighbour, prints, outcomes: keys.check_all(events) }
 }

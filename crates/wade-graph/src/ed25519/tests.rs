@@ -55,9 +55,9 @@ impl Judges {
         let strict = ed25519_dalek::VerifyingKey::from_bytes(self.key.as_bytes()).unwrap();
         let verdict = ed25519_dalek::Signature::from_slice(signature)
             .is_ok_and(|signature| strict.verify_strict(message, &signature).is_ok());
-        for table in self.tables.iter().map(Some).chain([None]) {
-            assert_eq!(self.key.verifies_with(table, message, signature), verdict);
-        }
+        let tables = self.tables.iter().map(Some).chain([None]);
+        let equations = tables.map(|table| self.key.equation_with(table, message, signature));
+        assert!(Equation::each_holds(&Vec::from_iter(equations)).all(|holds| holds == verdict));
         assert_eq!(self.key.verifies(message, signature), verdict);
         verdict
     }
