@@ -27,3 +27,10 @@ would seldom hit.
 With one change in 150 messages, intake takes 176 µs and the review 63. In the full-size room they take 236 and 74,
 of which the signatures run beside the writer. The load was about 150 on 32 cores, so the rates, 2,600 and 3,500 a
 second, say little. Half of the review is now reading the events back.
+
+## What it did not mend
+
+`late-surprise` at a tenth of the size and half the length took its joiners 87 and 113 s of CPU to turn full before
+this, and 45 and 68 after. Both runs were starved of cores and broke the promise of 3 s, as did a `deep-fork` with a
+tenth of the members. That one had the right state 1.9 s after the fork's last event, but 35 s after the healing. No
+speed would bring its stall down to 250 ms, since every new event descends from the 11,000 that must come first.
