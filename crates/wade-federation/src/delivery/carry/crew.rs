@@ -48,6 +48,7 @@ pub(super) struct Crew {
     rests: HashMap<OwnedServerName, Rest>,
     /// With when each came, and its place in the ranking.
     strangers: HashMap<OwnedServerName, (Instant, usize)>,
+    last_stranger: Option<Instant>,
     last_detour: Option<usize>,
 }
 
@@ -105,12 +106,17 @@ impl Crew {
             return;
         }
         let mut place = 0;
-        if self.strangers.values().any(|(came, _)| now < *came + CLUMP) {
+        if self.last_stranger.replace(now).is_some_and(|came| now < came + CLUMP) {
             // Residents start from different places, so that they seldom meet.
             let last = self.last_detour.unwrap_or(hash(stranger) as usize % DETOURS);
             place = 1 + *self.last_detour.insert((last + 1) % DETOURS);
         }
         self.strangers.insert(stranger.to_owned(), (now, place));
+    }
+
+    /// Another resident's stranger is on its way to the peers.
+    pub(super) fn saw_a_stranger(&mut self, now: Instant) {
+        self.last_stranger = Some(now);
     }
 
     pub(super) fn lane(&self, now: Instant, sender: &ServerName) -> Lane {

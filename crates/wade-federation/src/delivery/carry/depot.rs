@@ -75,6 +75,9 @@ impl Depot {
 
     async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Turn) {
         let Job { ticket, role, sender, cargo, peers, known } = job;
+        if sender != self.carriers.us && !room.status().audience.contains(&sender) {
+            self.carriers.staff(&room, |staff| staff.crew.saw_a_stranger(Instant::now()));
+        }
         turn.comes().await;
         let fates = match role {
             Role::Carrier => {
