@@ -8,13 +8,18 @@
 mod books;
 mod crew;
 mod depot;
+mod fate;
 mod inquiry;
 mod job;
 mod line;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
 
 use futures_util::{
     FutureExt,
@@ -28,10 +33,14 @@ use wade_net::Transport;
 use wade_rooms::{Room, Status};
 
 pub(crate) use self::depot::{Depot, carry};
-pub(super) use self::inquiry::{Finding, inquire, samples};
 use self::{
     crew::{Crew, Lane},
+    fate::fill,
     line::Line,
+};
+pub(super) use self::{
+    fate::Fate,
+    inquiry::{Finding, inquire, samples},
 };
 use super::{
     load::{self, Cargo},
@@ -40,8 +49,8 @@ use super::{
     stretches::Stretch,
 };
 use crate::{
-    extension::carry::Role,
-    roster::{Rosters, Servers},
+    extension::carry::Task,
+    roster::{Roster, Rosters, Servers},
 };
 
 /// How many carriers a share is offered to before we push it ourselves.
@@ -49,16 +58,6 @@ const ATTEMPTS: u8 = 2;
 
 /// A carrier that reaches none of so many peers is cut off from them.
 const TOO_MANY_TO_MISS: usize = 8;
-
-/// What became of events on their way to one peer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
-    Missed,
-    /// We had the peer's own answer.
-    Taken,
-    /// On this carrier's word.
-    Reported(Arc<OwnedServerName>),
-}
 
 /// Clones share their crews.
 #[derive(Clone)]
@@ -125,11 +124,7 @@ impl Carriers {
                 && status.audience.owed(server, range.clone()).as_ref() == Some(range)
         };
         let entitled = only(&roster.wade, is_entitled);
-        let is_new_here = status.state.is_partial()
-            || roster.unknown.len() > roster.wade.len() + roster.plain.len();
-        let may_serve = |agent| self.staff(room, |it| it.crew.may_serve(Instant::now(), agent));
-        let agent =
-            status.via.iter().find(|&it| is_new_here && entitled.contains(it) && may_serve(it));
+        let agent = self.agent(room, &roster, &entitled, peers.len());
 
         let mut runs = Vec::new();
         for run in
@@ -152,9 +147,14 @@ impl Carriers {
             };
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
-            let rest = rest.map(|(peer, _)| peer.clone()).collect();
-            let fates = match agent {
-                Some(agent) => self.commission(errand, agent, Role::Agent, rest, ATTEMPTS),
+            let rest = Vec::from_iter(rest.map(|(peer, _)| peer.clone()));
+            let fates = match &agent {
+                Some(agent) => {
+                    let included = HashSet::<_>::from_iter(&rest);
+                    let others = status.audience.servers().filter(|it| !included.contains(it));
+                    let task = Task::ShareOutAllBut(others.cloned().collect());
+                    self.commission(errand, agent, task, rest, ATTEMPTS)
+                }
                 None => self.share_out(errand, rest, ATTEMPTS).await,
             };
             runs.push(fates.map(|fates| fill(known, fates)));
@@ -162,6 +162,22 @@ impl Carriers {
         let together = |all: Vec<Fate>, run| all.into_iter().zip(run).map(Fate::and).collect();
         let fates = vec![Fate::Taken; peers.len()];
         join_all(runs).map(move |runs| runs.into_iter().fold(fates, together)).boxed()
+    }
+
+    /// While we hardly know the room, a server that we joined through shares out our broadcasts.
+    fn agent(
+        &self,
+        room: &Room,
+        roster: &Roster,
+        entitled: &Servers,
+        peers: usize,
+    ) -> Option<OwnedServerName> {
+        let (status, known) = (room.status(), roster.wade.len() + roster.plain.len());
+        let is_new_here = status.state.is_partial() || roster.unknown.len() > known;
+        let is_broadcast = 4 * peers >= known + roster.unknown.len();
+        let may_serve = |agent| self.staff(room, |it| it.crew.may_serve(Instant::now(), agent));
+        let mut residents = status.via.iter().filter(|_| is_new_here && is_broadcast);
+        residents.find(|&it| entitled.contains(it) && may_serve(it)).cloned()
     }
 
     fn lane(&self, room: &Room, sender: &ServerName) -> Lane {
@@ -181,11 +197,12 @@ impl Carriers {
         });
         let mut parts = Vec::new();
         for (carrier, places) in shares {
-            let share = places.iter().map(|&place| peers[place].clone()).collect();
+            let share = Vec::from_iter(places.iter().map(|&place| peers[place].clone()));
             let fates = match *carrier == self.us {
                 true => self.push(errand.cargo.clone(), share).await,
                 false => {
-                    self.commission(errand.clone(), carrier, Role::Carrier, share, attempts - 1)
+                    let task = Task::PushTo(share.clone());
+                    self.commission(errand.clone(), carrier, task, share, attempts - 1)
                 }
             };
             parts.push(fates.map(|fates| places.into_iter().zip(fates)));
@@ -203,20 +220,22 @@ impl Carriers {
         &self,
         errand: Errand,
         carrier: &OwnedServerName,
-        role: Role,
+        task: Task,
         peers: Vec<OwnedServerName>,
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
         let open = || Line::open(self.transport.clone(), errand.room.id(), carrier);
         let report = self.staff(&errand.room, |Staff { lines, .. }| {
             lines.retain(|_, line| line.is_open());
-            lines.entry(carrier.clone()).or_insert_with(open).send(&errand.cargo, &peers, role)
+            lines.entry(carrier.clone()).or_insert_with(open).send(&errand.cargo, task)
         });
         let (this, carrier) = (self.clone(), Arc::new(carrier.clone()));
         let outcome = async move {
-            let is_credible =
-                |taken: &Vec<bool>| taken.len() < TOO_MANY_TO_MISS || taken.contains(&true);
-            let taken = report.await.filter(is_credible);
+            let taken = report.await.ok().map(|taken_by| {
+                let taken_by = HashSet::<_>::from_iter(taken_by);
+                Vec::from_iter(peers.iter().map(|peer| taken_by.contains(peer)))
+            });
+            let taken = taken.filter(|it| it.len() < TOO_MANY_TO_MISS || it.contains(&true));
             this.staff(&errand.room, |Staff { crew, .. }| match taken {
                 Some(_) => crew.served(Instant::now(), &carrier),
                 None => crew.failed(Instant::now(), &carrier),
@@ -243,29 +262,6 @@ impl Carriers {
     fn staff<T>(&self, room: &Room, work: impl FnOnce(&mut Staff) -> T) -> T {
         work(self.rooms.lock().entry(room.id().to_owned()).or_default())
     }
-}
-
-impl Fate {
-    fn where_taken(taken: Vec<bool>, fate: &Self) -> Vec<Self> {
-        taken
-            .into_iter()
-            .map(|is_taken| if is_taken { fate.clone() } else { Self::Missed })
-            .collect()
-    }
-
-    /// Of two parts of one stretch, the less certain.
-    fn and(parts: (Self, Self)) -> Self {
-        match parts {
-            (Self::Missed, _) | (_, Self::Missed) => Self::Missed,
-            (Self::Taken, other) | (other, _) => other,
-        }
-    }
-}
-
-/// `known`, with its holes filled in order from `rest`.
-fn fill(known: Vec<Option<Fate>>, rest: Vec<Fate>) -> Vec<Fate> {
-    let mut rest = rest.into_iter();
-    known.into_iter().map(|fate| fate.or_else(|| rest.next()).unwrap_or(Fate::Missed)).collect()
 }
 
 /// Costs little when nearly all are kept.

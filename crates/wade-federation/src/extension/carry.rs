@@ -43,22 +43,20 @@ pub struct Commission {
     pub ticket: u32,
     /// One transaction's worth at most, parents first.
     pub pdus: Vec<Box<RawValue>>,
-    pub destinations: Vec<OwnedServerName>,
-    pub role: Role,
+    pub task: Task,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Push them yourself.
-    Carrier,
-    /// Share the destinations among carriers, of whom the asker knows too few.
-    Agent,
+pub enum Task {
+    PushTo(Vec<OwnedServerName>),
+    /// Be the agent of a server that knows too few carriers. To name the exceptions keeps a
+    /// newcomer's first message within a new connection's first packets.
+    ShareOutAllBut(Vec<OwnedServerName>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub ticket: u32,
-    /// The places in `destinations` of those that have not taken the events.
-    pub missed: Vec<u32>,
+    pub taken_by: Vec<OwnedServerName>,
 }

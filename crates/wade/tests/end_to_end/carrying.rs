@@ -3,7 +3,7 @@
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use wade_federation::carry::{Commission, Request, Role};
+use wade_federation::carry::{Commission, Request, Task};
 use wade_graph::Verified;
 
 use crate::{
@@ -41,8 +41,7 @@ pub(crate) async fn commission(
     let commission = Commission {
         ticket: 7,
         pdus: vec![serde_json::value::to_raw_value(event).unwrap()],
-        destinations: destinations.iter().map(|name| name.parse().unwrap()).collect(),
-        role: Role::Carrier,
+        task: Task::PushTo(destinations.iter().map(|name| name.parse().unwrap()).collect()),
     };
     let room = event["room_id"].as_str().unwrap().parse().unwrap();
     puppet.ask(carrier.name(), Request::new(room, vec![commission])).await
@@ -127,9 +126,10 @@ async fn a_carrier_that_stalls_costs_no_event() {
 async fn a_carrier_that_censors_and_lies_about_it_costs_no_event_and_is_dismissed() {
     let scene = Scene::new().await;
     scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.carrier.name()));
-    scene.carrier.gate.falsify(COMMISSIONS, |answer| {
+    let everybody = json!(Vec::from_iter(scene.crowd.iter().map(Puppet::name)));
+    scene.carrier.gate.falsify(COMMISSIONS, move |answer| {
         let reports = answer["reports"].as_array_mut().unwrap();
-        reports.iter_mut().for_each(|report| report["missed"] = json!([]));
+        reports.iter_mut().for_each(|report| report["taken_by"] = everybody.clone());
     });
     scene.nothing_is_lost().await;
     scene.hub.server.logs("peers lack what a carrier says they took").await;
@@ -183,7 +183,7 @@ async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitle
     if answer["reports"] == json!([]) {
         answer = eventually("the carrier reports", reported).await;
     }
-    assert_eq!(answer["reports"], json!([{ "ticket": 7, "missed": [0, 2, 3] }]));
+    assert_eq!(answer["reports"], json!([{ "ticket": 7, "taken_by": [member.name()] }]));
     let pushes = [&outsider, member, kicked].map(|it| it.bearers_of(saying("Hello")).len());
     assert_eq!(pushes, [0, 1, 0]);
 }

@@ -17,7 +17,7 @@ const BURST: Duration = Duration::from_secs(8);
 
 pub(super) const DISTRUST: Duration = Duration::from_mins(1);
 /// How long a report waits to be asked for.
-const KEPT: Duration = Duration::from_secs(20);
+const KEPT: Duration = Duration::from_secs(10);
 
 pub(super) struct Books {
     paid_until: Instant,

@@ -4,6 +4,7 @@
 //! trips away and each peer checks for itself. A server whose events then prove bad is turned away.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,16 +19,14 @@ use wade_rooms::{Room, Rooms, View};
 use super::{
     ATTEMPTS, Carriers, Errand, Fate,
     books::{Books, DISTRUST, Turn},
-    fill,
-    job::Job,
+    job::{Job, Role},
     only,
 };
 use crate::{
     Peer,
     delivery::load::{Cargo, PATIENCE},
-    extension::carry::{Report, Request, Response, Role},
+    extension::carry::{Report, Request, Response},
     inbox::Inbox,
-    roster::Servers,
     serve::gate::read_as_member,
 };
 
@@ -74,7 +73,7 @@ impl Depot {
     }
 
     async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Turn) {
-        let Job { ticket, role, sender, cargo, peers, known } = job;
+        let Job { ticket, role, sender, cargo, mut peers } = job;
         if sender != self.carriers.us && !room.status().audience.contains(&sender) {
             self.carriers.staff(&room, |staff| staff.crew.saw_a_stranger(Instant::now()));
         }
@@ -82,7 +81,7 @@ impl Depot {
         let fates = match role {
             Role::Carrier => {
                 let taking = self.take_in(&room, &origin, &cargo);
-                let fates = self.carriers.push(cargo.clone(), peers).await;
+                let fates = self.carriers.push(cargo.clone(), peers.clone()).await;
                 drop(turn);
                 taking.await.map(|()| fates)
             }
@@ -92,10 +91,13 @@ impl Depot {
                     let _turn = turn;
                     self.take_in(&room, &origin, &cargo).await?;
                     let entitled = self.entitled(&room, cargo.clone()).await.ok()?;
+                    peers.retain(|peer| entitled.contains(peer));
+                    let entitled =
+                        only(&self.carriers.rosters.of(&room).wade, |it| entitled.contains(it));
                     let lane = self.carriers.lane(&room, &sender);
                     let errand =
                         Errand { room: room.clone(), cargo: cargo.clone(), lane, entitled };
-                    Some(self.carriers.share_out(errand, peers, ATTEMPTS).await)
+                    Some(self.carriers.share_out(errand, peers.clone(), ATTEMPTS).await)
                 };
                 share_out.await
             }
@@ -104,8 +106,8 @@ impl Depot {
             self.books.lock().distrust(Instant::now(), &origin);
             return tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
         };
-        let missed = (0..).zip(fill(known, fates.await)).filter(|(_, fate)| *fate == Fate::Missed);
-        let report = Report { ticket, missed: missed.map(|(place, _)| place).collect() };
+        let taken = peers.into_iter().zip(fates.await).filter(|(_, fate)| *fate != Fate::Missed);
+        let report = Report { ticket, taken_by: taken.map(|(peer, _)| peer).collect() };
         self.books.lock().file(Instant::now(), &origin, room.id(), report);
     }
 
@@ -137,19 +139,21 @@ impl Depot {
         }
     }
 
-    /// The Wade servers that may see `cargo`, which is held.
-    async fn entitled(&self, room: &Room, cargo: Cargo) -> wade_rooms::Result<Servers> {
-        let wade = self.carriers.rosters.of(room).wade;
+    /// The servers in the room that may see `cargo`, which is held.
+    async fn entitled(
+        &self,
+        room: &Room,
+        cargo: Cargo,
+    ) -> wade_rooms::Result<HashSet<OwnedServerName>> {
         let read = move |view: &View| {
-            let acl = view.status().acl.clone();
-            let mut entitled = only(&wade, |server| acl.allows(server));
+            let (acl, members) = (&view.status().acl, view.status().audience.servers());
+            let mut entitled = HashSet::from_iter(members.filter(|it| acl.allows(it)).cloned());
             for (hash, _) in cargo.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };
                 let state =
                     view.standing(event.index)?.state_before().unwrap_or(view.status().state);
                 if HistoryVisibility::in_state(view, state)? < HistoryVisibility::Shared {
-                    entitled =
-                        only(&entitled, |it| view.server_may_see(it, &event).unwrap_or(false));
+                    entitled.retain(|it| view.server_may_see(it, &event).unwrap_or(false));
                 }
             }
             Ok(entitled)

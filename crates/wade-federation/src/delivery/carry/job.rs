@@ -1,25 +1,31 @@
 //! What a carrier can tell of a commission at once, without anybody's key.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, RoomId, ServerName};
+use ruma::{OwnedServerName, RoomId};
 use wade_graph::ServerAcl;
 use wade_http::MatrixError;
 use wade_rooms::{Error, View};
 
-use super::{Fate, crew::GROUPS};
+use super::crew::GROUPS;
 use crate::{
     delivery::{MAX_PDUS, load::Cargo},
     examine::parse,
-    extension::carry::{Commission, MAX_COMMISSIONS, Role},
+    extension::carry::{Commission, MAX_COMMISSIONS, Task},
     serve::gate::Result,
 };
 
-/// What a transaction costs beside its events, and what a destination costs even if it is refused.
+/// What a transaction costs beside its events, and a peer in a report.
 const OVERHEAD_BYTES: usize = 500;
 const NAME_BYTES: usize = 50;
 /// This bounds the commissions that are under way.
 const LEAST_BYTES: usize = 10_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Role {
+    Carrier,
+    Agent,
+}
 
 /// A commission that is fit to be carried out.
 pub(super) struct Job {
@@ -27,9 +33,8 @@ pub(super) struct Job {
     pub(super) role: Role,
     pub(super) sender: OwnedServerName,
     pub(super) cargo: Cargo,
+    /// In the room, and allowed by its ACL.
     pub(super) peers: Vec<OwnedServerName>,
-    /// For each destination: [`Fate::Missed`] if it is not entitled, and so not among `peers`.
-    pub(super) known: Vec<Option<Fate>>,
 }
 
 impl Job {
@@ -54,7 +59,7 @@ impl Job {
     }
 
     fn vet(view: &View, room: &RoomId, acl: &ServerAcl, commission: Commission) -> Result<Self> {
-        let Commission { ticket, pdus, destinations, role } = commission;
+        let Commission { ticket, pdus, task } = commission;
         if pdus.len() > MAX_PDUS as usize {
             return Err(MatrixError::too_large(format!("Over {MAX_PDUS} PDUs")).into());
         }
@@ -68,16 +73,20 @@ impl Job {
             return Err(MatrixError::forbidden("A sender's server is banned from the room").into());
         }
 
-        let mut seen = HashSet::<&ServerName>::new();
-        let (mut peers, mut known) = (Vec::new(), Vec::new());
-        for peer in &destinations {
-            let is_entitled = view.status().audience.contains(peer) && acl.allows(peer);
-            let is_served = is_entitled && seen.insert(peer);
-            peers.extend(is_served.then(|| peer.clone()));
-            known.push((!is_served).then_some(Fate::Missed));
-        }
+        let audience = &view.status().audience;
+        let (role, mut peers) = match task {
+            Task::PushTo(peers) => (Role::Carrier, BTreeSet::from_iter(peers)),
+            Task::ShareOutAllBut(others) => {
+                let others = BTreeSet::from_iter(others);
+                (
+                    Role::Agent,
+                    audience.servers().filter(|&it| !others.contains(it)).cloned().collect(),
+                )
+            }
+        };
+        peers.retain(|peer| peer != sender && audience.contains(peer) && acl.allows(peer));
         let cargo = events.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
-        Ok(Self { ticket, role, sender: (*sender).to_owned(), cargo, peers, known })
+        Ok(Self { ticket, role, sender: (*sender).to_owned(), cargo, peers: Vec::from_iter(peers) })
     }
 
     /// About what we will send for it. An agent sends to its carriers, and to a share of its own.
@@ -87,6 +96,6 @@ impl Job {
             Role::Agent => self.peers.len().min(2 * GROUPS),
         };
         let size: usize = self.cargo.iter().map(|(_, json)| json.get().len()).sum();
-        LEAST_BYTES.max(size + copies * (size + OVERHEAD_BYTES) + self.known.len() * NAME_BYTES)
+        LEAST_BYTES.max(size + copies * (size + OVERHEAD_BYTES) + self.peers.len() * NAME_BYTES)
     }
 }

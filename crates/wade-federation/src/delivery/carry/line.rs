@@ -14,7 +14,7 @@ use wade_net::{Limits, Transport};
 
 use crate::{
     delivery::load::{Cargo, PATIENCE},
-    extension::carry::{Commission, MAX_COMMISSIONS, Report, Request, Role},
+    extension::carry::{Commission, MAX_COMMISSIONS, Report, Request, Task},
 };
 
 /// Time for a cold connection, and for the carrier to fetch our key.
@@ -28,7 +28,7 @@ const IDLE: Duration = Duration::from_mins(1);
 pub(super) struct Line(mpsc::Sender<(Commission, Open)>);
 
 struct Open {
-    missed: oneshot::Sender<Vec<u32>>,
+    taken_by: oneshot::Sender<Vec<OwnedServerName>>,
     deadline: Instant,
 }
 
@@ -43,27 +43,22 @@ impl Line {
         !self.0.is_closed()
     }
 
-    /// Queues a commission. Gives whether each peer is reported to have taken it, unless the
-    /// carrier fails.
+    /// Queues a commission. Gives the peers that are said to have taken it, unless the carrier fails.
     pub(super) fn send(
         &self,
         cargo: &Cargo,
-        peers: &[OwnedServerName],
-        role: Role,
-    ) -> impl Future<Output = Option<Vec<bool>>> + use<> {
+        task: Task,
+    ) -> oneshot::Receiver<Vec<OwnedServerName>> {
+        let patience = match task {
+            Task::PushTo(_) => PATIENCE + LIMITS.timeout,
+            // An agent needs time for carriers of its own to fail.
+            Task::ShareOutAllBut(_) => PATIENCE + 3 * LIMITS.timeout,
+        };
         let pdus = cargo.iter().map(|(_, json)| json.clone()).collect();
-        let commission =
-            Commission { ticket: rand::random(), pdus, destinations: peers.to_vec(), role };
-        // An agent needs time for a carrier of its own to fail.
-        let patience = PATIENCE + LIMITS.timeout * if role == Role::Agent { 3 } else { 1 };
-        let ((missed, report), mut taken) = (oneshot::channel(), vec![true; peers.len()]);
-        self.0.try_send((commission, Open { missed, deadline: Instant::now() + patience })).ok();
-        async move {
-            for place in report.await.ok()? {
-                *taken.get_mut(place as usize)? = false;
-            }
-            Some(taken)
-        }
+        let commission = Commission { ticket: rand::random(), pdus, task };
+        let (taken_by, report) = oneshot::channel();
+        self.0.try_send((commission, Open { taken_by, deadline: Instant::now() + patience })).ok();
+        report
     }
 }
 
@@ -90,8 +85,8 @@ async fn converse(
             Ok(answer) => answer.reports,
             Err(error) => return tracing::debug!(%room, %carrier, %error, "a carrier failed"),
         };
-        for Report { ticket, missed } in reports {
-            open.remove(&ticket).map(|open| open.missed.send(missed));
+        for Report { ticket, taken_by } in reports {
+            open.remove(&ticket).map(|open| open.taken_by.send(taken_by));
         }
         if open.values().any(|open| open.deadline < Instant::now()) {
             return tracing::debug!(%room, %carrier, "a carrier did not report");
