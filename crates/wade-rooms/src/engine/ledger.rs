@@ -77,11 +77,13 @@ impl Ledger {
 
     pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
         let Some(index) = self.find(id)? else { return Ok(None) };
-        let body = match self.draft.events.get(&index) {
-            Some((_, body)) => Some(body),
-            None => self.recent_bodies.get_or_insert_with(&index, || self.archive.body(index))?,
-        };
-        Ok(body.map(|&body| (index, body)))
+        let drafted = self.draft.events.get(&index).map(|(_, body)| body);
+        if let Some(&body) = drafted.or_else(|| self.recent_bodies.get(&index)) {
+            return Ok(Some((index, body)));
+        }
+        let body = self.archive.body(index)?;
+        self.recent_bodies.insert(index, body);
+        Ok(Some((index, body)))
     }
 
     /// Spares the children of a held event the search for its number.

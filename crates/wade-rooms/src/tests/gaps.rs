@@ -144,3 +144,18 @@ fn any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled() {
         assert_eq!(BTreeSet::from_iter(heads), BTreeSet::from_iter(model.heads()));
     });
 }
+
+#[test]
+fn an_event_that_comes_again_long_afterwards_is_not_kept_twice() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open_in(folder.path()).unwrap();
+    let mut model = Model::new(RoomVersion::V11, 1);
+    for _ in 0..1200 {
+        model.add(message(FOUNDER, "Hello"));
+    }
+    let mut server = Server::founding(&store, "near", &model);
+    model.order.iter().for_each(|id| server.push(&model, id));
+    let shown = server.shown(Display::Live).len();
+    model.order.iter().flat_map(|id| [id, id]).for_each(|id| server.push(&model, id));
+    assert_eq!(server.shown(Display::Live).len(), shown);
+}
