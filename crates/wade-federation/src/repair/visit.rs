@@ -168,7 +168,8 @@ impl Visit {
             let (room, count) = (self.room.id(), page.pdus.len());
             tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
             self.means.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
-            if self.room.status().log_end == before {
+            // Live events lengthen the log too, so a few rows prove nothing.
+            if self.room.status().log_end.0.saturating_sub(before.0) <= count as u64 / 2 {
                 idle_pages += 1;
             } else if page.has_more {
                 self.means.retrieval.backlogs.expect_more(&self.room);
