@@ -26,3 +26,13 @@ and the trie is written from what the parser already knows.
 
 A parsed event takes about twenty times the memory of its record. Reading a chunk 256 events at a time, where three
 had been parsed whole, took a newcomer's peak at a tenth of the size from 150 to 116 MiB.
+
+## The whole room
+
+One small newcomer in the graveyard form at 11 messages a second, at loads of 130 to 160 on 32 cores, so that it had well under
+one of its two cores: full state after 58 to 75 s in four runs, and 50 to 78 s of CPU. The profile was the same in the two runs that had
+one: signatures 26%, holding 22%, unpacking and parsing 10%, commits 8 to 10%, the trie 4%. So the spread is the machine's, and **the goal of
+20 s has not been shown**. At 300 messages a second that machine could not keep even the residents up with the room.
+
+The peak was 261 and 264 MiB while every connection that had fetched a key was kept, and 230 and 246 MiB once they were not.
+I had expected more of that: over 2,000 sockets are still open, and I have not found whose.

@@ -38,6 +38,10 @@ pub(super) const GRACE: Duration = Duration::from_millis(300);
 /// Owners within their grace at once. Silent ones leave when it ends, so they cost no more.
 const OWNERS_AT_ONCE: usize = 128;
 
+/// Until we know this many servers, an owner is likely to be asked for more than its keys, and the
+/// connection is kept. A resync meets thousands, and wants nothing else of them.
+const ACQUAINTANCES: usize = 128;
+
 /// Among this many servers one is likely dead, so the others are asked while the grace runs.
 const LIKELY_TO_NEED_OTHERS: usize = 16;
 /// In haste, any more than the servers that a join is made through.
@@ -143,7 +147,11 @@ impl KeyRing {
     /// Gives each owner its grace, and returns the questions, some of which may still be open.
     pub(super) async fn ask_owners(&self, owners: BTreeSet<OwnedServerName>) -> Vec<Question> {
         let ask = |owner: OwnedServerName| async move {
-            let question = self.ask_owner(&owner, LONGEST_REST)?;
+            let transport = match self.0.ring.announced.borrow().len() {
+                ..ACQUAINTANCES => self.0.transport.clone(),
+                _ => self.0.transport.in_passing(),
+            };
+            let question = self.ask_owner_over(transport, &owner, LONGEST_REST)?;
             let answered = time::timeout_at(question.asked + GRACE, question.clone().ended());
             answered.await.is_err().then_some(question)
         };
