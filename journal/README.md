@@ -135,6 +135,13 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 161 [Feed a newcomer only what nobody will push](161-the-events-beside-a-join.md)
 - 162 [A hundred edges have four states](162-a-hundred-edges-and-four-states.md)
 
+## Reaching plain peers
+
+- 190 [What a broadcast costs its origin](190-what-a-broadcast-costs.md)
+- 191 [The origin hands out shares of the plain peers](191-the-origin-hands-out-shares.md)
+- 192 [A stranger's key holds up whoever brings its join](192-a-strangers-key-holds-up-its-carrier.md)
+- 193 [A carrier's word is checked with the peer](193-a-carriers-word-is-checked.md)
+
 ## The simulator
 
 - 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)
