@@ -109,6 +109,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 126 [When our own events come back](126-when-our-own-events-come-back.md)
 - 127 [Stand-ins hide a hole as Synapse does](127-stand-ins-hide-a-hole.md)
 - 202 [A message without its words](202-a-message-without-its-words.md)
+- 203 [The orphans of an emptied server](203-orphans-of-an-emptied-server.md)
 
 ## Wrong answers put right
 

@@ -212,6 +212,7 @@ impl Engine {
             self.check_at(world, &event, &auth, self.progress.state)??;
         }
         let event = self.hold(event)?;
+        self.adopt_orphans(&event)?;
         self.note_signed(&event);
         self.note_unheard_cited(&event)?;
         self.place(&event, basis, Arrival::Pushed)?;

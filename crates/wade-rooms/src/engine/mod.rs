@@ -23,6 +23,7 @@ mod loader;
 mod local;
 mod merge;
 mod note;
+mod orphans;
 mod pending;
 mod place;
 mod redaction;
@@ -55,6 +56,7 @@ use self::{
     ledger::Ledger,
     merge::Merges,
     note::Note,
+    orphans::Adopted,
     pending::Pending,
     redaction::LevelsInForce,
     review::Review,
@@ -108,6 +110,7 @@ pub(crate) struct Engine {
     resync: Option<Resync>,
     speakers: Option<Speakers>,
     signed: Signed,
+    adopted: Adopted,
     merges: Merges,
     chase: Chase,
     local_members: u32,
@@ -173,6 +176,7 @@ impl Engine {
             resync: None,
             speakers: None,
             signed: Signed::new(),
+            adopted: Adopted::new(),
             merges: Merges::default(),
             chase: Chase::default(),
             local_members: state.known_on(&archive, &identity.server_name)?.joined,

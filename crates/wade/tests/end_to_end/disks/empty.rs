@@ -3,7 +3,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::{
-    harness::{Server, World, eventually},
+    harness::{Puppet, Server, World, eventually},
     joining::converge,
 };
 
@@ -70,4 +70,22 @@ async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_his
     converge(&bob, &ada, &room).await;
     bob.sees(&room, &ada.say(&room, "After").await).await;
     assert_eq!(bob.history(&room).await, ["Before", "One", "Two", "After"]);
+}
+
+#[tokio::test]
+async fn what_an_emptied_server_had_yet_to_deliver_is_pushed_by_the_resident_that_it_returns_to() {
+    let world = World::new();
+    // A puppet asks for nothing and shows no heads, like a peer that has hidden a hole.
+    let (hub, mut home, plain) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    plain.join(&room, hub.name()).await;
+    bob.join(&room, hub.name()).await;
+    plain.shut_out(home.name());
+    ada.sees(&room, &bob.say(&room, "Last words").await).await;
+
+    keep_only_the_key(&mut home).await;
+    home.user("bob").await.join(&room, hub.name()).await;
+
+    plain.is_pushed(|event| event["content"]["body"] == "Last words").await;
 }

@@ -1,0 +1,50 @@
+//! The last events of a server that has lost its disk, and so has stopped delivering them
+//! (journal/203).
+
+use std::collections::HashMap;
+
+use ruma::{OwnedServerName, api::Direction};
+use wade_graph::{AuthEvents, Event, Graph, HistoryVisibility, Membership};
+use wade_store::rooms::{Display, LogIndex};
+
+use super::{Engine, heads::Author};
+use crate::Result;
+
+/// How far back they are sought. Older ones have had time to be delivered.
+const ROWS: usize = 4096;
+
+/// How far each server's events have been adopted, so that joining again and again gains nothing.
+pub(super) type Adopted = HashMap<OwnedServerName, LogIndex>;
+
+impl Engine {
+    /// Nobody asks another server to let in a user who is in already, unless they have forgotten
+    /// the room. Then we deliver that server's recent events in its place.
+    pub(super) fn adopt_orphans(&mut self, join: &Event) -> Result<()> {
+        let joined = Some(Membership::Join);
+        if join.membership() != joined || self.author(join) == Author::Ours {
+            return Ok(());
+        }
+        // Not our state: a newcomer may have sent two joins at once, through two residents.
+        let cited = AuthEvents::load(&self.ledger, &join.auth)?;
+        if join.slot().and_then(|slot| cited.in_slot(slot)?.membership()) != joined {
+            return Ok(());
+        }
+        let (server, end) = (join.sender().server_name(), self.progress.log_end);
+        let since = self.adopted.insert(server.to_owned(), end.next());
+        let rows = since.unwrap_or(LogIndex::start_of(end.stay()))..end;
+        let (archive, newest_first) = (self.archive(), Direction::Backward);
+        let rows = archive.store.log(archive.number, rows, newest_first, Display::Quiet, ROWS)?;
+        for row in rows.into_iter().rev() {
+            let event = self.ledger.event(row.event)?;
+            if event.sender().server_name() != server {
+                continue;
+            }
+            // The audience is that of now, and may have servers that were not there for the event.
+            let then = self.ledger.standing(row.event)?.state_before().unwrap_or(row.state);
+            if HistoryVisibility::in_state(&self.ledger, then)? >= HistoryVisibility::Shared {
+                self.push_out(&event)?;
+            }
+        }
+        Ok(())
+    }
+}
