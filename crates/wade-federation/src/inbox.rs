@@ -16,7 +16,7 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time;
-use wade_graph::{Membership, Unverified, Verified};
+use wade_graph::{Body, Membership, Unverified, Verified};
 use wade_http::MatrixError;
 use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::Store;
@@ -27,9 +27,10 @@ use self::{
 };
 use crate::{
     Peer, Unproven,
-    examine::{Examiner, KeySearch, parse, usable},
+    examine::{KeySearch, parse, usable},
     outside::outside_event,
     remote::Joins,
+    source::Retrieval,
     witnesses::Witnesses,
 };
 
@@ -50,7 +51,7 @@ type Report = BTreeMap<OwnedEventId, Result<(), String>>;
 pub(crate) struct Inbox {
     store: Store,
     rooms: Rooms,
-    examiner: Examiner,
+    retrieval: Retrieval,
     joins: Joins,
     parking: Parking,
     admission: Admission,
@@ -95,11 +96,12 @@ impl Inbox {
     pub(crate) async fn open(
         store: Store,
         rooms: Rooms,
-        examiner: Examiner,
+        retrieval: Retrieval,
         joins: Joins,
     ) -> wade_store::Result<Self> {
-        let parking = Parking::open(store.clone(), rooms.clone(), examiner.clone()).await?;
-        Ok(Self { store, rooms, examiner, joins, parking, admission: Admission::default() })
+        let parking =
+            Parking::open(store.clone(), rooms.clone(), retrieval.examiner.clone()).await?;
+        Ok(Self { store, rooms, retrieval, joins, parking, admission: Admission::default() })
     }
 
     /// Takes events of one room that `origin` has pushed, or given as if it had.
@@ -144,14 +146,14 @@ impl Inbox {
         let (id, version) = (room.id().to_owned(), room.version());
         let parse = move |pdu: Box<RawValue>| usable(parse(version, &id, &pdu));
         if !room.watch().borrow().acl.allows(origin) {
-            let events = self.examiner.map(pdus, parse).await.into_iter().flatten();
+            let events = self.retrieval.examiner.map(pdus, parse).await.into_iter().flatten();
             let banned = || Err("Your server is banned from the room".to_owned());
             return Ok(events.map(|event| (event.id().to_owned(), banned())).collect());
         }
 
         let search = KeySearch::new(room, KEY_PATIENCE);
         let (mut report, mut verified) = (Report::new(), Vec::new());
-        for (id, outcome) in self.examiner.examine(pdus, parse, &search).await {
+        for (id, outcome) in self.retrieval.examiner.examine(pdus, parse, &search).await {
             let taken = match outcome {
                 Ok(event) => {
                     verified.push(event);
@@ -163,6 +165,10 @@ impl Inbox {
                 Err(bad) => Err(bad.to_string()),
             };
             report.insert(id, taken);
+        }
+        if verified.iter().any(|copy| copy.body() == Body::Stripped) {
+            let source = self.retrieval.source(room, origin.clone());
+            verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }
         if !verified.is_empty() {
             room.receive_transaction(verified, origin.clone()).await?;
@@ -184,7 +190,8 @@ impl Inbox {
         };
         let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
         let search = KeySearch::among(Witnesses::none(room), KEY_PATIENCE);
-        let event = usable(self.examiner.verify(vec![event], &search).await.swap_remove(0));
+        let event =
+            usable(self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0));
         let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
         self.rooms.record_outside(&event, Vec::new()).await?;
         Ok(Some(event.id().to_owned()))

@@ -105,11 +105,12 @@ impl Federation {
         let retrieval = Retrieval::new(
             transport.clone(),
             keys.clone(),
-            examiner.clone(),
+            examiner,
             checkpoints.clone(),
             spool_folder,
         );
-        let inbox = Inbox::open(store.clone(), rooms.clone(), examiner, joins.clone()).await?;
+        let inbox =
+            Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone()).await?;
         tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());

@@ -13,6 +13,7 @@ mod intake;
 mod link;
 mod neighbours;
 mod seen;
+mod strangers;
 mod tail;
 #[cfg(test)]
 mod tests;

@@ -24,6 +24,7 @@ use super::{
     link::Link,
     neighbours::{HOSTS, Neighbours},
     seen::Seen,
+    strangers::Strangers,
     tail::Tail,
 };
 use crate::extension::relay::Role;
@@ -58,6 +59,7 @@ pub(super) struct Driver {
     neighbours: Neighbours,
     tail: Tail,
     intake: Intake,
+    strangers: Arc<Mutex<Strangers>>,
     inputs: mpsc::Sender<Input>,
     entries: watch::Sender<Option<Vec<OwnedServerName>>>,
     tasks: JoinSet<OwnedServerName>,
@@ -75,6 +77,7 @@ impl Driver {
             neighbours: Neighbours::new(now),
             tail: Tail::new(room.clone(), means.retrieval.keys.clone(), seen.clone()),
             intake: Intake::spawn(room.clone(), means.clone(), seen, inputs.clone()),
+            strangers: Arc::default(),
             inputs: inputs.clone(),
             entries: watch::Sender::new(Some(Vec::new())),
             tasks: JoinSet::new(),
@@ -179,6 +182,7 @@ impl Driver {
             neighbour: neighbour.clone(),
             means: self.means.clone(),
             intake: self.intake.clone(),
+            strangers: self.strangers.clone(),
             driver: self.inputs.clone(),
         };
         let task = self.tasks.spawn(async move {

@@ -4,9 +4,10 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use ruma::OwnedServerName;
+use parking_lot::Mutex;
+use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time::Instant};
-use wade_graph::Unverified;
+use wade_graph::{Body, Unverified};
 use wade_rooms::Room;
 
 use super::{
@@ -14,6 +15,7 @@ use super::{
     driver::{HEARTBEAT_EVERY, Input},
     intake::Intake,
     seen::Print,
+    strangers::Strangers,
     wire::{Message, Reader},
 };
 use crate::{
@@ -38,6 +40,7 @@ pub(super) struct Link {
     pub(super) neighbour: OwnedServerName,
     pub(super) means: Arc<Means>,
     pub(super) intake: Intake,
+    pub(super) strangers: Arc<Mutex<Strangers>>,
     pub(super) driver: mpsc::Sender<Input>,
 }
 
@@ -65,7 +68,10 @@ impl Link {
                     }
                     Message::Stranger(server) => {
                         let now = Instant::now();
-                        if paid_until < now + STRANGER_BURST && self.meet(server) {
+                        if paid_until < now + STRANGER_BURST
+                            && self.may_ask(&server)
+                            && self.meet(server)
+                        {
                             paid_until = paid_until.max(now) + STRANGER_INTERVAL;
                         }
                     }
@@ -85,6 +91,17 @@ impl Link {
         }
         let events = copies.iter().filter_map(|(_, event)| event.as_ref());
         self.find_keys(events.flat_map(Need::of).collect()).await;
+        let is_stripped = |(_, event): &mut (_, Option<Unverified>)| {
+            event.as_ref().is_some_and(|event| event.body() == Body::Stripped)
+        };
+        let stripped = copies.extract_if(.., is_stripped).filter_map(|(_, event)| event);
+        let stripped = Vec::from_iter(stripped.map(|event| event.json().to_owned()));
+        // The inbox looks for better copies first. What it has no room for is left to repair.
+        if !stripped.is_empty() {
+            let (inbox, room) = (self.means.inbox.clone(), self.room.id().to_owned());
+            let neighbour = self.neighbour.clone();
+            tokio::spawn(async move { inbox.take(room, stripped, &neighbour).await });
+        }
         self.intake.offer(&self.neighbour, copies).await;
         Ok(())
     }
@@ -105,6 +122,11 @@ impl Link {
             }
             retrieval.examiner.find_keys(needs, &KeySearch::new(&self.room, KEY_PATIENCE)).await;
         }
+    }
+
+    fn may_ask(&self, stranger: &ServerName) -> bool {
+        let audience = self.room.status().audience;
+        self.strangers.lock().may_ask(Instant::now().into(), stranger, |it| audience.contains(it))
     }
 
     /// Asks an unknown server for its keys, and has our neighbours do so too. Otherwise each hop

@@ -161,13 +161,14 @@ fn news(
     Ok(Some(items).filter(|_| size <= MAX_BYTES))
 }
 
-/// A server that has been put out of the room hears of that, and of nothing later.
+/// A server that has been put out of the room hears of that, and of nothing later. If the first
+/// event that may have done it did not, it is pushed the rest or pulls it.
 fn up_to_exit<'a>(news: &'a [Item], server: &ServerName) -> &'a [Item] {
     let is_exit = |Item { event, .. }: &Item| {
         event.target().is_some_and(|user| user.server_name() == server)
             || *event.kind() == TimelineEventType::RoomServerAcl
     };
-    &news[..news.iter().rposition(is_exit).map_or(0, |exit| exit + 1)]
+    &news[..news.iter().position(is_exit).map_or(0, |exit| exit + 1)]
 }
 
 fn frame(view: &View, news: &[Item], reader: &ServerName, seen: &Mutex<Seen>) -> Result<Vec<u8>> {

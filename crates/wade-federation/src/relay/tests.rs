@@ -7,6 +7,7 @@ use ruma::OwnedServerName;
 use super::{
     neighbours::{HOSTS, MAX_GUESTS, Neighbours, ROTATION, SHORTEST_STAY, STRANDING},
     seen::{Print, Seen},
+    strangers::{HELD_AGAINST_THE_ROOM, MAX_UNPROVEN, Strangers},
     wire::{HEARTBEAT, Message, Reader},
 };
 
@@ -121,4 +122,20 @@ fn a_spoiled_copy_does_not_keep_the_real_one_out() {
     assert!(seen.note_from(real, &neighbours[1]));
     assert!(!seen.note_from(real, &neighbours[2]));
     assert!(seen.came_from(real, &neighbours[2]) && !seen.came_from(real, &neighbours[0]));
+}
+
+#[test]
+fn the_room_cannot_be_set_on_outsiders_and_any_number_of_newcomers_is_met() {
+    let (now, mut strangers) = (Instant::now(), Strangers::default());
+    for newcomer in servers("newcomer", 100) {
+        assert!(strangers.may_ask(now, &newcomer, |earlier| earlier != newcomer));
+    }
+
+    let mut asked = |now| {
+        let is_in_room = |name: &ruma::ServerName| name.as_str().starts_with("newcomer");
+        servers("victim", 1000).iter().filter(|it| strangers.may_ask(now, it, is_in_room)).count()
+    };
+    assert_eq!(asked(now), MAX_UNPROVEN);
+    assert_eq!(asked(now + HELD_AGAINST_THE_ROOM / 2), 0);
+    assert_eq!(asked(now + HELD_AGAINST_THE_ROOM), MAX_UNPROVEN);
 }

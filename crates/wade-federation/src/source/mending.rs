@@ -1,12 +1,16 @@
-//! Getting the content of an event that we had to take without it (journal/202).
+//! Getting the content of an event that a third server gave us without it (journal/202, 215).
 //!
-//! A third server may have stripped it only because it could not tell whether we may see it. The
+//! It may have stripped it to censor it, or because it could not tell whether we may see it. The
 //! event's own server can tell, so its answer is final.
 
 use std::{sync::Arc, time::Duration};
 
-use ruma::OwnedEventId;
-use tokio::{sync::Semaphore, time};
+use quick_cache::sync::Cache;
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::{
+    sync::Semaphore,
+    time::{self, Instant},
+};
 use wade_graph::{Body, Verified};
 use wade_rooms::View;
 
@@ -18,26 +22,63 @@ const AT_ONCE: usize = 1024;
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const ATTEMPTS: usize = 19;
 
-/// Bounds the events that are being mended, over all rooms.
+/// Until an event is this old, its intact copies may still be on their way.
+const FRESH_FOR: Duration = Duration::from_mins(10);
+const AUTHORS_PATIENCE: Duration = Duration::from_secs(4);
+/// An author that has kept us waiting is not waited for again, or it could slow the room at will.
+const SILENCE_REMEMBERED: Duration = Duration::from_mins(30);
+const SILENT_AUTHORS: usize = 1024;
+
+/// Over all rooms.
 #[derive(Clone)]
-pub(super) struct Menders(Arc<Semaphore>);
+pub(super) struct Menders {
+    turns: Arc<Semaphore>,
+    silent: Arc<Cache<OwnedServerName, Instant>>,
+}
 
 impl Default for Menders {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE)))
+        Self { turns: Semaphore::new(AT_ONCE).into(), silent: Cache::new(SILENT_AUTHORS).into() }
     }
 }
 
 impl Source {
+    /// What to give the room for a `copy` that this server has pushed. Clients are shown an event
+    /// once, and a stripped ACL shuts everybody out, so news is not left to be mended later.
+    pub(crate) async fn best_copy(&self, copy: Verified) -> Verified {
+        let Some(author) = self.better_source(&copy) else { return copy };
+        let age = copy.origin_server_ts().to_system_time().and_then(|made| made.elapsed().ok());
+        let (id, silent) = (copy.id().to_owned(), &self.means.menders.silent);
+        if age < Some(FRESH_FOR)
+            && silent.get(&author.server).is_none_or(|since| since.elapsed() > SILENCE_REMEMBERED)
+            && let Ok(None) = self.room.read(move |view| view.find(&id)).await
+        {
+            let (asked, question) =
+                (Instant::now(), Question::Event(copy.id().into(), Copies::Intact));
+            let answer = time::timeout(AUTHORS_PATIENCE, author.ask_only(question)).await;
+            if asked.elapsed() > AUTHORS_PATIENCE / 2 {
+                silent.insert(author.server, asked);
+            }
+            if let Ok(Ok(mut answer)) = answer {
+                return answer.events.pop().unwrap_or(copy);
+            }
+        }
+        self.mend_later(&copy);
+        copy
+    }
+
+    fn better_source(&self, copy: &Verified) -> Option<Self> {
+        let author = copy.sender().server_name();
+        (copy.body() == Body::Stripped && author != self.server && author != self.room.status().us)
+            .then(|| self.means.source(&self.room, author.into()))
+    }
+
     /// `copy` is what this server gave us.
     pub(super) fn mend_later(&self, copy: &Verified) {
-        let author = copy.sender().server_name();
-        if copy.body() == Body::Stripped
-            && author != self.server
-            && author != self.room.status().us
-            && let Ok(turn) = self.means.menders.0.clone().try_acquire_owned()
+        if let Some(author) = self.better_source(copy)
+            && let Ok(turn) = self.means.menders.turns.clone().try_acquire_owned()
         {
-            let (author, id) = (self.means.source(&self.room, author.into()), copy.id().to_owned());
+            let id = copy.id().to_owned();
             tokio::spawn(async move {
                 let (_turn, mut pause) = (turn, FIRST_PAUSE);
                 for _ in 0..ATTEMPTS {

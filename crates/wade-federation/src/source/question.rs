@@ -65,8 +65,10 @@ impl Source {
 
     pub(super) async fn ask_only(&self, question: Question) -> Result<Answer> {
         let room = self.room.id().to_owned();
+        let mut asked_for = None;
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {
+                asked_for = Some(id.clone());
                 (vec![self.send(get_event::v1::Request::new(id)).await?.pdu], copies)
             }
             Question::AuthChain(id) => {
@@ -81,6 +83,7 @@ impl Source {
         let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_PATIENCE));
         let mut events = self.means.examiner.sift(&self.room, pdus, &search).await?;
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
+        events.retain(|event| asked_for.as_ref().is_none_or(|id| id == event.id()));
         Ok(Answer { size, events })
     }
 

@@ -3,12 +3,13 @@
 //! Rounds of repair are held back, since they would get an event there in the end.
 
 use futures_util::{StreamExt, future::join_all, stream};
-use serde_json::json;
+use ruma::api::federation::event::get_event;
+use serde_json::{Value, json};
 use wade_federation::stream::{Request, Role};
 
 use crate::{
     harness::{Puppet, Speaks, World, escape, eventually},
-    joining::{converge, has_membership},
+    joining::{Pen, converge, has_membership, pdu, promote, push},
     repairing::Member,
 };
 
@@ -51,6 +52,16 @@ impl Scene {
     async fn everybody_hears(&self, speaker: &Member, text: &str) {
         let event = speaker.user.say(&self.room, text).await;
         join_all(self.members.iter().map(|member| member.user.sees(&self.room, &event))).await;
+    }
+
+    /// A puppet that has joined, as every member knows.
+    async fn puppet(&self) -> Puppet {
+        let (puppet, hub) = (Puppet::new(&self.world).await, &self.members[0]);
+        puppet.join(&self.room, hub.name()).await;
+        for member in &self.members[1..] {
+            converge(&member.user, &hub.user, &self.room).await;
+        }
+        puppet
     }
 
     fn requests(&self, pattern: &str) -> usize {
@@ -132,4 +143,59 @@ async fn a_backlog_comes_once_however_many_neighbours_have_it() {
     assert!(scene.requests(".missed/") - pages <= 4, "a page has 500");
     assert_eq!(scene.requests("/get_missing_events/"), walks);
     assert_eq!(absent.user.history(room).await, speaker.user.history(room).await);
+}
+
+/// A relay is often quicker than the event's own server, and clients are shown an event only once.
+#[tokio::test]
+async fn a_member_that_is_first_with_a_copy_cannot_leave_out_the_words() {
+    for way in [STREAMS, PUSHES] {
+        let scene = Scene::new(2, &[STREAMS]).await;
+        let (censor, room) = (scene.puppet().await, &scene.room);
+        let [author, reader] = &scene.members[..] else { unreachable!() };
+        reader.gate.shut_out(author.name());
+        reader.gate.stop_holding(STREAMS);
+
+        let event = author.user.say(room, "Mark my words").await;
+        let request = get_event::v1::Request::new(event.parse().unwrap());
+        let mut copy: Value = censor.ask(author.name(), request).await.ok()["pdus"][0].take();
+        copy["content"] = json!({});
+        let _stream = match way {
+            STREAMS => Some(censor.visit(reader.name(), room, &[copy]).await),
+            _ => Some(push(&censor, &reader.server, &[copy]).await.ok()).and(None),
+        };
+
+        reader.gets(room, &event).await;
+        let shown = reader.user.event(room, &escape(&event)).await.ok();
+        assert_eq!(shown["content"]["body"], "Mark my words", "by {way}");
+    }
+}
+
+#[tokio::test]
+async fn a_stream_ends_with_the_kick_though_a_ban_follows_in_the_same_commit() {
+    let scene = Scene::new(1, &[]).await;
+    let (moderator, kicked) = (scene.puppet().await, scene.puppet().await);
+    let (hub, room, target) = (&scene.members[0], &scene.room, kicked.user());
+    let last = promote(&hub.user, room, moderator.user().as_str()).await;
+    let pen = || Pen::of(&moderator, &hub.server, &hub.user, room);
+    let speaking = pen().await.citing_join_rules(&hub.user).await;
+    let acting = pen().await.citing(&hub.user, target.as_str()).await;
+    let act = |membership: &str, parent: &str| {
+        let content = json!({ "membership": membership });
+        acting.event("m.room.member", Some(target.as_str()), content, parent)
+    };
+    let kick = act("leave", &last);
+    let name = json!({ "membership": "join", "displayname": "Good riddance" });
+    let secret =
+        speaking.event("m.room.member", Some(moderator.user().as_str()), name, kick.id().as_str());
+    let ban = act("ban", secret.id().as_str());
+    let mut stream = kicked.visit(hub.name(), room, &[]).await;
+    let mut heard = stream.chunk().await.unwrap().unwrap().to_vec();
+
+    push(&moderator, &hub.server, &[&kick, &secret, &ban].map(pdu)).await.ok();
+
+    while let Some(chunk) = stream.chunk().await.unwrap() {
+        heard.extend(chunk);
+    }
+    let heard = String::from_utf8(heard).unwrap();
+    assert!(heard.contains(r#""membership":"leave""#) && !heard.contains("riddance"), "{heard}");
 }

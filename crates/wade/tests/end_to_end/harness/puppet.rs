@@ -18,10 +18,13 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use tokio::sync::watch;
+use wade_federation::stream;
 use wade_graph::{Identity, RoomVersion, Unverified};
-use wade_net::{FederationRequest, Limits, Settings, Transport, testing::Site};
+use wade_net::{FederationRequest, Limits, Listening, Settings, Transport, testing::Site};
 
 use super::{Answer, PATIENCE, Server, World, patiently};
+
+const STREAM: &str = "/_matrix/federation/unstable/org.riverbendcommons.relay/{room}";
 
 /// A peer whose every request the test writes, and which records the events pushed to it.
 pub(crate) struct Puppet {
@@ -38,6 +41,7 @@ struct Inbox {
     is_down: bool,
     shut_out: Option<String>,
     refused: usize,
+    stream: String,
 }
 
 impl Puppet {
@@ -45,7 +49,9 @@ impl Puppet {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
+        let stream = async |State(it): State<watch::Sender<Inbox>>| it.borrow().stream.clone();
         let router = Router::new()
+            .route(STREAM, get(stream).with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
             .route("/_matrix/federation/v1/event/{id}", get(show).with_state(inbox.clone()))
             .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()));
@@ -98,6 +104,15 @@ impl Puppet {
         };
         let body = serde_json::from_slice(&body).unwrap();
         Answer { status: status.as_u16(), headers: HeaderMap::new(), body }
+    }
+
+    /// Becomes a guest of `server`, and streams it `pdus`. Gives the server's own stream.
+    pub(crate) async fn visit(&self, server: &str, room: &str, pdus: &[Value]) -> Listening {
+        let lines = pdus.iter().map(|pdu| format!("data: pdu {pdu}\n\n")).collect();
+        self.inbox.send_modify(|inbox| inbox.stream = lines);
+        let request = stream::Request::new(room.parse().unwrap(), stream::Role::Guest);
+        let server = server.try_into().unwrap();
+        self.transport.listen(server, request, PATIENCE, PATIENCE).await.unwrap()
     }
 
     /// Signs the `event` of an answer to `make_join` or its like.

@@ -65,6 +65,12 @@ impl<'a> Pen<'a> {
         self
     }
 
+    /// For an event that is about `target`.
+    pub(crate) async fn citing(mut self, member: &User, target: &str) -> Self {
+        self.auth_events.extend(state_ids(member, &self.room, &[("m.room.member", target)]).await);
+        self
+    }
+
     pub(crate) fn message(&self, text: &str, parent: &str) -> Verified {
         self.event("m.room.message", None, json!({ "msgtype": "m.text", "body": text }), parent)
     }
@@ -134,7 +140,7 @@ pub(crate) async fn converge(one: &User, other: &User, room: &str) {
 }
 
 /// Makes `user` a moderator, and their server a witness.
-async fn promote(admin: &User, room: &str, user: &str) -> String {
+pub(crate) async fn promote(admin: &User, room: &str, user: &str) -> String {
     let mut levels = admin.content(room, "m.room.power_levels").await.ok();
     levels["users"][user] = 50.into();
     admin.set_state(room, "m.room.power_levels", levels).await
