@@ -22,7 +22,7 @@ use std::{
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId};
-use tokio::time;
+use tokio::time::{self, Instant};
 use wade_graph::{Digest, FullState, Identity};
 use wade_rooms::{Room, View};
 
@@ -40,6 +40,9 @@ const FEWEST_MEMBERS: u32 = 256;
 /// In each room. The older ones are for newcomers that are still at work on them.
 const MAX_STOCKS: usize = 3;
 const KEPT_IDLE: Duration = Duration::from_mins(5);
+
+/// Any member can redact its own name, so that has a new checkpoint cut only this often.
+const PURGE_EVERY: Duration = Duration::from_mins(2);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
 const RELAY_WAIT: Duration = Duration::from_secs(1);
@@ -91,15 +94,19 @@ impl Checkpoints {
         .await
     }
 
-    /// No asker has a say in when a checkpoint is cut, so none can make us cut many.
+    /// No asker can make us cut many checkpoints.
     fn present_plan(&self, room: &RoomId, view: &View) -> Result<Arc<Plan>> {
         let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
+        let mut kept_until = Instant::now();
         if let Some(plan) = self.find(room, |newest| newest.plan.is_some()).and_then(|c| c.plan)
             && plan.is_near(view, present)?
         {
-            return Ok(plan);
+            if Instant::now() < plan.kept_until || !plan.is_tainted(view)? {
+                return Ok(plan);
+            }
+            kept_until += PURGE_EVERY;
         }
-        let plan = Arc::new(Plan::cut(view, present)?);
+        let plan = Arc::new(Plan::cut(view, present, kept_until)?);
         self.add(room, plan.id, Some(plan.clone()))?;
         Ok(plan)
     }

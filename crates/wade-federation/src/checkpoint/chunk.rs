@@ -19,6 +19,8 @@ use crate::{Need, bulk::Listing};
 pub(crate) const MAX_JSON_BYTES: usize = 16 << 20;
 /// A chunk seldom has more signers than members.
 const MAX_SIGNERS: usize = 4096;
+/// Needs wait in memory for many chunks at once, and the teller chooses their names.
+const MAX_HEADER_BYTES: usize = 256 << 10;
 const SIGNATURE_BYTES: usize = 64;
 
 /// Each after its auth events.
@@ -49,7 +51,11 @@ impl Name<'_> {
 pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Result<Vec<u8>> {
     let mut header = Header::default();
     events.iter().for_each(|(_, event)| header.note_signer(event));
-    let payload = records::write(events, postcard::to_stdvec(&header).map_err(io::Error::other)?)?;
+    let mut header = postcard::to_stdvec(&header).map_err(io::Error::other)?;
+    if header.len() > MAX_HEADER_BYTES {
+        header = postcard::to_stdvec(&Header::default()).map_err(io::Error::other)?;
+    }
+    let payload = records::write(events, header)?;
     Ok([identity.key_pair.sign(&name.statement(&payload)).as_bytes(), &payload].concat())
 }
 
@@ -57,7 +63,8 @@ pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Resu
 pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<Need>> {
     let (signature, payload) = sealed.split_at_checked(SIGNATURE_BYTES)?;
     key.verifies(&name.statement(payload), signature).then_some(())?;
-    let (header, _) = postcard::take_from_bytes::<Header>(payload).ok()?;
+    let header: Header =
+        postcard::from_bytes(&payload[..payload.len().min(MAX_HEADER_BYTES)]).ok()?;
     let need = |((server, id), at): ((OwnedServerName, String), _)| {
         Need::new(&server, [id.as_str()], Timestamp(UInt::new_saturating(at)))
     };
@@ -85,5 +92,27 @@ impl Header {
             let latest = self.keys.entry((server.to_owned(), id)).or_default();
             *latest = u64::from(event.origin_server_ts().0).max(*latest);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{owned_server_name, room_id};
+
+    use super::*;
+
+    #[test]
+    fn a_teller_cannot_fill_our_memory_with_the_names_of_keys() {
+        let teller = Identity::from_seed(owned_server_name!("teller"), "1".into(), &[1; 32]);
+        let name =
+            Name { room: room_id!("!room:teller"), checkpoint: 1, digest: Digest::default() };
+        let needs = |key_id: String| {
+            let header = Header { keys: [((owned_server_name!("other"), key_id), 0)].into() };
+            let payload = postcard::to_stdvec(&header).unwrap();
+            let signature = teller.key_pair.sign(&name.statement(&payload));
+            inspect(name, &[signature.as_bytes(), &payload].concat(), &teller.verify_key())
+        };
+        assert!(needs("ed25519:1".into()).is_some_and(|needs| needs.len() == 1));
+        assert!(needs("x".repeat(1 << 20)).is_none());
     }
 }

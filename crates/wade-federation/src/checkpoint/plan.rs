@@ -1,12 +1,13 @@
 //! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     sync::Arc,
 };
 
 use parking_lot::Mutex;
-use ruma::OwnedServerName;
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::time::Instant;
 use wade_graph::{Change, Digest, Event, EventIndex, FullState, Prefix, Subtree};
 use wade_rooms::{Error, Result, View};
 
@@ -27,10 +28,14 @@ const RELAYS_NAMED: usize = 5;
 
 pub(super) struct Plan {
     pub(super) id: u32,
+    /// Until then it is not replaced for being [tainted](Self::is_tainted).
+    pub(super) kept_until: Instant,
     state: FullState,
     subtrees: Vec<Subtree>,
     /// No chunk was packed before this event came.
     cut_after: EventIndex,
+    /// What the redactions since then had done already, and so is in no chunk.
+    redacted_at_cut: BTreeSet<OwnedEventId>,
     /// The state other than members, and its auth chain. A newcomer has it from its join.
     spine: HashSet<EventIndex>,
     /// The latest last.
@@ -38,13 +43,20 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub(super) fn cut(view: &View, state: FullState) -> Result<Self> {
+    pub(super) fn cut(view: &View, state: FullState, kept_until: Instant) -> Result<Self> {
         let rest = state.entries(view, Prefix::NOT_MEMBERS).map(|entry| Ok(entry?.event));
         let mut spine = rest.collect::<Result<HashSet<_>>>()?;
         spine.extend(view.auth_chain(spine.clone())?);
         let subtrees = state.0.subtrees(view, Prefix::MEMBERS, MEMBERS_PER_CHUNK)?;
         let cut_after = view.status().heads.iter().copied().min().unwrap_or(EventIndex(0));
-        Ok(Self { id: rand::random(), state, subtrees, cut_after, spine, askers: Mutex::default() })
+        let redacted_at_cut = view.members_redacted_since(cut_after)?;
+        let (id, askers) = (rand::random(), Mutex::default());
+        Ok(Self { id, kept_until, state, subtrees, cut_after, redacted_at_cut, spine, askers })
+    }
+
+    /// Whether a chunk may have content that has been redacted since it was packed.
+    pub(super) fn is_tainted(&self, view: &View) -> Result<bool> {
+        Ok(!view.members_redacted_since(self.cut_after)?.is_subset(&self.redacted_at_cut))
     }
 
     pub(super) fn is_near(&self, view: &View, state: FullState) -> Result<bool> {

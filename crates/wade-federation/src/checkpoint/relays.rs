@@ -1,6 +1,6 @@
 //! Which relay to ask for the next chunk. When none is fit, the teller is asked.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use ruma::{OwnedServerName, ServerName};
 use tokio::time::Instant;
@@ -31,7 +31,9 @@ pub(crate) enum Service {
 }
 
 impl Relays {
-    pub(crate) fn new(now: Instant, servers: Vec<OwnedServerName>) -> Self {
+    pub(crate) fn new(now: Instant, mut servers: Vec<OwnedServerName>) -> Self {
+        let mut named = HashSet::new();
+        servers.retain(|server| named.insert(server.clone()));
         let relay =
             |server| Relay { server, in_flight: 0, rests_until: now, next_rest: FIRST_REST };
         Self(servers.into_iter().take(MAX_RELAYS).map(relay).collect())
@@ -103,6 +105,18 @@ mod tests {
 
         relays.choose(now, &[]);
         assert_eq!(ask(&mut relays, now + 2 * LONGEST_REST), None);
+    }
+
+    #[test]
+    fn a_relay_that_is_named_twice_counts_once() {
+        let (now, name) = (Instant::now(), OwnedServerName::try_from("twice").unwrap());
+        let mut relays = Relays::new(now, vec![name.clone(); 2]);
+        let asked = [(); 2].map(|()| relays.choose(now, &[]).unwrap());
+        asked.iter().for_each(|relay| relays.ended(now, relay, now, Service::Gave));
+
+        relays.choose(now, &[]);
+        relays.ended(now, &name, now, Service::Lied);
+        assert_eq!(relays.choose(now, &[]), None);
     }
 
     #[test]

@@ -24,6 +24,8 @@ use crate::{
 const FETCHED_AT_ONCE: usize = 12;
 /// Each goes a batch at a time. Some are with the room's writer while the others are checked.
 const LOADED_AT_ONCE: usize = 4;
+/// Each holds the names of its signers, and a teller may list thousands of chunks.
+const AWAITING_KEYS_AT_ONCE: usize = 256;
 
 impl Source {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
@@ -72,6 +74,9 @@ impl Source {
                     Ok(Some(fetched)) => fetched,
                     end => break (searches, end.map(drop)),
                 };
+                if searches.len() == AWAITING_KEYS_AT_ONCE {
+                    searches.join_next().await;
+                }
                 let (examiner, search, ready) =
                     (self.means.examiner.clone(), search.clone(), ready.clone());
                 searches.spawn(async move {

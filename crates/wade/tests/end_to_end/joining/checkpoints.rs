@@ -89,21 +89,33 @@ async fn a_newcomer_gets_the_chunks_from_the_one_before_and_what_has_changed_fro
     assert!(!gate.requests().iter().any(|line| line.contains("/state/")));
 }
 
+/// The second redaction follows too soon for a new checkpoint, and so is listed in the manifest.
 #[tokio::test]
 async fn a_name_that_was_redacted_after_its_chunk_was_packed_stays_redacted() {
     let world = World::new();
-    let (crowd, first, second) = tokio::join!(Crowd::new(&world), world.wade(), world.wade());
-    let Crowd { ada, room, .. } = &crowd;
-    let member = format!("m.room.member/{}", escape(&ada.id));
-    let rude = json!({ "membership": "join", "displayname": "Rude" });
-    let rude = ada.set_state(room, &member, rude).await;
+    let (crowd, first, second, third) =
+        tokio::join!(Crowd::new(&world), world.wade(), world.wade(), world.wade());
+    let Crowd { hub, gate, ada, room } = &crowd;
+    let cleo = hub.user("cleo").await;
+    let mut names = Vec::new();
+    for user in [ada, &cleo] {
+        let member = format!("m.room.member/{}", escape(&user.id));
+        let rude = json!({ "membership": "join", "displayname": "Rude" });
+        names.push((user, user.set_state(room, &member, rude).await, member));
+    }
     crowd.admit_fully(&first).await;
-    ada.put(&format!("/rooms/{room}/redact/{}/1", escape(&rude)), json!({})).await.ok();
-    ada.say(room, "Sorry").await;
 
-    let bob = crowd.admit_fully(&second).await;
+    for ((user, rude, member), newcomer) in names.into_iter().zip([&second, &third]) {
+        user.put(&format!("/rooms/{room}/redact/{}/1", escape(&rude)), json!({})).await.ok();
+        user.say(room, "Sorry").await;
+        let bob = crowd.admit_fully(newcomer).await;
+        assert_eq!(bob.content(room, &member).await.ok(), json!({ "membership": "join" }));
+    }
 
-    assert_eq!(bob.content(room, &member).await.ok(), json!({ "membership": "join" }));
+    let mut chunks = gate.requests().into_iter().filter(|line| line.contains(CHUNK));
+    let checkpoint = |line: String| line.rsplit('/').nth(1).unwrap().to_owned();
+    let oldest = checkpoint(chunks.next().unwrap());
+    assert!(chunks.any(|line| checkpoint(line) != oldest), "the names were handed out for good");
 }
 
 #[tokio::test]
