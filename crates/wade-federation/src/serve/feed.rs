@@ -163,6 +163,7 @@ impl<'a> Walk<'a> {
             }
             needed.extend(self.members_cited_by(&event)?);
             if self.is_for_this_page
+                && self.bytes <= 2 * MAX_PAGE_BYTES
                 && let Some(json) = as_seen_by(self.view, self.server, event)?
             {
                 self.bytes += json.get().len();

@@ -128,3 +128,21 @@ async fn an_offer_goes_ahead_of_the_proof_only_where_anyone_could_join() {
     assert!(an_impostor_is_made_an_offer("*").await);
     assert!(!an_impostor_is_made_an_offer("127.0.0.1").await);
 }
+
+#[tokio::test]
+async fn a_page_of_the_feed_is_small_however_heavy_the_members_that_it_rests_on() {
+    let world = World::new();
+    let (hub, member) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    for number in 0..80 {
+        let heavy =
+            json!({ "membership": "join", "number": number, "padding": "-".repeat(60_000) });
+        ada.set_state(&room, &format!("m.room.member/{}", ada.id), heavy).await;
+    }
+    let join = member.send_join(&room, &member.make_join(&room, hub.name()).await.ok());
+    member.ask(hub.name(), join.clone()).await.ok();
+
+    let page = member.ask(hub.name(), feed::Request::new(join.room_id, join.event_id, 0)).await;
+
+    assert!(page.ok().to_string().len() < 3 << 20);
+}
