@@ -49,10 +49,9 @@ impl Courier {
     }
 
     async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
-        let pdus = || shares.iter().flat_map(|share| share.cargo().iter());
-        let _memory = self.bytes.acquire_many(bytes_of(pdus().map(|(_, json)| &**json))).await;
-        let pdus = pdus().map(|(hash, json)| (*hash, &**json));
-        match Transaction::new(&self.origin, pdus).send(&self.transport, peer).await {
+        let pdus = || shares.iter().flat_map(|share| share.cargo().iter()).map(|(_, json)| &**json);
+        let _memory = self.bytes.acquire_many(bytes_of(pdus())).await;
+        match Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await {
             Ok(_) => shares.into_iter().for_each(Share::was_taken),
             Err(error) => return failure(peer, &error),
         }
@@ -76,7 +75,7 @@ impl Courier {
         let _memory =
             self.bytes.acquire_many(bytes_of(events.iter().map(|event| event.json()))).await;
 
-        let pdus = events.iter().map(|event| (event.hash(), event.json()));
+        let pdus = events.iter().map(|event| event.json());
         let mut transaction = Transaction::new(&self.origin, pdus);
         drop(events);
         if let Some(landmark) = &landmark {

@@ -10,7 +10,6 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
-use wade_graph::EventHash;
 use wade_net::{Limits, Transport};
 
 /// Generous, because a busy peer that is given up on does the same work again.
@@ -23,20 +22,17 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    /// The same events get the same ID and other events never do, even across restarts.
+    /// The same copies get the same ID and others never do, even across restarts. Event IDs would
+    /// not do: whoever had us carry a spoiled copy would have the true one taken for a repeat.
     pub(crate) fn new<'a>(
         origin: &ServerName,
-        events: impl IntoIterator<Item = (EventHash, &'a RawValue)>,
+        pdus: impl IntoIterator<Item = &'a RawValue>,
     ) -> Self {
-        let (mut hash, mut pdus) = (Sha256::new(), Vec::new());
-        for (event, json) in events {
-            hash.update(event.0);
-            pdus.push(json.get());
-        }
-        let id = Base64::<UrlSafe, _>::new(&hash.finalize()[..18]).encode();
+        let pdus = Vec::from_iter(pdus.into_iter().map(RawValue::get)).join(",");
+        let id = Base64::<UrlSafe, _>::new(&Sha256::digest(&pdus)[..18]).encode();
         let now = MilliSecondsSinceUnixEpoch::now().get();
         let opening = format!(r#"{{"origin":"{origin}","origin_server_ts":{now},"pdus":["#);
-        let body = [&opening, &pdus.join(","), "]}"].concat().into();
+        let body = [&opening, &pdus, "]}"].concat().into();
         Self { target: format!("/_matrix/federation/v1/send/{id}"), body }
     }
 
@@ -51,5 +47,23 @@ impl Transaction {
         peer: &ServerName,
     ) -> Result<Response<Bytes>, wade_net::Error> {
         transport.put_canonical(peer, &self.target, self.body, LIMITS).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::server_name;
+
+    use super::*;
+
+    #[test]
+    fn a_spoiled_copy_that_we_carry_does_not_use_up_the_true_ones_id() {
+        let target = |json: &str| {
+            let pdu: &RawValue = serde_json::from_str(json).unwrap();
+            Transaction::new(server_name!("us"), [pdu]).target
+        };
+        let true_copy = r#"{"signatures":"good"}"#;
+        assert_eq!(target(true_copy), target(true_copy));
+        assert_ne!(target(true_copy), target(r#"{"signatures":"evil"}"#));
     }
 }

@@ -248,7 +248,7 @@ impl Visit {
     async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
         tracing::debug!(%room, %peer, count, "pushing events that a plain peer has missed");
-        let pdus = events.iter().map(|event| (event.hash(), event.json()));
+        let pdus = events.iter().map(|event| event.json());
         let (transaction, mut attempts) = (Transaction::new(&self.means.us, pdus), 1..);
         loop {
             match transaction.clone().send(&self.means.retrieval.transport, peer).await {
