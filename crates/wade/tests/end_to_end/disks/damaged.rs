@@ -1,4 +1,7 @@
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use wade_store::Limits;
 
@@ -87,12 +90,32 @@ async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_back
             ada.say(&room, &"-".repeat(2000)).await;
         }
         bury(&ada, &room).await;
-        let path = compact(&world, &mut server);
-        let mut bytes = fs::read(&path).unwrap();
-        let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
-        bytes[at + 4] ^= b'1' ^ b'9';
-        fs::write(&path, bytes).unwrap();
+        flip_a_bit(&compact(&world, &mut server));
 
         assert_is_noticed(&world, &mut server, &ada, &format!("/rooms/{room}/event/{event}")).await;
     }
+}
+
+#[tokio::test]
+async fn one_flipped_bit_in_the_latest_message_is_not_backed_up_and_keeps_the_server_from_starting()
+{
+    for padding in [0, 20_000] {
+        let world = World::new();
+        let mut server = world.wade().await;
+        let (ada, padding) = (server.user("ada").await, "-".repeat(padding));
+        ada.say(&ada.create_public_room().await, &format!("{padding}Pay 100{padding}")).await;
+        flip_a_bit(&compact(&world, &mut server));
+
+        let backup = complaint(server.command("backup").arg(world.folder("next")));
+        for complaint in [backup, complaint(&mut server.command("serve"))] {
+            assert!(complaint.contains("wade.sqlite: the database is damaged"), "{complaint}");
+        }
+    }
+}
+
+fn flip_a_bit(database: &Path) {
+    let mut bytes = fs::read(database).unwrap();
+    let at = bytes.windows(7).position(|bytes| bytes == b"Pay 100").unwrap();
+    bytes[at + 4] ^= b'1' ^ b'9';
+    fs::write(database, bytes).unwrap();
 }
