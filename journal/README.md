@@ -143,6 +143,11 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 192 [A stranger's key holds up whoever brings its join](192-a-strangers-key-holds-up-its-carrier.md)
 - 193 [A carrier's word is checked with the peer](193-a-carriers-word-is-checked.md)
 
+## What a member can do with the short cuts
+
+- 215 [The quickest copy may have no words](215-the-quickest-copy-may-have-no-words.md)
+- 216 [One line, and the whole room connects](216-one-line-and-the-whole-room-connects.md)
+
 ## The simulator
 
 - 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)
