@@ -16,7 +16,7 @@ missed. A page costs the same however far behind the asker is, and the server re
 My first idea was to start at the newest event that the asker has. That fails for a server which spoke
 while it was cut off: its message is at the end of our log, and the gap lies before it. Tracing passes
 through such a message to its parent. A branch longer than 512 still hides the gap, and then the walk
-backwards does the work. For an asker none of whose heads we have, it also names events at doubling
+backwards does the work (no longer: see [143](143-a-backlog-after-a-partition.md)). For an asker none of whose heads we have, it also names events at doubling
 distances from the end of its log.
 
 Measured once each in release builds on a loaded machine, for a server that was away for 100,000

@@ -88,6 +88,13 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
 - 095 [What one hostile member could do](095-what-one-hostile-member-could-do.md)
 
+## The relay
+
+- 140 [The relay floods a random graph, and pays four copies for it](140-flooding-a-random-graph.md)
+- 141 [The relay against the direct mesh](141-the-relay-against-the-mesh.md)
+- 142 [Relayed events are taken in ten times a second](142-the-tick.md)
+- 143 [A backlog after a long partition](143-a-backlog-after-a-partition.md)
+
 ## Receiving
 
 - 180 [The same signature check, from tables](180-the-same-signature-check-from-tables.md)

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, RoomId};
 use wade_rooms::Room;
 
-const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(2);
+const NEXT_PAGE_WITHIN: Duration = Duration::from_secs(4);
 
 /// A pull that came to nothing must not hold up the walk back at every step.
 const BETWEEN_BEGINNINGS: Duration = Duration::from_secs(10);
