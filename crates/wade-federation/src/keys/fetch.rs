@@ -118,15 +118,24 @@ impl KeyRing {
         key_id: &str,
     ) -> Option<VerifyKey> {
         // The request is a sign of life, so a long rest that the server earned while down is over.
-        let mut question = self.ask_owner(server, SHORTEST_REST);
-        // It may have been restarting when we last asked, and a join is not tried twice.
-        if question.is_none() && !self.has_met(server) {
-            time::sleep(SHORTEST_REST).await;
-            question = self.ask_owner(server, SHORTEST_REST);
+        let (heard, question) = (Instant::now(), self.ask_owner(server, SHORTEST_REST));
+        let is_fresh = question.as_ref().is_some_and(|question| question.asked >= heard);
+        let key = self.await_request_key(server, key_id, question).await;
+        if key.is_some() || is_fresh || self.has_met(server) {
+            return key;
         }
-        let Some(question) = question else {
-            return self.request_key(server, key_id);
-        };
+        // It may have been restarting when we last asked, and its join should not fail for that.
+        time::sleep(SHORTEST_REST).await;
+        self.await_request_key(server, key_id, self.ask_owner(server, SHORTEST_REST)).await
+    }
+
+    async fn await_request_key(
+        &self,
+        server: &ServerName,
+        key_id: &str,
+        question: Option<Question>,
+    ) -> Option<VerifyKey> {
+        let Some(question) = question else { return self.request_key(server, key_id) };
         time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();
         if self.request_key(server, key_id).is_none() {
             let need = Need::new(server, [key_id], Timestamp::now());

@@ -176,6 +176,29 @@ async fn only_a_notarys_word_authenticates_a_request() {
 }
 
 #[tokio::test]
+async fn a_stranger_is_asked_again_if_the_question_that_its_request_found_open_fails() {
+    let (mut world, alice) = (World::new(), identity("alice", "1", 1));
+    let answers = parking_lot::Mutex::new(vec![json!(document(&alice)), json!("restarting")]);
+    let (answers, end_first) = (Arc::new(answers), Arc::new(tokio::sync::Notify::new()));
+    let ended = end_first.clone();
+    let handler = move |_: Bytes| async move {
+        let answer = answers.lock().pop().unwrap();
+        if answer.is_string() {
+            ended.notified().await;
+        }
+        Json(answer)
+    };
+    world.host("alice", Router::new().fallback(handler)).await;
+    let (ring, server) = (world.ring().await, name("alice"));
+    assert_eq!(ring.ask_owners([server.clone()].into()).await.len(), 1);
+
+    let refresh = ring.refresh_request_key(&server, "ed25519:1");
+    let (key, ()) = tokio::join!(biased; refresh, async { end_first.notify_one() });
+
+    assert_eq!(key, Some(alice.verify_key()));
+}
+
+#[tokio::test]
 async fn an_unavailable_key_can_still_be_found_later() {
     let (mut world, dead) = (World::new(), identity("dead", "1", 1));
     world.witness("ignorant", &[]).await;
