@@ -27,8 +27,10 @@ impl StateUpdate {
         let (start, end) = (window.start.followed(), window.end);
         let same_stay = start.filter(|start| start.log_end.stay() == end.log_end.stay());
         // Only then do the two states differ by what happened, and not by every omitted member.
-        let is_comparable =
-            same_stay.is_some_and(|start| start.state.is_partial() == end.state.is_partial());
+        let is_comparable = match end.state.is_partial() {
+            true => same_stay.is_some_and(|start| start.state.is_partial()),
+            false => start.is_some_and(|start| !start.state.is_partial()),
+        };
         let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
         plan.add_changes(if is_comparable { Prefix::ALL } else { scope })?;
         if ask.full_state {

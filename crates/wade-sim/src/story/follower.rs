@@ -90,6 +90,15 @@ impl Picture {
             ["join", "leave"].map(|section| sync["rooms"][section].get(&world.room));
         let Some(entry) = joined.or(left) else { return Ok(()) };
         tracing::debug!("{} syncs {}", me.client.id, sync["rooms"]);
+        // A room that a client comes back to starts afresh, as a new one does.
+        if joined.is_some() && !self.is_joined {
+            self.state.clear();
+        }
+        // It may have left and come back unseen, and no server knows yet what became of the members.
+        let may_be_back = me.was_unsettled.get() && entry["timeline"]["limited"] == true;
+        if self.is_lazy && may_be_back && entry[PARTIAL] == true {
+            self.state.retain(|(kind, _), _| kind != "m.room.member");
+        }
         (self.is_joined, self.is_partial) = (joined.is_some(), entry[PARTIAL] == true);
         if self.is_partial {
             world.count("syncs with partial state");

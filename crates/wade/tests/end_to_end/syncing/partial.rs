@@ -1,7 +1,7 @@
 use serde_json::json;
 
 use super::follower::{Follower, PARTIAL, assert_all_catch_up, sync_all};
-use crate::harness::{Gate, Server, User, World, escape, texts};
+use crate::harness::{Gate, Server, User, World, escape, eventually, texts};
 
 const REFUSAL: &str = "ORG.RIVERBENDCOMMONS.PARTIAL_STATE";
 
@@ -126,4 +126,25 @@ async fn users_come_go_and_rename_during_partial_state_and_every_client_adds_up(
     gate.release();
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
     assert_all_catch_up(&mut followers).await;
+}
+
+#[tokio::test]
+async fn a_lazy_client_that_never_saw_its_absence_is_told_what_became_of_the_members_meanwhile() {
+    let Scene { hub, gate, newcomer: _running, room, cat, bob, .. } = Scene::new(600).await;
+    gate.release();
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    bob.sees(&room, &cat.say(&room, "Hello").await).await;
+    let mut follower = Follower::lazy(&bob, &room);
+    follower.sync().await;
+
+    bob.leave(&room).await;
+    let member = format!("m.room.member/{}", bob.id);
+    let is_out = async || cat.content(&room, &member).await.ok()["membership"] == "leave";
+    eventually("the hub has the leave", async || is_out().await.then_some(())).await;
+    cat.leave(&room).await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+
+    assert_all_catch_up(&mut [follower.limit(1)]).await;
 }
