@@ -72,6 +72,7 @@ pub(super) enum Effect {
     Stranded {
         event: OwnedEventId,
         origin: OwnedServerName,
+        author: OwnedServerName,
     },
 }
 
@@ -205,6 +206,7 @@ impl Gaps {
         (want.need == Need::Parent).then(|| Effect::Stranded {
             event: want.wanted_by.clone(),
             origin: want.origin.clone(),
+            author: want.author.clone(),
         })
     }
 

@@ -1,6 +1,9 @@
 //! Joining a room through another server.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use ruma::{
     CanonicalJsonObject, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
@@ -17,6 +20,7 @@ use super::{
     Remote,
     express::Headway,
     handshake::{Signed, Wish, countersigned},
+    resume::may_have_been_taken,
     sweep,
 };
 use crate::{
@@ -108,16 +112,18 @@ impl Remote {
         {
             return Ok(());
         }
-        self.begin_join(&join).await?;
-        let outcome = self.shake_hands(&join).await;
-        if let Err(failure) = self.end_join(&join.room, &join.user).await {
+        let (began, was_sent) = (self.begin_join(&join).await?, AtomicBool::new(false));
+        let outcome = self.shake_hands(&join, || was_sent.store(true, Relaxed)).await;
+        if was_sent.into_inner() && outcome.as_ref().is_err_and(may_have_been_taken) {
+            self.finish_later(join, began);
+        } else if let Err(failure) = self.end_join(&join.room, &join.user).await {
             tracing::warn!(room = %join.room, "a join stays noted until a restart: {failure}");
         }
         outcome
     }
 
     /// The caller holds the room's turn.
-    pub(super) async fn shake_hands(&self, join: &BegunJoin) -> Result<()> {
+    pub(super) async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
         let wish = Wish::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;
         // The others are in the room by the word of an earlier resident.
@@ -127,7 +133,11 @@ impl Remote {
         self.greet(&via);
         let make = async |server: OwnedServerName| self.make_join(&wish, &server).await;
         let conclude = |sent| self.enter(sent, &via);
-        self.handshake(&wish, &servers, make, |join| self.send_join(join, &via), conclude).await
+        let send = |join| {
+            on_sending();
+            self.send_join(join, &via)
+        };
+        self.handshake(&wish, &servers, make, send, conclude).await
     }
 
     async fn send_join(&self, mut signed: Signed, via: &[OwnedServerName]) -> Result<Sent> {

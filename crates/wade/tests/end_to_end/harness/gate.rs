@@ -37,6 +37,7 @@ struct Proxy {
     shut_out: watch::Sender<Vec<String>>,
     seen: watch::Sender<Vec<String>>,
     lies: watch::Sender<Vec<(String, Lie)>>,
+    to_lose: watch::Sender<Option<String>>,
 }
 
 type Lie = Arc<dyn Fn(&mut Vec<u8>) + Send + Sync>;
@@ -74,6 +75,11 @@ impl Gate {
 
     pub(crate) fn shut_out_nobody(&self) {
         self.proxy.shut_out.send_modify(Vec::clear);
+    }
+
+    /// The next request that contains `pattern` is acted on, and then its connection breaks.
+    pub(crate) fn lose_answer(&self, pattern: &str) {
+        self.proxy.to_lose.send_replace(Some(pattern.to_owned()));
     }
 
     /// Lets everything through, including what is waiting.
@@ -134,6 +140,7 @@ impl Proxy {
             shut_out: watch::Sender::default(),
             seen: watch::Sender::default(),
             lies: watch::Sender::default(),
+            to_lose: watch::Sender::default(),
         }
     }
 
@@ -169,6 +176,10 @@ impl Proxy {
         let stream = self.connector.connect(self.server.ip().into(), stream).await?;
         let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
+        if self.to_lose.send_if_modified(|lost| lost.take_if(|l| line.contains(&*l)).is_some()) {
+            sender.send_request(request).await?;
+            anyhow::bail!("the answer is lost");
+        }
         let lies = self.lies.borrow().clone();
         let Some((_, lie)) = lies.iter().find(|(pattern, _)| line.contains(pattern)) else {
             return Ok(sender.send_request(request).await?.map(Either::Left));

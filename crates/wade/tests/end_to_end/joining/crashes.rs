@@ -24,3 +24,19 @@ async fn a_join_that_the_resident_took_is_finished_after_a_crash() {
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
     assert_eq!(bob.history(&room).await, ["Welcome"]);
 }
+
+#[tokio::test]
+async fn a_join_that_the_resident_took_is_finished_though_its_answer_was_lost() {
+    let world = World::new();
+    let ((hub, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, room) = public_room(&hub).await;
+    let bob = home.user("bob").await;
+
+    gate.lose_answer("/send_join/");
+    assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
+    ada.say(&room, "Welcome").await;
+
+    bob.sync_until("Bob is in", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
+    assert_eq!(bob.state(&room).await, ada.state(&room).await);
+    assert_eq!(bob.history(&room).await, ["Welcome"]);
+}
