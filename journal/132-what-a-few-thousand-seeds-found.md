@@ -19,7 +19,9 @@ it an event, and that peer had joined after the parent. The event's own server i
 
 **A room could not be joined until a restart,** after its first commit failed and reached the disk all the same.
 
-## Still open
+## Left open
+
+Both are taken up in [210](210-the-graph-overrules-the-clocks.md) and [211](211-a-join-that-outlives-its-resident.md).
 
 A server joins through a resident whose latest events have reached nobody else, and the resident's disk is then
 destroyed. The joiner alone knows the state at its join, and the others do not take a server's word for its own

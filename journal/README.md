@@ -160,3 +160,5 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 130 [The simulator lies beneath the server, not inside it](130-simulating-beneath-the-server.md)
 - 131 [A server that is out may still learn why](131-a-server-that-is-out-may-learn-why.md)
 - 132 [What a few thousand seeds found](132-what-a-few-thousand-seeds-found.md)
+- 210 [The graph overrules the clocks](210-the-graph-overrules-the-clocks.md)
+- 211 [A join that outlives its resident, or its answer](211-a-join-that-outlives-its-resident.md)

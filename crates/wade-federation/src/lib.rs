@@ -132,6 +132,7 @@ impl Federation {
         }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
         remote.resume_joins().await?;
+        tokio::spawn(remote.clone().tie_loose_ends());
         let means = delivery::Means {
             us,
             store: store.clone(),

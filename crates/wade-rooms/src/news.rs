@@ -21,6 +21,7 @@ pub(crate) struct News {
     pub(crate) repairs: Attention,
     pub(crate) checks: Attention,
     pub(crate) audiences: Attention,
+    pub(crate) backfills: Attention,
 }
 
 impl News {
@@ -45,6 +46,9 @@ impl News {
         }
         if !now.wants.is_empty() || !now.edges.is_empty() || now.resync.is_some() {
             self.fetches.draw(room);
+        }
+        if now.is_due_for_backfill() && !before.is_some_and(Status::is_due_for_backfill) {
+            self.backfills.draw(room);
         }
         let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
         if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {

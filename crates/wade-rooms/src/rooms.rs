@@ -204,6 +204,12 @@ impl Rooms {
         self.attend(&self.0.news.audiences).await
     }
 
+    /// Waits for rooms that have become [due for backfill](crate::Status::is_due_for_backfill). For
+    /// one caller only.
+    pub async fn awaiting_backfill(&self) -> Vec<Room> {
+        self.attend(&self.0.news.backfills).await
+    }
+
     async fn attend(&self, attention: &Attention) -> Vec<Room> {
         attention.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

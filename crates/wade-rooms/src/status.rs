@@ -42,6 +42,8 @@ pub struct Status {
     pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
+    /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
+    pub has_loose_ends: bool,
     /// How many held events have proved to be forged.
     pub forgeries: usize,
     /// How many events wait for others.
@@ -71,6 +73,11 @@ impl Status {
     /// that does not stop it (ruling 5).
     pub fn is_live(&self) -> bool {
         self.local_members > 0 || self.resync.is_some()
+    }
+
+    /// Loose ends wait for the resync, which brings most of what their events cite.
+    pub fn is_due_for_backfill(&self) -> bool {
+        self.has_loose_ends && self.is_comparable()
     }
 
     /// Whether there is a full state to compare with other servers', and a stake in it.

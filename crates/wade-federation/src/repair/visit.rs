@@ -48,11 +48,11 @@ pub(super) struct Visit {
 /// A peer's heads, sorted by what they are to us.
 struct Difference {
     lacking: Vec<OwnedEventId>,
+    /// Only those that are at least as deep as each of our heads that it does not name, and so are
+    /// ancestors of none. A peer that is merely behind has old heads too (journal/106).
     presumed_past: Vec<Arc<Event>>,
-    /// Whether all of our heads are among them. Only then does one from before our join mean
-    /// anything, since a peer that is merely behind has such heads too. A head of ours that is
-    /// itself that old may be missing, if theirs is deeper: its branch has gone on (journal/132).
-    includes_ours: bool,
+    /// The depth that this takes.
+    depth_to_reach: u64,
 }
 
 impl Visit {
@@ -73,10 +73,8 @@ impl Visit {
             self.fetch(self.difference(&heads).await?).await?;
             difference = self.difference(&heads).await?;
         }
-        if difference.includes_ours {
-            for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
-                self.verify_head(event).await?;
-            }
+        for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
+            self.verify_head(event).await?;
         }
         Ok(match errand {
             Errand::Tutor(stretch) => self.push(&heads, stretch).await?,
@@ -132,12 +130,11 @@ impl Visit {
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
         let heads = heads.to_vec();
         let sort = move |view: &View| {
-            let (mut includes_ours, mut depth_to_pass) = (true, 0);
+            let mut depth_to_reach = 0;
             for &ours in view.status().heads.iter().take(MAX_HEADS) {
                 let ours = view.event(ours)?;
                 if !heads.iter().any(|theirs| theirs == ours.id()) {
-                    includes_ours &= view.status().horizon.is_after(&ours);
-                    depth_to_pass = depth_to_pass.max(ours.depth());
+                    depth_to_reach = depth_to_reach.max(ours.depth());
                 }
             }
             let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
@@ -148,8 +145,8 @@ impl Visit {
                     Acquaintance::PresumedPast(event) => presumed_past.push(event),
                 }
             }
-            presumed_past.retain(|event| event.depth() > depth_to_pass);
-            Ok(Difference { lacking, presumed_past, includes_ours })
+            presumed_past.retain(|event| event.depth() >= depth_to_reach);
+            Ok(Difference { lacking, presumed_past, depth_to_reach })
         };
         self.room.read(sort).await
     }
@@ -190,8 +187,8 @@ impl Visit {
                 Err(failure) if failure.refusal().is_some() => continue,
                 Err(failure) => return Err(failure),
             };
-            let horizon = self.room.status().horizon;
-            events.retain(|event| difference.includes_ours || !horizon.is_after(event));
+            let (horizon, depth) = (self.room.status().horizon, difference.depth_to_reach);
+            events.retain(|event| event.depth() >= depth || !horizon.is_after(event));
             if !events.is_empty() {
                 self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
             }
@@ -212,8 +209,8 @@ impl Visit {
             }
             let Ok(heads) = self.source(voucher).heads(us).await else { continue };
             is_answered = true;
-            let Difference { presumed_past, includes_ours, .. } = self.difference(&heads).await?;
-            if includes_ours && presumed_past.iter().any(|head| head.index == event.index) {
+            let Difference { presumed_past, .. } = self.difference(&heads).await?;
+            if presumed_past.iter().any(|head| head.index == event.index) {
                 return Ok(self.room.affirm_head(event.index).await?);
             }
         }

@@ -11,11 +11,14 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::{Engine, hindsight::Credit, note::Note, redaction::LevelsInForce};
+use super::{Engine, ancestry::Ancestry, hindsight::Credit, note::Note, redaction::LevelsInForce};
 use crate::Result;
 
 /// Parents that nobody serves would otherwise pile up.
 const FRONTIER_LIMIT: usize = 500;
+
+/// How much history a stay fetches that no user asked for. Anyone can push an ancient event.
+const MOST_UNASKED: u64 = 2000;
 
 /// The history before a stay that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +29,7 @@ pub struct Gap {
     pub oldest: LogIndex,
     /// The state before that event, as far as visibility for our own users goes.
     state: State,
+    ancestry: Ancestry,
 }
 
 /// A peer's answer, all of which is held.
@@ -62,7 +66,7 @@ impl Engine {
         let in_force = self.levels_in(state)?;
         let (gap, levels) = self.gap(stay)?;
         levels.reach(&frontier, in_force);
-        **gap = Gap { frontier, oldest, state };
+        **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first) };
         Ok(())
     }
 
@@ -70,12 +74,30 @@ impl Engine {
     pub(super) fn widen_gap(&mut self, edge: &Event) -> Result<()> {
         let in_force = self.levels_in(self.progress.state)?;
         let (gap, levels) = self.gap(self.progress.log_end.stay())?;
-        let id = edge.id().to_owned();
-        if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(&id) {
-            levels.reach(std::slice::from_ref(&id), in_force);
-            gap.frontier.push(id);
+        for id in edge.prev_events() {
+            if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
+                levels.reach(std::slice::from_ref(id), in_force);
+                gap.frontier.push(id.clone());
+            }
         }
         Ok(())
+    }
+
+    /// `event` is taken for news on the word of its clock alone.
+    pub(super) fn question_date(&mut self, event: &Event) -> Result<()> {
+        let (gap, _) = self.gap(self.progress.log_end.stay())?;
+        if !gap.ancestry.will_reach(event) {
+            gap.ancestry.reach(event);
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_loose_ends(&self) -> bool {
+        let stay = self.progress.log_end.stay();
+        self.gaps.get(&stay).is_some_and(|(gap, _)| {
+            let fetched = LogIndex::start_of(stay).0.saturating_sub(gap.oldest.0);
+            fetched < MOST_UNASKED && gap.ancestry.leaves_doubt(&gap.frontier)
+        })
     }
 
     /// The rows that backfill has added to this stay.
@@ -84,7 +106,7 @@ impl Engine {
         Ok(self.gap(stay)?.0.oldest..LogIndex::start_of(stay))
     }
 
-    fn gap(&mut self, stay: u32) -> Result<&mut (Note<Gap>, Note<LevelsInForce>)> {
+    pub(super) fn gap(&mut self, stay: u32) -> Result<&mut (Note<Gap>, Note<LevelsInForce>)> {
         let archive = &self.ledger.archive;
         Ok(match self.gaps.entry(stay) {
             Entry::Occupied(known) => known.into_mut(),
@@ -114,6 +136,9 @@ impl Engine {
             let row = self.row_of(event.index)?.filter(|row| row.display != Display::Hidden);
             // Either an earlier stay or an earlier backfill has shown it, and all before it.
             let is_done = row.is_some_and(|row| row.place < LogIndex::start_of(stay));
+            if stay == self.progress.log_end.stay() {
+                self.depose(&event)?;
+            }
             if !is_done && !self.came_as_news(&event, stay)? {
                 let display = match self.credit(&mut hindsight, &event)? {
                     Credit::Good => Display::Quiet,
@@ -140,13 +165,33 @@ impl Engine {
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
                 gap.frontier.extend_from_slice(event.prev_events());
             }
+            self.extend_ancestry(&mut gap, &event)?;
             gap.frontier.retain(|id| id != event.id());
         }
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
+        gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
         let saved = self.gap(stay)?;
         (*saved.0, *saved.1) = (gap, levels);
         Ok(outcome)
+    }
+
+    /// An edge's branch may have been walked first, past the place where it left the join's.
+    fn extend_ancestry(&mut self, gap: &mut Gap, event: &Arc<Event>) -> Result<()> {
+        let start = LogIndex::start_of(gap.oldest.stay());
+        let walked = gap.oldest.max(LogIndex(start.0 - MOST_UNASKED))..start;
+        let mut unvisited = vec![event.clone()];
+        while let Some(event) = unvisited.pop() {
+            for parent in gap.ancestry.pass(&event) {
+                if !gap.frontier.contains(parent)
+                    && let Some((index, standing)) = self.ledger.find_standing(parent)?
+                    && standing.place.is_some_and(|place| walked.contains(&place))
+                {
+                    unvisited.push(self.ledger.event(index)?);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// An edge can cite anything. What the stay itself has judged is not for backfill to revise.

@@ -3,6 +3,7 @@
 //! Follow a peer's event through [`intake`], [`hold`], [`judge`] and [`place`]. Our own users'
 //! start in [`local`]. A stay begins in [`join`] and turns full in [`review`].
 
+mod ancestry;
 mod announce;
 mod bridges;
 mod cascade;
@@ -23,6 +24,7 @@ mod loader;
 mod local;
 mod merge;
 mod note;
+mod old_heads;
 mod orphans;
 mod pending;
 mod place;
@@ -191,6 +193,7 @@ impl Engine {
             identity,
             ledger: Ledger::load(archive)?,
         };
+        engine.gap(engine.progress.log_end.stay())?;
         engine.resume_resync()?;
         engine.refresh_acl()?;
         engine.question_suspects()?;
@@ -274,6 +277,7 @@ impl Engine {
             wants: self.pending.wants.clone(),
             edges: self.pending.edges.clone(),
             unchecked: self.unchecked.clone(),
+            has_loose_ends: self.has_loose_ends(),
             forgeries: self.forgeries.len(),
             pending: self.pending.len(),
             resync: self.resync.clone(),

@@ -22,6 +22,7 @@ impl Engine {
         if world == World::Settled {
             self.checkpoint_if_due(place, None);
         }
+        let was_backfilled = self.was_backfilled(event)?;
         let judgement = self.judge(world, event, basis, place)?;
         let is_shown =
             judgement.verdict == Verdict::Accepted && !self.soft_fails(event, judgement)?;
@@ -30,8 +31,17 @@ impl Engine {
         if display == Display::Live {
             self.note_shown(event, place)?;
         }
-        let presumed_past = self.may_be_past(event, arrival) && !self.follows_news(event)?;
-        if display != Display::Hidden && presumed_past && self.parents(world, event)?.is_none() {
+        let may_be_past = self.may_be_past(event, arrival);
+        let is_doubtful = (may_be_past || event.depth() < self.progress.horizon.depth)
+            && !self.follows_news(event)?;
+        let presumed_past = was_backfilled || is_doubtful && may_be_past;
+        if is_doubtful && !presumed_past {
+            self.question_date(event)?;
+        }
+        if (presumed_past || self.is_edge(event))
+            && !self.is_join_parent(event)
+            && self.parents(world, event)?.is_none()
+        {
             self.widen_gap(event)?;
         }
         if self.claims_power_to_redact(event)? {
@@ -66,6 +76,14 @@ impl Engine {
             || arrival == Arrival::Fetched && event.depth() < self.progress.horizon.depth
     }
 
+    /// Then it has a descendant here, whatever it claims.
+    fn was_backfilled(&mut self, event: &Event) -> Result<bool> {
+        let place = self.ledger.standing(event.index)?.place;
+        Ok(place.is_some_and(|place| place < LogIndex::start_of(place.stay()))
+            && event.depth() < self.progress.horizon.depth
+            && self.pending.get(event.id()).is_some())
+    }
+
     /// Then it is no ancestor of our join, whatever it claims.
     fn follows_news(&mut self, event: &Event) -> Result<bool> {
         let stay = LogIndex::start_of(self.progress.log_end.stay());
@@ -78,16 +96,6 @@ impl Engine {
             }
         }
         Ok(false)
-    }
-
-    /// The heads at every later row may change with it, so those are reviewed.
-    pub(crate) fn affirm_head(&mut self, event: EventIndex) -> Result<()> {
-        let standing = self.ledger.standing(event)?;
-        if let Some(place) = standing.place.filter(|_| standing.presumed_past) {
-            self.ledger.amend(event, |standing| standing.presumed_past = false)?;
-            self.review_from(place);
-        }
-        Ok(())
     }
 
     /// Check 6. Under partial state it is skipped, since a false ban would hide events for good.

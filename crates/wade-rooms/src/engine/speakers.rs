@@ -70,7 +70,15 @@ impl Engine {
             None => self.archive().store.utterance(self.archive().number, speaker)?,
         };
         let Utterance { depth, time, .. } = utterance(event, self.progress.log_end);
-        Ok(shown.is_some_and(|shown| shown.depth > depth && shown.time >= time))
+        let Some(shown) = shown.filter(|shown| shown.depth > depth) else { return Ok(false) };
+        if shown.time >= time {
+            return Ok(true);
+        }
+        // Either a depth was false or its sender's clock was put back, and the graph may say which.
+        Ok(self.trace(event, shown.place)?.is_some_and(|trace| {
+            trace.placed.iter().all(|&(place, _)| place != shown.place)
+                && (!trace.is_broken || self.progress.horizon.is_after(event))
+        }))
     }
 
     /// The row at `place` has put `event` into the sync timeline.

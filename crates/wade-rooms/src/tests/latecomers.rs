@@ -1,5 +1,7 @@
 //! A server that joined late shows what one that was there all along shows.
 
+use std::collections::BTreeSet;
+
 use ruma::{OwnedEventId, api::Direction};
 use serde_json::json;
 use wade_graph::RoomVersion;
@@ -9,7 +11,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::{Arrival, Display, LogIndex};
+use crate::{Acquaintance, Arrival, Display, History, LogIndex};
 
 const ADA: &str = "@ada:newcomer";
 pub(super) const MALLORY: &str = "@mallory:rogue";
@@ -174,6 +176,133 @@ fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
     assert_eq!(shown.len(), model.order.len());
     shown.retain(|id| lagging.contains(id));
     assert_eq!(shown, lagging);
+}
+
+/// Does what the server does by itself, a few events at a time.
+fn tie_loose_ends(server: &mut Server, model: &Model) {
+    while server.engine.status().is_due_for_backfill() {
+        let events = server.view().gap(1).unwrap().unwrap().frontier;
+        server.hold(model, events.clone());
+        server.engine.backfill(1, &History { events, disowned: Vec::new() }).unwrap();
+        server.run();
+    }
+}
+
+#[test]
+fn what_a_slow_clock_dated_before_our_join_is_fetched_unasked_even_behind_a_rejected_event() {
+    let mut model = room();
+    (0..3).for_each(|_| chatter(&mut model));
+    let (fork, slow_clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    assert!(!server.engine.status().has_loose_ends);
+    let clock = std::mem::replace(&mut model.clock, slow_clock);
+    let words = model.add_after(message(MALLORY, "after the join, really"), &fork, &[]);
+    let coup = model.levels(MALLORY, json!({MALLORY: 100}));
+    let coup = model.add_after(coup, std::slice::from_ref(&words), &[]);
+    model.clock = clock;
+    let parents = [coup, model.order[model.order.len() - 3].clone()];
+    let merge = model.add_after(message(FOUNDER, "the first to cite them"), &parents, &[]);
+    server.push(&model, &merge);
+    server.resync(&model);
+
+    tie_loose_ends(&mut server, &model);
+
+    assert!(server.shown(Display::Quiet).contains(&words));
+    assert!(server.view().gap(1).unwrap().is_some(), "the rest can wait for a user");
+}
+
+#[test]
+fn an_ancestor_that_was_dated_after_our_join_and_is_pushed_again_does_not_stay_a_head() {
+    for is_scrolled_first in [false, true] {
+        let mut model = room();
+        chatter(&mut model);
+        let clock = model.clock;
+        model.clock += 1_000_000;
+        let old = [model.add(topic(MALLORY, "Knitting")), model.add(message(MALLORY, "Purl"))];
+        model.clock = clock;
+        model.add(topic(FOUNDER, "Soldering"));
+        chatter(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        if is_scrolled_first {
+            scroll_back(&mut server, &model);
+        }
+
+        old.iter().for_each(|id| server.push(&model, id));
+        server.resync(&model);
+        tie_loose_ends(&mut server, &model);
+
+        assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+        server.assert_agrees(&model);
+    }
+}
+
+fn affirm(server: &mut Server, model: &Model, head: &OwnedEventId) {
+    while let Acquaintance::PresumedPast(event) = server.view().acquaintance(head).unwrap() {
+        server.engine.affirm_head(event.index).unwrap();
+        server.resync(model);
+    }
+}
+
+#[test]
+fn a_branch_with_fast_and_slow_clocks_on_it_has_one_head() {
+    let mut model = room();
+    let (fork, slow_clock) = (model.heads(), model.clock);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let early = model.add_after(topic(MALLORY, "Knitting"), &fork, &[]);
+    model.clock = slow_clock;
+    let between = model.add_after(message(FOUNDER, "no"), std::slice::from_ref(&early), &[]);
+    let late = model.add_after(topic(FOUNDER, "Soldering"), &[between], &[]);
+    [&early, &late].into_iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+
+    affirm(&mut server, &model, &late);
+    tie_loose_ends(&mut server, &model);
+
+    let heads = BTreeSet::from_iter(server.view().head_ids(10).unwrap());
+    assert_eq!(heads, BTreeSet::from_iter(model.heads()));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_head_of_an_earlier_stay_that_the_resident_lacked_can_be_raised() {
+    let mut model = room();
+    model.add(model.levels(FOUNDER, json!({ADA: 50})));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let fork = model.heads();
+    server.send(&mut model, topic(ADA, "Knitting")).unwrap();
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let join = model.add_after(member(ADA, ADA, "join"), &fork, &[]);
+    server.join(&model, &join);
+    server.resync(&model);
+
+    affirm(&mut server, &model, &leave);
+    server.restart();
+
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn words_from_before_a_clock_was_put_back_are_not_shown_after_later_ones() {
+    let mut model = room();
+    let slow_clock = model.clock;
+    chatter(&mut model);
+    let first = model.add(message(MALLORY, "first"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.clock = slow_clock;
+    let second = model.add(message(MALLORY, "second"));
+
+    [&second, &first].into_iter().for_each(|id| server.push(&model, id));
+    server.resync(&model);
+
+    assert_eq!(server.shown(Display::Live).last(), Some(&second));
 }
 
 #[test]

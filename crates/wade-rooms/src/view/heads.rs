@@ -21,10 +21,10 @@ const MOST_TRACED: usize = 32_768;
 /// How far one of a peer's heads has come here.
 #[derive(Clone, Debug)]
 pub enum Acquaintance {
-    /// It is placed, or belongs to the time before our join.
+    /// It is among the news of this stay.
     Known,
     Lacking,
-    /// It is older than our join and so is presumed to have descendants, which the peer denies.
+    /// It seems older than our join and so is presumed to have descendants, which the peer denies.
     PresumedPast(Arc<Event>),
 }
 
@@ -103,10 +103,12 @@ impl View {
     pub fn acquaintance(&self, id: &EventId) -> Result<Acquaintance> {
         let Some(event) = self.find(id)? else { return Ok(Acquaintance::Lacking) };
         let standing = self.standing(event.index)?;
-        Ok(if standing.presumed_past {
-            Acquaintance::PresumedPast(event)
-        } else if standing.place.is_some() || self.status.horizon.is_after(&event) {
+        let stay = LogIndex::start_of(self.status.log_end.stay());
+        let is_news = standing.place.is_some_and(|place| place >= stay) && !standing.presumed_past;
+        Ok(if is_news || self.status.heads.contains(&event.index) {
             Acquaintance::Known
+        } else if standing.place.is_some() || self.status.horizon.is_after(&event) {
+            Acquaintance::PresumedPast(event)
         } else {
             Acquaintance::Lacking
         })

@@ -19,7 +19,7 @@ use crate::{
     client::{Client, items, text},
     kernel::{Process, now},
     network::{Host, name_of},
-    server::{Extensions, Server},
+    server::Extensions,
 };
 
 const JOIN_LIMIT: Duration = Duration::from_secs(3);
@@ -95,18 +95,12 @@ async fn converges(world: &World, person: &Person, expected: &State) -> Result<(
 
     // A lazy client may lack members, but none that it has may be wrong.
     let (picture, mut owed) = (person.picture.borrow(), state);
-    let mut added_up = picture.state.clone();
-    if person.was_unsettled.get() {
-        // A room that it comes back to starts afresh, with no word of what is gone.
-        added_up.retain(|key, _| owed.contains_key(key));
-    }
+    let added_up = &picture.state;
     if picture.is_lazy {
-        // It is told nothing of what became of them while it was away.
-        added_up.retain(|key, _| key.0 != "m.room.member" || !person.was_unsettled.get());
         owed.retain(|key, _| key.0 != "m.room.member" || added_up.contains_key(key));
     }
     world.count("states compared");
-    agree(&added_up, &owed)
+    agree(added_up, &owed)
         .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
 }
 
@@ -138,26 +132,10 @@ async fn all_is_saved(world: &World, members: &[&Person]) -> Result<()> {
         let holdings = Holdings::of(world, &person.client, asker(host)).await?;
         for Receipt { event, origin, asked, .. } in &receipts {
             if *asked >= since && !gone.contains(event) {
-                if !holdings.has(event).await? && world.servers.iter().any(Server::has_wrong_clock)
-                {
-                    world.count("events left to backfill by a wrong clock");
-                    read_back_to_the_start(world, &person.client).await?;
-                }
                 ensure!(holdings.has(event).await?, "saved: s{host} lacks {event} of s{origin}");
                 world.count("events found where they are owed");
             }
         }
-    }
-    Ok(())
-}
-
-/// A wrong clock can make an event look older than a join that it followed (journal/111).
-async fn read_back_to_the_start(world: &World, client: &Client) -> Result<()> {
-    let mut from = Some(String::new());
-    while let Some(token) = from {
-        let page =
-            client.get(&world.path(&format!("messages?dir=b&limit=100&from={token}"))).await?;
-        from = page.get("end").map(text).filter(|end| *end != token);
     }
     Ok(())
 }

@@ -1,0 +1,101 @@
+//! Putting right what we presumed of an event that is shallower than our join: that it is no head,
+//! or that it is one (journal/106 and 210).
+
+use std::{collections::HashSet, sync::Arc};
+
+use wade_graph::{Event, EventIndex, Graph, Pdu};
+use wade_store::rooms::{LogIndex, Verdict};
+
+use super::{Engine, intake::Arrival, judge::Basis};
+use crate::{Need, Result};
+
+const MOST_TRACED: usize = 1000;
+
+/// An event's ancestors, as far as they were placed from some row on.
+#[derive(Default)]
+pub(super) struct Trace {
+    pub(super) placed: Vec<(LogIndex, Arc<Event>)>,
+    /// Whether there may be others, behind an event that is not placed.
+    pub(super) is_broken: bool,
+}
+
+impl Engine {
+    /// Peers that have all of our heads name this one too.
+    pub(crate) fn affirm_head(&mut self, index: EventIndex) -> Result<()> {
+        let (event, standing) = (self.ledger.event(index)?, self.ledger.standing(index)?);
+        if self.is_head(index) || self.behind.contains(&event.hash()) {
+            return Ok(());
+        }
+        let is_judged = self.world().judgement(&standing).is_some();
+        match (standing.place.filter(|&place| place >= self.progress.floor), standing.settled) {
+            // The heads at every later row may change with it, so those are reviewed.
+            (Some(place), _) if standing.presumed_past => {
+                self.ledger.amend(index, |standing| standing.presumed_past = false)?;
+                self.review_from(place);
+            }
+            // It is from an earlier stay, or was first met in history, and needs a row among the news.
+            (None, Some(settled)) if is_judged && settled.verdict == Verdict::Accepted => {
+                self.place(&event, Basis::firm(settled.before), Arrival::Pushed)?;
+                self.announce()?;
+            }
+            (None, _) if !is_judged => {
+                let held = self.held_as_received(index)?;
+                self.pending.add(
+                    held,
+                    event.sender().server_name(),
+                    Need::Parent,
+                    Arrival::Fetched,
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Backfill has come to `event`, so it has a descendant. If it is a head for its date alone, it
+    /// is presumed past after all, with the news that leads to it.
+    pub(super) fn depose(&mut self, event: &Arc<Event>) -> Result<()> {
+        let (depth, floor) = (self.progress.horizon.depth, self.progress.floor);
+        if event.depth() >= depth || !self.is_head(event.index) {
+            return Ok(());
+        }
+        let Some(Trace { placed: mut branch, .. }) = self.trace(event, floor)? else {
+            return Ok(());
+        };
+        let place = self.ledger.standing(event.index)?.place;
+        branch.push((place.unwrap_or(floor), event.clone()));
+        // An edge can cite anything, and one lie about depth makes all that follows it shallow.
+        if branch.iter().all(|(_, event)| event.depth() < depth) {
+            for (place, event) in branch {
+                self.ledger.amend(event.index, |standing| standing.presumed_past = true)?;
+                self.review_from(place);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_head(&self, event: EventIndex) -> bool {
+        self.heads.indexes().any(|head| head == event)
+    }
+
+    /// `None` if there are too many.
+    pub(super) fn trace(&mut self, event: &Pdu, from: LogIndex) -> Result<Option<Trace>> {
+        let (mut trace, mut seen) = (Trace::default(), HashSet::new());
+        let mut unvisited = event.prev_events().to_vec();
+        while let Some(id) = unvisited.pop() {
+            let found = self.ledger.find_standing(&id)?;
+            let found = found.filter(|(_, standing)| self.world().judgement(standing).is_some());
+            match found.and_then(|(index, standing)| Some((index, standing.place?))) {
+                Some(_) if trace.placed.len() == MOST_TRACED => return Ok(None),
+                Some((index, place)) if place >= from && seen.insert(index) => {
+                    let ancestor = self.ledger.event(index)?;
+                    unvisited.extend_from_slice(ancestor.prev_events());
+                    trace.placed.push((place, ancestor));
+                }
+                Some(_) => {}
+                None => trace.is_broken = true,
+            }
+        }
+        Ok(Some(trace))
+    }
+}
