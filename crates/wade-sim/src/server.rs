@@ -104,10 +104,6 @@ impl Server {
         self.running.borrow().as_ref().map(|&(process, _)| process)
     }
 
-    pub(crate) fn has_wrong_clock(&self) -> bool {
-        self.skew_ms.get() != 0
-    }
-
     pub(crate) fn set_clock(&self, skew_ms: i64) {
         self.skew_ms.set(skew_ms);
         self.process().inspect(|process| process.set_skew_ms(skew_ms));

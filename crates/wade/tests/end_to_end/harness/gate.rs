@@ -77,14 +77,15 @@ impl Gate {
         self.proxy.shut_out.send_modify(Vec::clear);
     }
 
-    /// The next request that contains `pattern` is acted on, and then its connection breaks.
-    pub(crate) fn lose_answer(&self, pattern: &str) {
+    /// From now on, a request that contains `pattern` is acted on, and then its connection breaks.
+    pub(crate) fn lose_answers(&self, pattern: &str) {
         self.proxy.to_lose.send_replace(Some(pattern.to_owned()));
     }
 
     /// Lets everything through, including what is waiting.
     pub(crate) fn release(&self) {
         self.shut_out_nobody();
+        self.proxy.to_lose.send_replace(None);
         self.proxy.held.send_modify(Vec::clear);
     }
 
@@ -176,7 +177,7 @@ impl Proxy {
         let stream = self.connector.connect(self.server.ip().into(), stream).await?;
         let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
-        if self.to_lose.send_if_modified(|lost| lost.take_if(|l| line.contains(&*l)).is_some()) {
+        if self.to_lose.borrow().as_ref().is_some_and(|pattern| line.contains(pattern)) {
             sender.send_request(request).await?;
             anyhow::bail!("the answer is lost");
         }

@@ -32,9 +32,10 @@ async fn a_join_that_the_resident_took_is_finished_though_its_answer_was_lost() 
     let (ada, room) = public_room(&hub).await;
     let bob = home.user("bob").await;
 
-    gate.lose_answer("/send_join/");
+    gate.lose_answers("/send_join/");
     assert_ne!(bob.try_join(&room, hub.name()).await.status, 200);
     ada.say(&room, "Welcome").await;
+    gate.release();
 
     bob.sync_until("Bob is in", |sync| sync["rooms"]["join"].get(&room).cloned()).await;
     assert_eq!(bob.state(&room).await, ada.state(&room).await);
