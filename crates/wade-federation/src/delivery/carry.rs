@@ -30,7 +30,7 @@ use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::sync::mpsc;
 use wade_graph::Membership;
 use wade_net::Transport;
-use wade_rooms::{Room, Status};
+use wade_rooms::{LogIndex, Room, Status};
 
 pub(crate) use self::depot::{Depot, carry};
 use self::{
@@ -73,6 +73,8 @@ pub(super) struct Carriers {
 struct Staff {
     crew: Crew,
     lines: HashMap<OwnedServerName, Line>,
+    /// How far along our log we have been each server's agent.
+    shared_out: HashMap<OwnedServerName, LogIndex>,
 }
 
 /// Events of one server, and who may carry them.
@@ -148,7 +150,7 @@ impl Carriers {
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
             let rest = Vec::from_iter(rest.map(|(peer, _)| peer.clone()));
-            let fates = match &agent {
+            let fates = match agent.as_ref().filter(|_| sender == self.us) {
                 Some(agent) => {
                     let included = HashSet::<_>::from_iter(&rest);
                     let others = status.audience.servers().filter(|it| !included.contains(it));

@@ -38,11 +38,13 @@ pub(crate) async fn commission(
     event: &Value,
     destinations: &[&str],
 ) -> Answer {
-    let commission = Commission {
-        ticket: 7,
-        pdus: vec![serde_json::value::to_raw_value(event).unwrap()],
-        task: Task::PushTo(destinations.iter().map(|name| name.parse().unwrap()).collect()),
-    };
+    let task = Task::PushTo(destinations.iter().map(|name| name.parse().unwrap()).collect());
+    entrust(puppet, carrier, event, task).await
+}
+
+async fn entrust(puppet: &Puppet, carrier: &Member, event: &Value, task: Task) -> Answer {
+    let pdus = vec![serde_json::value::to_raw_value(event).unwrap()];
+    let commission = Commission { ticket: 7, pdus, task };
     let room = event["room_id"].as_str().unwrap().parse().unwrap();
     puppet.ask(carrier.name(), Request::new(room, vec![commission])).await
 }
@@ -198,4 +200,30 @@ async fn a_server_that_has_a_forgery_carried_is_turned_away() {
     commission(&asker, &scene.hub, &event, &[]).await.ok();
     scene.hub.server.logs("events to carry were not accepted here").await;
     assert_eq!(commission(&asker, &scene.hub, &event, &[]).await.status, 429);
+}
+
+/// One short request has an agent reach the whole room, and Synapse keeps the first copy it gets.
+#[tokio::test]
+async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadcast_nor_stripped() {
+    let scene = Scene::new().await;
+    let [asker, author, peer, ..] = &scene.crowd[..] else { unreachable!() };
+    let broadcast = async |event: &Value| {
+        entrust(asker, &scene.hub, event, Task::ShareOutAllBut(Vec::new())).await.status
+    };
+    let theirs = json!(scene.unsent(author, "Theirs").await.json());
+    let mut stripped = theirs.clone();
+    stripped["content"] = json!({});
+    assert_eq!(broadcast(&theirs).await, 403);
+    commission(asker, &scene.hub, &stripped, &[peer.name()]).await.ok();
+
+    let own = json!(scene.unsent(asker, "Once").await.json());
+    for event in [&own, &own, &json!(scene.unsent(asker, "Last").await.json())] {
+        assert_eq!(broadcast(event).await, 200);
+    }
+
+    for puppet in &scene.crowd[1..] {
+        puppet.is_pushed(saying("Last")).await;
+        assert_eq!(puppet.bearers_of(saying("Once")).len(), 1);
+        assert!(puppet.bearers_of(|event| *event == stripped).is_empty());
+    }
 }

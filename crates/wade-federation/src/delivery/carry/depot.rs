@@ -5,6 +5,7 @@
 
 use std::{
     collections::HashSet,
+    mem,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -48,7 +49,7 @@ pub(crate) async fn carry(
     Request { room_id, commissions, .. }: Request,
 ) -> wade_http::Result<Response> {
     let id = room_id.clone();
-    let vet = move |view: &View, _: &_| Job::vet_all(view, &id, commissions);
+    let vet = move |view: &View, asker: &_| Job::vet_all(view, &id, asker, commissions);
     let jobs = read_as_member(&rooms, &room_id, &origin, vet).await?;
     let room = rooms.get(&room_id).ok_or_else(|| MatrixError::not_found("The room is gone"))?;
     let mut books = depot.books.lock();
@@ -91,7 +92,8 @@ impl Depot {
                     let _turn = turn;
                     self.take_in(&room, &origin, &cargo).await?;
                     let entitled = self.entitled(&room, cargo.clone()).await.ok()?;
-                    peers.retain(|peer| entitled.contains(peer));
+                    let is_news = self.is_news(&room, &origin, &cargo).await?;
+                    peers.retain(|peer| is_news && entitled.contains(peer));
                     let entitled =
                         only(&self.carriers.rosters.of(&room).wade, |it| entitled.contains(it));
                     let lane = self.carriers.lane(&room, &sender);
@@ -137,6 +139,19 @@ impl Depot {
             self.unplaced.send_modify(|unplaced| unplaced.retain(|id| !ids.contains(id)));
             outcome
         }
+    }
+
+    /// Whether `cargo`, which is held, came after all that `origin` has had us share out before.
+    async fn is_news(&self, room: &Room, origin: &OwnedServerName, cargo: &Cargo) -> Option<bool> {
+        let id = cargo.last()?.0.event_id();
+        let place = move |view: &View| -> wade_rooms::Result<_> {
+            view.find(&id)?.map_or(Ok(None), |last| Ok(view.standing(last.index)?.place))
+        };
+        let place = room.read(place).await.ok()??;
+        Some(self.carriers.staff(room, |staff| {
+            let until = staff.shared_out.entry(origin.clone()).or_default();
+            mem::replace(until, place.next().max(*until)) <= place
+        }))
     }
 
     /// The servers in the room that may see `cargo`, which is held.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, RoomId};
-use wade_graph::ServerAcl;
+use ruma::{OwnedServerName, RoomId, ServerName};
+use wade_graph::{Body, Unverified};
 use wade_http::MatrixError;
-use wade_rooms::{Error, View};
+use wade_rooms::{Error, Status, View};
 
 use super::crew::GROUPS;
 use crate::{
@@ -41,6 +41,7 @@ impl Job {
     pub(super) fn vet_all(
         view: &View,
         room: &RoomId,
+        asker: &ServerName,
         commissions: Vec<Commission>,
     ) -> Result<Vec<Self>> {
         let status = view.status();
@@ -54,11 +55,11 @@ impl Job {
                 MatrixError::too_large(format!("Over {MAX_COMMISSIONS} commissions")).into()
             );
         }
-        let acl = status.acl.clone();
-        commissions.into_iter().map(|commission| Self::vet(view, room, &acl, commission)).collect()
+        commissions.into_iter().map(|commission| Self::vet(view, room, asker, commission)).collect()
     }
 
-    fn vet(view: &View, room: &RoomId, acl: &ServerAcl, commission: Commission) -> Result<Self> {
+    fn vet(view: &View, room: &RoomId, asker: &ServerName, commission: Commission) -> Result<Self> {
+        let Status { acl, audience, .. } = view.status();
         let Commission { ticket, pdus, task } = commission;
         if pdus.len() > MAX_PDUS as usize {
             return Err(MatrixError::too_large(format!("Over {MAX_PDUS} PDUs")).into());
@@ -73,9 +74,11 @@ impl Job {
             return Err(MatrixError::forbidden("A sender's server is banned from the room").into());
         }
 
-        let audience = &view.status().audience;
         let (role, mut peers) = match task {
             Task::PushTo(peers) => (Role::Carrier, BTreeSet::from_iter(peers)),
+            Task::ShareOutAllBut(_) if senders.iter().any(|&sender| sender != asker) => {
+                return Err(MatrixError::forbidden("An agent is for your own events").into());
+            }
             Task::ShareOutAllBut(others) => {
                 let others = BTreeSet::from_iter(others);
                 (
@@ -85,6 +88,13 @@ impl Job {
             }
         };
         peers.retain(|peer| peer != sender && audience.contains(peer) && acl.allows(peer));
+        // A plain peer would keep it in place of the intact copy.
+        let is_spoiled = |event: &Unverified| {
+            event.body() == Body::Stripped && event.claimed_sender().server_name() != asker
+        };
+        if events.iter().any(is_spoiled) {
+            peers.clear();
+        }
         let cargo = events.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
         Ok(Self { ticket, role, sender: (*sender).to_owned(), cargo, peers: Vec::from_iter(peers) })
     }
