@@ -17,6 +17,7 @@ use futures_util::{
     FutureExt,
     future::{Either, select},
 };
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -208,7 +209,8 @@ impl Relay {
             let socket = TcpSocket::new_v4()?;
             socket.set_nodelay(true)?;
             if let Some(from) = from {
-                socket.set_reuseaddr(true)?;
+                // Left to `bind`, the search for a free port took a third of a storm's processors.
+                setsockopt(&socket, IpBindAddressNoPort, &true)?;
                 socket.bind((*self.plan.hosts[from.0].dial.ip(), 0).into())?;
             }
             return socket.connect(host.listen.into()).await;

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use http::{Method, Request, Response, header};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use ruma::{OwnedServerName, ServerName};
 use rustls::pki_types;
 use serde::Serialize;
@@ -139,6 +140,7 @@ impl FederationClient {
         if let Some(own) = self.address(from).map(|own| own.ip())
             && [own, address.ip()].iter().all(|ip| matches!(ip, IpAddr::V4(ip) if ip.is_loopback()))
         {
+            setsockopt(&socket, IpBindAddressNoPort, &true).map_err(io::Error::from)?;
             socket.bind((own, 0).into())?;
         }
         socket.set_nodelay(true)?;
