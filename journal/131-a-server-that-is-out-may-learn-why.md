@@ -14,6 +14,8 @@ missed push, could not mend this one. The user went on speaking to nobody.
 
 The converse also came up: a founder put back to a disk from before anyone had joined refused all comparisons.
 An outsider's heads are now followed like a member's. It could have pushed the same events anyway.
+That has a price. Our request shows it our heads and a few older event IDs, and by stalling it can keep the room from
+pulling from anybody else until the request times out.
 
 This does not cover plain peers, nor a join that lost to the ban on every Wade server as it arrived. Such a server
 is not in the room, so no promise is broken, and the simulator counts it as a *stray*.
