@@ -19,7 +19,7 @@ pub(super) struct Timeline {
     /// Oldest first.
     pub entries: Vec<LogEntry>,
     pub limited: bool,
-    /// Where `/messages` goes on from.
+    /// Where `/messages` goes on from: after everything that was left out.
     pub start: LogIndex,
 }
 
@@ -54,7 +54,7 @@ impl Timeline {
         let mut timeline = Self { entries, limited: rest.is_some() || has_earlier, start };
         timeline.cut_after(timeline.last_farewell(window));
         if ask.style == Style::StateBefore {
-            timeline.cut_after(timeline.last_loser(window)?);
+            timeline.leave_out_losers(window)?;
         }
         Ok(timeline)
     }
@@ -80,17 +80,22 @@ impl Timeline {
     }
 
     /// A client without `state_after` gives the timeline the last word on the state. So it cannot
-    /// be shown an event that would keep a slot which resolution gave to another.
-    fn last_loser(&self, window: &Window) -> Result<Option<usize>> {
-        let mut overwritten = HashSet::new();
-        for (at, LogEntry { event, .. }) in self.entries.iter().enumerate().rev() {
-            if let Some(slot) = event.slot().filter(|&slot| overwritten.insert(slot)) {
+    /// be shown an event that would keep a slot which resolution gave to another. It is shown the
+    /// rest, or no message would reach it while a contested fork arrives (journal/225).
+    fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
+        let mut won_later = HashSet::new();
+        for entry in std::mem::take(&mut self.entries).into_iter().rev() {
+            if let Some(slot) = entry.event.slot().filter(|slot| !won_later.contains(slot)) {
                 let winner = window.end.state.known().get(&window.viewer.view, slot)?;
-                if winner.is_none_or(|winner| winner.event != event.index) {
-                    return Ok(Some(at));
+                if winner.is_none_or(|winner| winner.event != entry.event.index) {
+                    (self.limited, self.start) = (true, self.start.max(entry.place.next()));
+                    continue;
                 }
+                won_later.insert(slot);
             }
+            self.entries.push(entry);
         }
-        Ok(None)
+        self.entries.reverse();
+        Ok(())
     }
 }

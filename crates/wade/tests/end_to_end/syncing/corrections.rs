@@ -94,6 +94,35 @@ async fn a_state_event_that_loses_in_resolution_misleads_no_client() {
 }
 
 #[tokio::test]
+async fn state_events_that_lose_keep_nothing_else_from_a_client() {
+    let world = World::new();
+    let hub = world.wade().await;
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    let rival = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let mut followers = Follower::of_every_kind(&ada, &room).await;
+    sync_all(&mut followers).await;
+
+    let winner = ada.set_topic(&room, "Newer").await;
+    let echo = ada.say(&room, "Can anyone hear me?").await;
+    let first = rival.set(&hub, "m.room.topic", json!({ "topic": "Old" }), &rival.levels).await;
+    let second = rival.set(&hub, "m.room.topic", json!({ "topic": "Older" }), &first).await;
+    until_held(&ada, &room, &second).await;
+
+    for follower in followers.iter_mut().filter(|follower| follower.field == "state") {
+        let timeline = &follower.sync().await["timeline"];
+        let shown = [&winner, &echo, &first, &second].map(|id| follower.shown.contains(id));
+        assert_eq!(shown, [true, true, false, false]);
+        follower.assert_agrees_with_server().await;
+
+        assert_eq!(timeline["limited"], true);
+        let from = timeline["prev_batch"].as_str().unwrap();
+        let page = ada.get(&format!("/rooms/{room}/messages?dir=b&from={from}")).await.ok();
+        assert_eq!([0, 1].map(|nth| &page["chunk"][nth]["event_id"]), [&*second, &*first]);
+    }
+}
+
+#[tokio::test]
 async fn a_soft_failed_event_reaches_the_state_but_not_the_timeline() {
     let world = World::new();
     let hub = world.wade().await;
