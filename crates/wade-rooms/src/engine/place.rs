@@ -22,7 +22,7 @@ impl Engine {
         if world == World::Settled {
             self.checkpoint_if_due(place, None);
         }
-        let was_backfilled = self.was_backfilled(event)?;
+        let is_from_history = self.is_from_history(event)?;
         let judgement = self.judge(world, event, basis, place)?;
         let is_shown =
             judgement.verdict == Verdict::Accepted && !self.soft_fails(event, judgement)?;
@@ -34,7 +34,7 @@ impl Engine {
         let may_be_past = self.may_be_past(event, arrival);
         let is_doubtful = (may_be_past || event.depth() < self.progress.horizon.depth)
             && !self.follows_news(event)?;
-        let presumed_past = was_backfilled || is_doubtful && may_be_past;
+        let presumed_past = is_from_history || is_doubtful && may_be_past;
         if is_doubtful && !presumed_past {
             self.question_date(event)?;
         }
@@ -76,10 +76,10 @@ impl Engine {
             || arrival == Arrival::Fetched && event.depth() < self.progress.horizon.depth
     }
 
-    /// Then it has a descendant here, whatever it claims.
-    fn was_backfilled(&mut self, event: &Event) -> Result<bool> {
+    /// Backfill or an earlier stay has had it, so it is no news whatever it claims.
+    fn is_from_history(&mut self, event: &Event) -> Result<bool> {
         let place = self.ledger.standing(event.index)?.place;
-        Ok(place.is_some_and(|place| place < LogIndex::start_of(place.stay()))
+        Ok(place.is_some_and(|place| place < LogIndex::start_of(self.progress.log_end.stay()))
             && event.depth() < self.progress.horizon.depth
             && self.pending.get(event.id()).is_some())
     }

@@ -288,6 +288,29 @@ fn a_head_of_an_earlier_stay_that_the_resident_lacked_can_be_raised() {
 }
 
 #[test]
+fn an_event_of_an_earlier_stay_that_was_dated_after_our_return_is_no_head_when_pushed_again() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, clock) = (model.order.len(), model.clock);
+    model.clock += 1_000_000;
+    let old = model.add(topic(MALLORY, "Knitting"));
+    model.clock = clock;
+    model.add(topic(FOUNDER, "Soldering"));
+    model.add(member(FOUNDER, ADA, "leave"));
+    follow(&mut server, &model, start);
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+
+    server.push(&model, &old);
+    server.resync(&model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+    server.assert_agrees(&model);
+}
+
+#[test]
 fn words_from_before_a_clock_was_put_back_are_not_shown_after_later_ones() {
     let mut model = room();
     let slow_clock = model.clock;
