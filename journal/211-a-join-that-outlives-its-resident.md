@@ -5,13 +5,12 @@ state before it, and nobody has the grandparent. The others ask each other for t
 never place the join or anything after it. The design excuses the grandparent, whose every copy is gone. It does not
 excuse the joiner's events, nor two states from the same events.
 
-Ruling 9 forbids trusting one peer *when others can be asked*. So once the others have denied it for as long as sets an
-edge aside, we ask the server that passed the event on, unless it is also the author. Two servers in league can thus
-have a state of their choosing placed, made of signed events that their own auth events allow. Synapse takes the word of
-whoever gave it the event from the start.
+We tried asking the server that passed the event on, once all others had denied the state, unless it was also the
+author (`0567524`). That mended some of the seeds, and we took it out again. Names are cheap, so one attacker with two of
+them could have had each server place a different state of its choosing, for good. That trades a divergence which needs a disk to die within
+a second of a join for one that anybody can have at will, and ruling 9 forbids it.
 
-It does not help if the joiner had not yet got the state, or if the oldest event that survives is one that it has only
-as history. Nobody then knows a state from which the join follows. The cure would be to join again through another resident.
+So this is open. The cure is for the joiner to notice that nobody places its join, and to join again through another resident.
 
 **The answer to `send_join` is lost.** The user was told that the join had failed, while the room counted them in, and
 their server dropped all that it was sent. In 2,000 seeds a failed join left 67 users so, and the simulator only counted them. A crash at

@@ -199,8 +199,8 @@ impl Driver {
                         Done::Asked(request, answer)
                     });
                 }
-                gaps::Effect::Stranded { event, origin, author } => {
-                    self.step_edges(edges::Input::Stranded { event, origin, author });
+                gaps::Effect::Stranded { event, origin } => {
+                    self.step_edges(edges::Input::Edge { event, origin });
                 }
             }
         }

@@ -29,12 +29,6 @@ pub(super) enum Input {
         event: OwnedEventId,
         origin: OwnedServerName,
     },
-    /// Nobody serves a parent of this event.
-    Stranded {
-        event: OwnedEventId,
-        origin: OwnedServerName,
-        author: OwnedServerName,
-    },
     /// The room no longer needs the state before this event.
     Closed(OwnedEventId),
     Ended(Request, Outcome),
@@ -96,17 +90,8 @@ impl Edges {
         let mut effects = Vec::from_iter(match input {
             Input::Resyncing(resync) => self.set_resync(now, resync),
             // Whether to ask about the join is decided here alone.
-            Input::Edge { event, .. } | Input::Stranded { event, .. } | Input::Closed(event)
-                if self.is_join(&event) =>
-            {
-                None
-            }
+            Input::Edge { event, .. } | Input::Closed(event) if self.is_join(&event) => None,
             Input::Edge { event, origin } => self.add_edge(now, event, origin),
-            Input::Stranded { event, origin, author } => {
-                let effect = self.add_edge(now, event.clone(), origin);
-                self.inquiries.entry(event).and_modify(|inquiry| inquiry.learn_author(author));
-                effect
-            }
             Input::Closed(event) => self.close(event),
             Input::Ended(request, outcome) => self.end(now, request, outcome, sources),
             Input::Woke => None,
@@ -181,7 +166,7 @@ impl Edges {
     ) -> Option<Request> {
         let inquiry = self.inquiries.get_mut(&event)?;
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
-        let Some((server, patience)) = inquiry.attempt(now, resident, sources) else {
+        let Some((server, patience)) = inquiry.attempt(resident, sources) else {
             self.agenda.set(&event, now + inquiry.fail(now));
             return None;
         };

@@ -72,7 +72,6 @@ pub(super) enum Effect {
     Stranded {
         event: OwnedEventId,
         origin: OwnedServerName,
-        author: OwnedServerName,
     },
 }
 
@@ -206,7 +205,6 @@ impl Gaps {
         (want.need == Need::Parent).then(|| Effect::Stranded {
             event: want.wanted_by.clone(),
             origin: want.origin.clone(),
-            author: want.author.clone(),
         })
     }
 

@@ -26,7 +26,6 @@ const LONE_DENYING: Duration = Duration::from_secs(300);
 
 pub(super) struct Inquiry {
     origin: OwnedServerName,
-    author: Option<OwnedServerName>,
     tried: Vec<OwnedServerName>,
     failures: usize,
     timeouts: u32,
@@ -40,7 +39,6 @@ impl Inquiry {
         let (tried, deniers) = (Vec::new(), BTreeSet::new());
         Self {
             origin,
-            author: None,
             tried,
             failures: 0,
             timeouts: 0,
@@ -50,36 +48,27 @@ impl Inquiry {
         }
     }
 
-    pub(super) fn learn_author(&mut self, author: OwnedServerName) {
-        self.author = Some(author);
-    }
-
     /// The server to ask next, and how long it has to begin its answer.
     pub(super) fn attempt(
         &mut self,
-        now: Instant,
         resident: Option<&OwnedServerName>,
         sources: &mut Sources,
     ) -> Option<(OwnedServerName, Duration)> {
-        let server = self.choose(now, resident, sources)?;
+        let server = self.choose(resident, sources)?;
         self.tried.push(server.clone());
         Some((server, (FIRST_PATIENCE * (1 + self.timeouts)).min(LONGEST_PATIENCE)))
     }
 
     /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
     /// word is taken only when nobody else can be asked, and never against a denial (ruling 9).
-    /// One that our user named is excepted: it may be the only one old enough to know. So is one
-    /// that only passed the event on, once the rest have given up: it may have outlived the author.
+    /// One that our user named is excepted: it may be the only one old enough to know.
     fn choose(
         &mut self,
-        now: Instant,
         resident: Option<&OwnedServerName>,
         sources: &mut Sources,
     ) -> Option<OwnedServerName> {
         let is_alone = sources.members().iter().all(|server| *server == self.origin);
-        let is_heir = self.author.as_ref().is_some_and(|author| *author != self.origin);
         let is_last_resort = is_alone
-            || is_heir && self.is_hopeless(now, sources)
             || self.failures >= ROUND && self.deniers.is_empty()
             || self.failures > 0 && sources.is_via(&self.origin);
         // A resident that has failed waits for the next round, or each of a wide graph's edges

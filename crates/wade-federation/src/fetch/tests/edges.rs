@@ -176,21 +176,6 @@ fn an_edge_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
 }
 
 #[test]
-fn a_server_that_alone_knows_the_state_before_anothers_event_is_asked_once_all_have_denied_it() {
-    for (author, is_asked) in [("destroyed", true), ("origin", false)] {
-        let mut story = Story::with_the_first_state();
-        let (origin, author) = (server("origin"), server(author));
-        story.step(Input::Stranded { event: event("orphan"), origin, author });
-
-        let early = story.frustrate(DENYING / 2, Outcome::Denied);
-        let late = story.frustrate(4 * DENYING, Outcome::Denied);
-
-        assert!(!early.contains(&ask("orphan", "origin")));
-        assert_eq!(late.contains(&ask("orphan", "origin")), is_asked);
-    }
-}
-
-#[test]
 fn an_edges_sender_is_believed_when_there_is_nobody_else() {
     let mut alone = Story::new(sources(&[], &["origin"]));
     alone.edge("edge", "origin");

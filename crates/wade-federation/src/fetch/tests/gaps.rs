@@ -192,8 +192,7 @@ fn a_day_of_silence_neither_ends_the_search_nor_skips_the_gap() {
 fn a_child_whose_parent_everyone_denies_is_stranded_after_a_while() {
     let mut story = Story::in_a_big_room();
     story.want("parent", Need::Parent, "child");
-    let (origin, author) = (server("origin"), server("origin"));
-    let stranded = Effect::Stranded { event: event("child"), origin, author };
+    let stranded = Effect::Stranded { event: event("child"), origin: server("origin") };
 
     assert!(!story.frustrate(STRANDING / 2, || Outcome::Refused).contains(&stranded));
     assert!(story.frustrate(STRANDING, || Outcome::Refused).contains(&stranded));
