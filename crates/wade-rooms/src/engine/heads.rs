@@ -116,8 +116,8 @@ impl Heads {
         if own.is_empty() { self.to_cite().into_iter().take(1).collect() } else { own }
     }
 
-    /// The parents for a new event. It cites no guess: if nobody could tell us the state there,
-    /// the event would be lost with it (ruling 5).
+    /// The parents for a new event. It cites no guess that the resident has not built on: if nobody
+    /// could tell us the state there, the event would be lost with it (ruling 5).
     pub(super) fn to_cite(&self) -> Vec<EventIndex> {
         let firm = || self.tips.iter().filter(|(_, (_, footing))| *footing == Footing::Join);
         let mut states = HashSet::new();

@@ -16,6 +16,9 @@ use super::{
 };
 use crate::{Error, Need, Result, Resync, Unchecked};
 
+/// After this many events under partial state, the state at the join is too old to go on from.
+const LONG_RESYNC: u64 = if cfg!(test) { 32 } else { 1000 };
+
 /// What a resident said of the members.
 #[derive(Clone, Debug)]
 pub enum Members {
@@ -200,6 +203,16 @@ impl Engine {
     pub(super) fn may_guess(&self) -> bool {
         self.partial.is_some()
             && self.reviewed_until.is_none_or(|until| until == self.progress.floor)
+    }
+
+    /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy
+    /// room, each of theirs would fork from the join, and cost every server a merge of all that has
+    /// changed since. The resident holds what it builds on, and we rely on it for the join's parents
+    /// in the same way. Only a message counts, since another server may sign an invite (journal/226).
+    pub(super) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
+        self.partial.as_ref().is_some_and(|partial| pdu.sender().server_name() == partial.resident)
+            && pdu.state_key().is_none()
+            && self.progress.log_end.0 - self.progress.floor.0 >= LONG_RESYNC
     }
 
     /// Ends partial state, once a review has settled all but the `unsettled` events.

@@ -167,7 +167,11 @@ impl Engine {
 
     /// `None` unless all of them are placed in `world`.
     pub(super) fn parents(&mut self, world: World, pdu: &Pdu) -> Result<Option<Parents>> {
-        self.parents_among(world, pdu.prev_events())
+        let mut parents = self.parents_among(world, pdu.prev_events())?;
+        if let Some(parents) = parents.as_mut().filter(|_| self.vouches_for_its_past(pdu)) {
+            parents.footing = Footing::Join;
+        }
+        Ok(parents)
     }
 
     pub(super) fn parents_among(

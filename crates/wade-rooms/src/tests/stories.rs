@@ -449,3 +449,31 @@ fn our_users_message_survives_a_parent_of_the_join_that_nobody_vouches_for() {
 
     assert!(server.shown(Display::Live).contains(&hello));
 }
+
+#[test]
+fn in_a_long_resync_our_users_build_on_a_guess_once_the_resident_has_and_not_before() {
+    let mut story = story();
+    let beside = story.model.add_after(message(MALLORY, "beside the join"), &[story.last()], &[]);
+    let edge = story.model.add_after(message(MALLORY, "edge"), &[beside], &[]);
+    let branch = story.model.order.split_off(story.model.order.len() - 2);
+    story.model.add(message(FOUNDER, "deep enough"));
+    let mut server = story.ada_joins();
+    let join = story.last();
+    story.model.order.extend(branch);
+    server.push(&story.model, &edge);
+    for n in 0..40 {
+        story.say(&mut server, topic(MALLORY, &n.to_string()));
+    }
+    story.say(&mut server, message(MALLORY, "take it from me"));
+
+    let wary = server.send(&mut story.model, message(ADA, "hello")).unwrap();
+    assert_eq!(story.model[&wary].event.prev_events(), [join]);
+
+    let vouching = story.say(&mut server, message(FOUNDER, "welcome"));
+    let current = server.send(&mut story.model, message(ADA, "thanks")).unwrap();
+    assert_eq!(story.model[&current].event.prev_events(), [vouching]);
+
+    server.resync(&story.model);
+    server.assert_agrees(&story.model);
+    assert!(story.withdrawn(&server).is_empty());
+}

@@ -54,7 +54,7 @@ pub struct Provisional {
 /// What a provisional state rests on, from the firmer to the shakier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Footing {
-    /// Only the resident's answer to our join.
+    /// Only the resident's word: its answer to our join, and what it has built on since.
     Join,
     /// Also a guess at the state before some event that does not descend from our join.
     Guess,
