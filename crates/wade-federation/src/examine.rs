@@ -80,9 +80,9 @@ pub(crate) struct Examiner {
 
 impl Examiner {
     pub(crate) fn new(keys: KeyRing) -> Self {
-        // One core is left to live traffic.
+        // Live traffic has threads of its own, which the kernel prefers since they mostly sleep.
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let bulk_threads = Semaphore::new((cores - 1).clamp(1, MAX_THREADS)).into();
+        let bulk_threads = Semaphore::new(cores.min(MAX_THREADS)).into();
         Self { keys, bulk_threads, live_threads: Semaphore::new(2 * cores.min(MAX_THREADS)).into() }
     }
 

@@ -6,7 +6,10 @@ mod own_rules;
 mod restated;
 mod subject;
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    cell::LazyCell,
+    sync::{Arc, LazyLock},
+};
 
 use ruma::{
     UserId,
@@ -101,12 +104,13 @@ impl AuthEvents {
         }
         let (subject, content) = (Subject::new(pdu), self.as_synapse_reads_levels(version, pdu)?);
         let subject = content.as_deref().map_or(subject, |content| subject.with_content(content));
-        let excerpt = self.levels_concerning(subject);
+        // The rules for a join or a leave, which is most of a state, never ask for the levels.
+        let excerpt = LazyCell::new(|| self.levels_concerning(subject));
         let state = |kind: &StateEventType, state_key: &str| {
             let kind = kind.clone().into();
             let found = self.iter().map(|e| Subject::new(e)).find(|e| e.is(&kind, state_key));
-            if let Some(excerpt) = excerpt.as_deref()
-                && kind == TimelineEventType::RoomPowerLevels
+            if kind == TimelineEventType::RoomPowerLevels
+                && let Some(excerpt) = excerpt.as_deref()
             {
                 return found.map(|levels| levels.with_content(excerpt));
             }

@@ -43,7 +43,7 @@ pub use wade_store::rooms::{
 pub use self::{
     audience::Audience,
     doubt::Doubt,
-    engine::{Arrival, Authenticity, Backfilled, Gap, History, Horizon, Members, Stop},
+    engine::{Arrival, Authenticity, Backfilled, Gap, Haul, History, Horizon, Members, Stop},
     error::{Error, Result},
     import::{Import, Imported},
     room::{Comparison, JoinAnswer, Room, Told},

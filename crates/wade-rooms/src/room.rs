@@ -15,7 +15,7 @@ use crate::{
     View,
     archive::Archive,
     doubt::Confidence,
-    engine::Engine,
+    engine::{Engine, Haul},
     news::News,
     view::Reconciled,
     writer::{Haste, Queue, Writer},
@@ -231,10 +231,20 @@ impl Room {
         self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
     }
 
-    /// Puts the `listed` events in place of the [gathered](Self::gathered) members under `within`,
-    /// less those that we reject. Gives back those that are not held.
-    pub async fn gather(&self, within: Prefix, listed: Vec<Listed>) -> Result<Vec<EventHash>> {
-        self.writer.call(move |engine| engine.gather(within, &listed)).await
+    /// [`Self::hold`], and then adds the `listed` members to `haul`.
+    pub async fn hold_listed(
+        &self,
+        events: Vec<Verified>,
+        listed: Vec<Listed>,
+        mut haul: Haul,
+    ) -> Result<(Vec<Verified>, Haul)> {
+        self.writer.call(|engine| Ok((engine.hold_listed(events, listed, &mut haul)?, haul))).await
+    }
+
+    /// Puts `haul` in place of the [gathered](Self::gathered) members under `within`. Gives back
+    /// those that are not held.
+    pub async fn gather(&self, within: Prefix, haul: Haul) -> Result<Vec<EventHash>> {
+        self.writer.call(move |engine| engine.gather(within, haul)).await
     }
 
     /// The members that the present resync has gathered, before and after any restart.

@@ -9,7 +9,7 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use ruma::OwnedEventId;
 use tokio::{sync::mpsc, task::JoinSet};
 use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
-use wade_rooms::{StateIds, View};
+use wade_rooms::{Haul, StateIds, View};
 
 use super::{Source, download::Download, state::KEY_PATIENCE};
 use crate::{
@@ -106,7 +106,7 @@ impl Source {
         let malformed = || Failure::bad_answer(&self.server, "a chunk is malformed");
         let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
         let mut reader = examiner.run_in_bulk(open).await?.ok_or_else(malformed)?;
-        let mut members = Vec::new();
+        let mut haul = Haul::default();
         while reader.has_more() {
             let room = self.room.id().to_owned();
             let read = move || {
@@ -122,10 +122,14 @@ impl Source {
                 true => Verified::from_storage(event.redacted(version), Body::Stripped),
                 false => event,
             };
-            self.hold(batch.new.into_iter().map(as_shown).collect()).await?;
-            members.extend(batch.state);
+            let new = batch.new.into_iter().map(as_shown).collect();
+            let early;
+            (early, haul) = self.room.hold_listed(new, batch.state, haul).await?;
+            if !early.is_empty() {
+                self.hold(early).await?;
+            }
         }
-        let lacking = self.room.gather(prefix, members).await?;
+        let lacking = self.room.gather(prefix, haul).await?;
         tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
         Ok(lacking)
     }

@@ -60,6 +60,8 @@ impl AuthEvents {
 }
 
 fn field(pdu: &Pdu, name: &str) -> Option<Json> {
+    // The content is canonical, so a key has only one spelling.
+    pdu.content().get().contains(name).then_some(())?;
     pdu.content_as::<CanonicalJsonObject>()?.remove(name)
 }
 

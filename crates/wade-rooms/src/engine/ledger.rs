@@ -67,7 +67,10 @@ impl Ledger {
     }
 
     pub(super) fn find(&mut self, id: &EventId) -> Result<Option<EventIndex>> {
-        let Some(hash) = EventHash::of(id) else { return Ok(None) };
+        EventHash::of(id).map_or(Ok(None), |hash| self.find_hash(hash))
+    }
+
+    pub(super) fn find_hash(&mut self, hash: EventHash) -> Result<Option<EventIndex>> {
         if let Some(&index) = self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)) {
             return Ok(Some(index));
         }

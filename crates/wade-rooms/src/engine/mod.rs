@@ -67,6 +67,7 @@ use self::{
 };
 pub use self::{
     forgery::Authenticity,
+    gather::Haul,
     history::{Backfilled, Gap, History, Stop},
     horizon::Horizon,
     intake::Arrival,
