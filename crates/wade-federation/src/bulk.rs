@@ -14,9 +14,9 @@ use futures_util::{StreamExt, stream};
 use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
-use wade_graph::{Listed, Unverified, Verified};
+use wade_graph::{Listed, Unverified};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
-use wade_rooms::Room;
+use wade_rooms::{Room, View};
 
 use self::index::Place;
 pub(crate) use self::{
@@ -52,12 +52,6 @@ pub(crate) struct Bulk {
 pub(crate) struct Spooled {
     file: Arc<File>,
     pub(crate) index: Index,
-}
-
-/// What the second pass made of one batch.
-pub(crate) struct Batch {
-    pub(crate) new: Vec<Verified>,
-    pub(crate) state: Vec<Listed>,
 }
 
 impl Bulk {
@@ -114,11 +108,13 @@ impl Bulk {
         let places = &answer.index.places;
         let examine = |start: usize| {
             let places = places[start..places.len().min(start + BATCH)].to_vec();
-            let (file, bulk, room, search) =
-                (answer.file.clone(), self.clone(), room.clone(), search.clone());
-            let of = room.clone();
-            let read = move |place| read_event(&of, &file, place);
-            joined(tokio::spawn(async move { bulk.examine(&room, places, read, &search).await }))
+            let (file, room) = (answer.file.clone(), room.clone());
+            let read = move || {
+                let read = |place| read_event(&room, &file, place).transpose();
+                sort_out(&room.view(), places.into_iter().filter_map(read))
+            };
+            let (examiner, search) = (self.examiner.clone(), search.clone());
+            joined(tokio::spawn(async move { examiner.verify_in_bulk(read, &search).await }))
         };
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD);
@@ -126,9 +122,9 @@ impl Bulk {
         let (mut state, mut early) = (Vec::new(), Vec::new());
         let mut progress = Progress::new(room.id(), places.len());
         while let Some(batch) = batches.next().await {
-            let batch = batch?;
-            state.extend(batch.state);
-            early.extend(room.hold(batch.new).await?);
+            let (new, listed) = batch?;
+            state.extend(listed);
+            early.extend(room.hold(new).await?);
             early.truncate(MAX_EARLY);
             progress.advance(BATCH);
         }
@@ -138,30 +134,20 @@ impl Bulk {
         }
         Ok(state)
     }
+}
 
-    /// Verifies those of the events that `read` makes of `items` which are not held.
-    pub(crate) async fn examine<T: Send + 'static>(
-        &self,
-        room: &Room,
-        items: Vec<T>,
-        read: impl Fn(T) -> io::Result<Option<(Listing, Unverified)>> + Send + Sync + 'static,
-        search: &KeySearch,
-    ) -> Result<Batch> {
-        let view = room.view();
-        let check = move |item| -> Result<_> {
-            let Some((listing, event)) = read(item)? else { return Ok((None, None)) };
-            let in_state = (listing == Listing::State).then(|| event.listed()).flatten();
-            Ok((in_state, (!view.holds(event.id())?).then_some(event)))
-        };
-        let (mut new, mut state) = (Vec::new(), Vec::new());
-        for checked in self.examiner.map(items, check).await {
-            let (in_state, unless_held) = checked?;
-            state.extend(in_state);
-            new.extend(unless_held);
-        }
-        let new = self.examiner.verify(new, search).await.into_iter().filter_map(usable).collect();
-        Ok(Batch { new, state })
+/// The events that the room lacks, and those that are listed as state.
+pub(crate) fn sort_out(
+    view: &View,
+    events: impl Iterator<Item = Result<(Listing, Unverified)>>,
+) -> Result<(Vec<Unverified>, Vec<Listed>)> {
+    let (mut new, mut state) = (Vec::with_capacity(BATCH), Vec::new());
+    for event in events {
+        let (listing, event) = event?;
+        state.extend((listing == Listing::State).then(|| event.listed()).flatten());
+        new.extend((!view.holds(event.id())?).then_some(event));
     }
+    Ok((new, state))
 }
 
 impl Spooled {
@@ -171,9 +157,9 @@ impl Spooled {
     }
 }
 
-fn read_event(room: &Room, file: &File, place: Place) -> io::Result<Option<(Listing, Unverified)>> {
+fn read_event(room: &Room, file: &File, place: Place) -> Result<Option<(Listing, Unverified)>> {
     let mut bytes = vec![0; place.length as usize];
     file.read_exact_at(&mut bytes, place.offset)?;
-    let json: &RawValue = serde_json::from_slice(&bytes)?;
+    let json: &RawValue = serde_json::from_slice(&bytes).map_err(io::Error::from)?;
     Ok(usable(parse(room.version(), room.id(), json)).map(|event| (place.listing, event)))
 }

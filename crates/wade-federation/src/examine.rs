@@ -132,6 +132,20 @@ impl Examiner {
         self.look_for_keys(outcomes, search).await
     }
 
+    /// Checks the signatures of the events that `read` gives, on the same thread and while they are
+    /// in its cache. What else it gives comes back beside the events that verify.
+    pub(crate) async fn verify_in_bulk<T: Send + 'static, E: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Result<(Vec<Unverified>, T), E> + Send + 'static,
+        search: &KeySearch,
+    ) -> Result<(Vec<Verified>, T), E> {
+        let keys = self.keys.clone();
+        let check = move || read().map(|(events, rest)| (keys.check_all(events), rest));
+        let (outcomes, rest) = self.run_in_bulk(check).await?;
+        let outcomes = self.look_for_keys(outcomes, search).await;
+        Ok((outcomes.into_iter().filter_map(usable).collect(), rest))
+    }
+
     async fn look_for_keys(
         &self,
         mut outcomes: Vec<Result<Verified, Unproven>>,

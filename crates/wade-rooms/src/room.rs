@@ -15,7 +15,7 @@ use crate::{
     View,
     archive::Archive,
     doubt::Confidence,
-    engine::{Engine, Haul},
+    engine::{Demand, Engine, Haul},
     news::News,
     view::Reconciled,
     writer::{Haste, Queue, Writer},
@@ -216,7 +216,7 @@ impl Room {
     /// Stores events as outliers, in any order, and gives back those whose auth events are
     /// neither held nor among them. Live events wait meanwhile, so give about a thousand at most.
     pub async fn hold(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
-        self.writer.call(move |engine| engine.hold_all(events)).await
+        self.writer.call(move |engine| engine.hold_all(events, Demand::Soon)).await
     }
 
     /// Begins a stay in the room. If one of our users is in it already, the join is instead

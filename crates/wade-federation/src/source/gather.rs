@@ -6,14 +6,14 @@
 use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, ServerName};
 use tokio::{sync::mpsc, task::JoinSet};
 use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
 use wade_rooms::{Haul, StateIds, View};
 
 use super::{Source, download::Download, state::KEY_PATIENCE};
 use crate::{
-    bulk::{BATCH, Progress},
+    bulk::{BATCH, Progress, sort_out},
     checkpoint::{Manifest, Stock, chunk},
     examine::KeySearch,
     failure::{Failure, Result},
@@ -103,28 +103,27 @@ impl Source {
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
         let (examiner, version) = (&self.means.examiner, self.room.version());
-        let malformed = || Failure::bad_answer(&self.server, "a chunk is malformed");
+        let malformed = |teller: &ServerName| Failure::bad_answer(teller, "a chunk is malformed");
         let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
-        let mut reader = examiner.run_in_bulk(open).await?.ok_or_else(malformed)?;
+        let reader = examiner.run_in_bulk(open).await?;
+        let mut reader = reader.ok_or_else(|| malformed(&self.server))?;
         let mut haul = Haul::default();
         while reader.has_more() {
-            let room = self.room.id().to_owned();
+            let (room, teller) = (self.room.clone(), self.server.clone());
             let read = move || {
-                let events =
-                    iter::from_fn(|| reader.has_more().then(|| reader.next(version, &room)));
-                Some((events.take(BATCH).collect::<Option<_>>()?, reader))
+                let next = || reader.has_more().then(|| reader.next(version, room.id()));
+                let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&teller)));
+                let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
+                Ok::<_, Failure>((new, (members, reader)))
             };
-            let events;
-            (events, reader) = examiner.run_in_bulk(read).await.ok_or_else(malformed)?;
-            let batch =
-                self.means.bulk.examine(&self.room, events, |it| Ok(Some(it)), search).await?;
+            let (new, members, early);
+            (new, (members, reader)) = examiner.verify_in_bulk(read, search).await?;
             let as_shown = |event: Verified| match redacted.contains(event.id()) {
                 true => Verified::from_storage(event.redacted(version), Body::Stripped),
                 false => event,
             };
-            let new = batch.new.into_iter().map(as_shown).collect();
-            let early;
-            (early, haul) = self.room.hold_listed(new, batch.state, haul).await?;
+            let new = new.into_iter().map(as_shown).collect();
+            (early, haul) = self.room.hold_listed(new, members, haul).await?;
             if !early.is_empty() {
                 self.hold(early).await?;
             }

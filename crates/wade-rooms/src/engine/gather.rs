@@ -5,7 +5,7 @@
 
 use wade_graph::{Edits, Entry, EventHash, Listed, Prefix, State, Verified};
 
-use super::Engine;
+use super::{Demand, Engine};
 use crate::{Error, Result};
 
 /// The members of one subtree that have been listed so far, less those that we reject.
@@ -28,7 +28,7 @@ impl Engine {
         listed: Vec<Listed>,
         haul: &mut Haul,
     ) -> Result<Vec<Verified>> {
-        let early = self.hold_all(events)?;
+        let early = self.hold_all(events, Demand::Seldom)?;
         self.look_up(listed, haul).map(|()| early)
     }
 

@@ -9,7 +9,7 @@ use ruma::{
 use serde::Deserialize;
 use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Slot, Unauthorized, Verified};
 
-use super::Engine;
+use super::{Demand, Engine};
 use crate::{Error, Result};
 
 /// Where an event's auth events are, or which of them are not held.
@@ -17,7 +17,11 @@ pub(super) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
 
 impl Engine {
     /// Holds as many of `events` as it can, and gives back the rest.
-    pub(crate) fn hold_all(&mut self, mut events: Vec<Verified>) -> Result<Vec<Verified>> {
+    pub(crate) fn hold_all(
+        &mut self,
+        mut events: Vec<Verified>,
+        demand: Demand,
+    ) -> Result<Vec<Verified>> {
         events.retain(|event| event.room_id() == self.archive().id);
         // With honest depths nothing has to wait. With others it costs a little more.
         events.sort_by_key(|event| std::cmp::Reverse(event.depth()));
@@ -28,7 +32,7 @@ impl Engine {
             }
             match self.authorizers(&event)? {
                 Ok(auth) => {
-                    let held = self.store_event(event, auth)?;
+                    let held = self.store_event(event, auth, demand)?;
                     events.extend(waiting.remove(held.id()).into_iter().flatten());
                 }
                 Err(mut lacking) => waiting.entry(lacking.swap_remove(0)).or_default().push(event),
@@ -43,7 +47,7 @@ impl Engine {
             return self.ledger.event(index);
         }
         let auth = self.held_authorizers(&event)?;
-        self.store_event(event, auth)
+        self.store_event(event, auth, Demand::Soon)
     }
 
     /// The event's number if it is held. If this copy is the better one, it is kept instead.
@@ -79,10 +83,11 @@ impl Engine {
         &mut self,
         event: Verified,
         auth: Vec<EventIndex>,
+        demand: Demand,
     ) -> Result<Arc<Event>> {
         let soundness = self.check_cited(&event, &auth)?;
         let body = event.body();
-        let event = self.ledger.add_event(event.into_pdu(), auth, body)?;
+        let event = self.ledger.add_event(event.into_pdu(), auth, body, demand)?;
         if let Err(why) = soundness {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.ledger.amend(event.index, |standing| standing.unsound = true)?;

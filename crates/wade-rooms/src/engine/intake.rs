@@ -6,7 +6,7 @@ use ruma::{EventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
 
 use super::{
-    Engine,
+    Demand, Engine,
     judge::{Basis, World},
 };
 use crate::{Error, Need, Result, Want};
@@ -136,7 +136,7 @@ impl Engine {
             return self.ledger.event(index).map(Some);
         }
         match self.authorizers(copy)? {
-            Ok(auth) => self.store_event(copy.clone(), auth).map(Some),
+            Ok(auth) => self.store_event(copy.clone(), auth, Demand::Soon).map(Some),
             Err(lacking) => {
                 lacking.iter().for_each(|id| self.pending.want(id, want(Need::Auth, copy, origin)));
                 Ok(None)

@@ -35,6 +35,14 @@ pub(super) struct Ledger {
     recent_nodes: Cache<Digest, NodeId>,
 }
 
+/// Whether an event that is being stored is likely to be read soon.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Demand {
+    Soon,
+    /// One of a resync's hundreds of thousands, which would push the live events out of the caches.
+    Seldom,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Counters {
     events: u32,
@@ -44,6 +52,7 @@ struct Counters {
 #[derive(Default)]
 struct Uncommitted {
     ids: HashMap<EventHash, EventIndex>,
+    seldom_read: Vec<EventIndex>,
     events: HashMap<EventIndex, (Arc<Event>, Body)>,
     auth_edges: BTreeSet<(EventIndex, EventIndex)>,
     nodes: BTreeMap<NodeId, Arc<Node>>,
@@ -71,11 +80,15 @@ impl Ledger {
     }
 
     pub(super) fn find_hash(&mut self, hash: EventHash) -> Result<Option<EventIndex>> {
-        if let Some(&index) = self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)) {
+        if let Some(index) = self.at_hand(hash) {
             return Ok(Some(index));
         }
         let found = self.archive.store.index_of(self.archive.number, hash)?;
         Ok(found.inspect(|&index| self.recent_ids.insert(hash, index)))
+    }
+
+    fn at_hand(&self, hash: EventHash) -> Option<EventIndex> {
+        self.draft.ids.get(&hash).or_else(|| self.recent_ids.get(&hash)).copied()
     }
 
     pub(super) fn find_copy(&mut self, id: &EventId) -> Result<Option<(EventIndex, Body)>> {
@@ -125,8 +138,13 @@ impl Ledger {
         pdu: Pdu,
         auth: Vec<EventIndex>,
         body: Body,
+        demand: Demand,
     ) -> Result<Arc<Event>> {
-        let parents = pdu.prev_events().iter().map(|parent| self.find(parent));
+        // A parent's number only saves the bytes of its ID, which is not always worth a search.
+        let parents = pdu.prev_events().iter().map(|parent| match demand {
+            Demand::Soon => self.find(parent),
+            Demand::Seldom => Ok(EventHash::of(parent).and_then(|hash| self.at_hand(hash))),
+        });
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let (room, index) = (self.archive.number, EventIndex(self.counters.events));
         self.counters.events += 1;
@@ -141,6 +159,7 @@ impl Ledger {
             self.draft.auth_edges.extend(event.auth.iter().map(|&cited| (cited, index)));
         }
         self.draft.ids.insert(event.hash(), index);
+        self.draft.seldom_read.extend((demand == Demand::Seldom).then_some(index));
         self.draft.events.insert(index, (event.clone(), body));
         self.recent_standings.insert(index, Standing::default());
         Ok(event)
@@ -173,7 +192,7 @@ impl Ledger {
     pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
         self.counters.save(&self.archive, &mut self.batch);
         let (room, mut batch) = (self.archive.number, std::mem::take(&mut self.batch));
-        let draft = std::mem::take(&mut self.draft);
+        let mut draft = std::mem::take(&mut self.draft);
         draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));
         draft.nodes.iter().for_each(|(&id, node)| batch.add_state_node(room, id, node));
         draft.standings.iter().for_each(|(&at, standing)| batch.set_standing(room, at, standing));
@@ -183,9 +202,10 @@ impl Ledger {
         }
         let position = self.archive.store.commit_blocking(batch)?;
 
-        draft.ids.into_iter().for_each(|(hash, known)| self.recent_ids.insert(hash, known));
         draft.standings.into_iter().for_each(|(at, new)| self.recent_standings.insert(at, new));
+        draft.seldom_read.iter().for_each(|index| drop(draft.events.remove(index)));
         for (event, body) in draft.events.into_values() {
+            self.recent_ids.insert(event.hash(), event.index);
             self.recent_bodies.insert(event.index, body);
             self.archive.remember_event(event);
         }

@@ -75,6 +75,7 @@ pub use self::{
 };
 pub(crate) use self::{
     history::gap_note,
+    ledger::Demand,
     loader::Loader,
     local::create_event,
     merge::Errand,

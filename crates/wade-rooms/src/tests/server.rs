@@ -203,7 +203,7 @@ impl Server {
         let mut chain = Vec::from_iter(model.oracle.chain(ids));
         chain.sort();
         let events = chain.iter().map(|id| model[id].event.clone()).collect();
-        assert!(self.engine.hold_all(events).unwrap().is_empty());
+        assert!(self.engine.hold_all(events, crate::engine::Demand::Soon).unwrap().is_empty());
         self.run();
     }
 
