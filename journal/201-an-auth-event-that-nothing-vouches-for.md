@@ -14,3 +14,10 @@ as nearly all do, pays nothing for this.
 
 Its citers are shown meanwhile and withdrawn later. Making them wait is tidier, but if nobody can tell the state
 before an old and honest auth event, all that descends from its citer would wait for ever, and that is the room.
+
+## A suspect can get into the state
+
+Seeds 1,161,059 and 1,349,170 of the random partial joins, two in about 200,000, lost a message of our own user. A
+suspect is in its citer's auth chain, so resolution replays it, and it can win. Our next event then cited it as the power
+levels, and fell with it. Refusing to send meanwhile would let any member silence us. So our events cite the entry that
+a suspect replaced, as long as that authorizes them. An event's auth events need not be those of its state.

@@ -140,24 +140,14 @@ impl Engine {
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
         let slots = draft.auth_slots(self.version)?;
-        let cited = self.auth_events_in(world.knowing(source), &slots)?;
+        let actual = self.auth_events_in(world.knowing(source), &slots)?;
 
-        let is_implied = |event: &Event| {
-            self.version.rules().authorization.room_create_event_id_as_room_id
-                && *event.kind() == TimelineEventType::RoomCreate
-        };
-        let citations = Citations {
-            prev_events: parents.iter().map(|parent| parent.id().to_owned()).collect(),
-            auth_events: cited
-                .iter()
-                .filter(|e| !is_implied(e))
-                .map(|e| e.id().to_owned())
-                .collect(),
-            depth: parents.iter().map(|parent| parent.depth()).max().unwrap_or(0) + 1,
-            origin_server_ts: now,
-        };
-        let event =
-            draft.sign(self.version, Some(&self.archive().id), &citations, &self.identity)?;
+        let mut cited = self.clear_of_suspects(&actual)?;
+        let mut event = self.sign(draft, &parents, &cited, now)?;
+        // A user whom only a suspect entitles is entitled to nothing if it falls.
+        if !cited.same_as(&actual) && cited.check_cited(self.version, &event).is_err() {
+            (event, cited) = (self.sign(draft, &parents, &actual, now)?, actual);
+        }
 
         // The current state has the last word, even if it is provisional (ruling 5). If only the
         // confirmed state objects, the user may well be right, and we cannot know yet.
@@ -167,6 +157,27 @@ impl Engine {
             Err(_) if self.partial.is_some() => Err(Error::PartialState),
             checked => Ok(checked.map(|()| event)?),
         }
+    }
+
+    fn sign(
+        &self,
+        draft: &Draft,
+        parents: &[Arc<Event>],
+        cited: &AuthEvents,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<Verified> {
+        let is_implied = |event: &Event| {
+            self.version.rules().authorization.room_create_event_id_as_room_id
+                && *event.kind() == TimelineEventType::RoomCreate
+        };
+        let stated = cited.iter().filter(|event| !is_implied(event));
+        let citations = Citations {
+            prev_events: parents.iter().map(|parent| parent.id().to_owned()).collect(),
+            auth_events: stated.map(|event| event.id().to_owned()).collect(),
+            depth: parents.iter().map(|parent| parent.depth()).max().unwrap_or(0) + 1,
+            origin_server_ts: now,
+        };
+        Ok(draft.sign(self.version, Some(&self.archive().id), &citations, &self.identity)?)
     }
 
     /// An event must not cite less than it should merely because we do not know of it.
