@@ -6,7 +6,8 @@ use std::{
 };
 
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    CertificateError, CipherSuite, ClientConfig, DigitallySignedStruct, Error, RootCertStore,
+    SignatureScheme,
     client::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -31,9 +32,11 @@ pub(crate) fn connector(extra_ca: &[PathBuf]) -> Result<TlsConnector, SetupError
         add_authorities(&mut extra, path)
             .map_err(|reason| SetupError::Authority { path: path.clone(), reason })?;
     }
-    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+    let mut provider = crypto::aws_lc_rs::default_provider();
+    // As browsers do. Processors have instructions for SHA-256 and mostly none for SHA-384.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     let verifier = Verifier { extra, algorithms: provider.signature_verification_algorithms };
-    let mut config = ClientConfig::builder_with_provider(provider)
+    let mut config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))

@@ -218,6 +218,10 @@ impl Engine {
         child: &Pdu,
         origin: &ServerName,
     ) -> Result<()> {
+        // A child is looked at again whenever any of its ten parents gets further.
+        if self.pending.is_wanted_by(parent, child.id()) {
+            return Ok(());
+        }
         let is_on_its_way =
             self.pending.get(parent).is_some() || self.pending.wants.contains_key(parent);
         if !is_on_its_way && let Some((index, standing)) = self.ledger.find_standing(parent)? {

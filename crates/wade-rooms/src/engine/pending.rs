@@ -91,6 +91,11 @@ impl Pending {
         self.get(id).is_some_and(|waiting| waiting.is_wanted)
     }
 
+    /// Whether [`Self::want`] has been told already that `child` needs this pending one as a parent.
+    pub(super) fn is_wanted_by(&self, id: &EventId, child: &EventId) -> bool {
+        self.is_wanted(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
+    }
+
     /// Adds an event, or improves on the copy that is waiting, and has it looked at.
     pub(super) fn add(
         &mut self,
