@@ -24,7 +24,7 @@ pub(crate) use self::{
     ids::Accounts,
     question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
     sighting::Sighting,
-    state::Heard,
+    state::{Heard, Precedent},
 };
 use crate::{KeyRing, bulk::Bulk, checkpoint::Checkpoints, examine::Examiner, turns::Turns};
 

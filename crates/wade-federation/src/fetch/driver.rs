@@ -25,7 +25,7 @@ use crate::{
     failure::Failure,
     repair::Repair,
     second_opinion::SecondOpinions,
-    source::{Answer, Question, Retrieval, Source},
+    source::{Answer, Precedent, Question, Retrieval, Source},
     witnesses::Witnesses,
 };
 
@@ -46,6 +46,7 @@ pub(super) struct Driver {
     retrieval: Retrieval,
     repair: Repair,
     opinions: SecondOpinions,
+    precedent: Precedent,
 
     gaps: Gaps,
     edges: Edges,
@@ -81,6 +82,7 @@ impl Driver {
             room,
             retrieval,
             repair,
+            precedent: Precedent::default(),
             gaps: Gaps::new(),
             edges: Edges::default(),
             wants: OrdMap::new(),
@@ -130,6 +132,9 @@ impl Driver {
     fn observe(&mut self, mut status: Status) {
         if !lacks_something(&status) {
             (status.wants, status.edges) = Default::default();
+        }
+        if status.edges.is_empty() && status.resync.is_none() {
+            self.precedent.forget();
         }
         if status.resync != self.resync {
             self.resync.clone_from(&status.resync);
@@ -212,8 +217,8 @@ impl Driver {
                 edges::Effect::Ask(request) => {
                     let source = self.retrieval.source(&self.room, request.server.clone());
                     let event = request.event.clone();
-                    let inquiry =
-                        inquire(self.room.clone(), source, self.opinions.clone(), request);
+                    let (opinions, precedent) = (self.opinions.clone(), self.precedent.clone());
+                    let inquiry = inquire(self.room.clone(), source, opinions, precedent, request);
                     self.inquiries.insert(event, self.tasks.spawn(inquiry));
                 }
                 edges::Effect::Cancel(event) => {
@@ -280,6 +285,7 @@ async fn inquire(
     room: Room,
     source: Source,
     opinions: SecondOpinions,
+    precedent: Precedent,
     request: edges::Request,
 ) -> Done {
     let learn = async {
@@ -289,7 +295,8 @@ async fn inquire(
         if source.offer_parents(&request.event).await? {
             return Ok(edges::Outcome::GaveParents);
         }
-        let hearsay = match source.learn_state(&request.event, request.patience).await? {
+        let hearsay = match source.learn_state(&request.event, &precedent, request.patience).await?
+        {
             Ok(state) => state,
             Err(lacking) => {
                 let (event, teller) = (&request.event, &request.server);

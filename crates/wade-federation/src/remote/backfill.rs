@@ -14,6 +14,7 @@ use crate::{
     extension::backfill,
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
+    source::Precedent,
 };
 
 /// How long a user waits. The work goes on for the next request to find.
@@ -98,7 +99,7 @@ impl Remote {
             if asked.replace((event.clone(), stop)) == Some((event.clone(), stop)) {
                 return Ok(added);
             }
-            let state = source.learn_state(&event, STATE_PATIENCE).await;
+            let state = source.learn_state(&event, &Precedent::default(), STATE_PATIENCE).await;
             match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
                 Ok(state) => room.tell(&event, state, server.clone()).await?,
                 // Synapse tells no state at an event that it has rejected.

@@ -104,7 +104,7 @@ impl Source {
     fn ids_in(&self, answer: Answer, base: Option<FullState>) -> Result<StateIds> {
         let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
         match (answer.pdu_ids, base.zip(answer.difference)) {
-            (Some(ids), _) => Ok(StateIds::Whole(set(ids))),
+            (Some(ids), _) => Ok(StateIds::Whole(ids)),
             (None, Some((base, Difference { removed, added }))) => {
                 Ok(StateIds::Relative { base, removed: set(removed), added: set(added) })
             }
@@ -168,7 +168,7 @@ fn full_state_near(
 
 #[derive(Default)]
 struct Answer {
-    pdu_ids: Option<Vec<Id>>,
+    pdu_ids: Option<BTreeSet<EventHash>>,
     difference: Option<Difference<Id>>,
     manifest: Option<Manifest>,
 }
@@ -178,8 +178,10 @@ impl Answer {
         let (mut answer, mut json) = (Self::default(), Scanner::new(file));
         json.object(|json, name| match name {
             "pdu_ids" => {
-                let ids = answer.pdu_ids.insert(Vec::new());
-                json.array(|json| json.value().map(|id| ids.push(id)))
+                let mut ids = Vec::new();
+                json.array(|json| json.value().map(|Id(id)| ids.push(id)))?;
+                answer.pdu_ids = Some(BTreeSet::from_iter(ids));
+                Ok(())
             }
             // A held event has its whole chain.
             "auth_chain_ids" => json.array(|json| json.value().map(|IgnoredAny| ())),

@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use ruma::{EventId, api::federation::event::get_room_state};
 use wade_graph::{Event, EventHash, FullState, Trust};
-use wade_rooms::{Arrival, Comparison, Error, Lacking, StateIds};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
 
 use super::Source;
 use crate::{
@@ -24,6 +25,23 @@ pub(crate) enum Heard {
     InFull,
     /// Some of the witness's events cannot be had or verified yet.
     InPart,
+}
+
+/// The state that was last learned in a room, with its list. A busy room has dozens of edges, for
+/// each of which a plain server lists nearly the same events (journal/227). Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Precedent(Arc<Mutex<Option<(Arc<StateIds>, FullState)>>>);
+
+impl Precedent {
+    /// A large room's list takes megabytes.
+    pub(crate) fn forget(&self) {
+        self.0.lock().take();
+    }
+
+    async fn shorten(&self, room: &Room, ids: Arc<StateIds>) -> wade_rooms::Result<Arc<StateIds>> {
+        let Some((earlier, base)) = self.0.lock().clone() else { return Ok(ids) };
+        room.read(move |view| Ok(view.restate(&ids, &earlier, base)?.map_or(ids, Arc::new))).await
+    }
 }
 
 impl Source {
@@ -49,9 +67,14 @@ impl Source {
     pub(crate) async fn learn_state(
         &self,
         event: &EventId,
+        precedent: &Precedent,
         patience: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        self.assemble(event, &self.state_ids(event, patience).await?, patience).await
+        let ids = self.state_ids(event, patience).await?;
+        let short = precedent.shorten(&self.room, ids.clone()).await?;
+        let state =
+            self.supply(event, &ids, patience, || self.room.assemble(short.clone())).await?;
+        Ok(state.inspect(|&state| *precedent.0.lock() = Some((ids, state))))
     }
 
     /// The `state` that this server has listed before `event`, all of whose events the room then holds.

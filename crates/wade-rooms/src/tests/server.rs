@@ -207,7 +207,7 @@ impl Server {
         self.run();
     }
 
-    fn make_state(&mut self, model: &Model, state: &WholeState) -> State {
+    pub(super) fn make_state(&mut self, model: &Model, state: &WholeState) -> State {
         self.hold(model, state.values().cloned());
         let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
         let reference = self.engine.status().reference_state;

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 
 use ruma::{OwnedEventId, server_name, user_id};
 use serde_json::json;
-use wade_graph::{Graph, Membership, RoomVersion, Slot};
+use wade_graph::{FullState, Graph, Membership, RoomVersion, Slot};
 use wade_store::{Limits, Store, StreamPosition, rooms::OutboxIndex};
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
+    oracle::WholeState,
     server::{Haste, Server},
 };
-use crate::{Display, Error};
+use crate::{Display, Error, StateIds};
 
 const ADA: &str = "@ada:newcomer";
 const MALLORY: &str = "@mallory:rogue";
@@ -476,4 +477,27 @@ fn in_a_long_resync_our_users_build_on_a_guess_once_the_resident_has_and_not_bef
     server.resync(&story.model);
     server.assert_agrees(&story.model);
     assert!(story.withdrawn(&server).is_empty());
+}
+
+#[test]
+fn a_list_restated_beside_an_earlier_one_makes_the_same_state_unless_that_one_fell_short() {
+    let mut story = story();
+    let old = story.model.current();
+    story.model.add(topic(FOUNDER, "Welding"));
+    story.model.add(member(ADA, ADA, "join"));
+    let new = story.model.current();
+    let mut server = story.present_throughout();
+    let hashes = |state: &WholeState| {
+        BTreeSet::from_iter(state.values().map(|id| story.model[id].event.hash()))
+    };
+    let base = FullState(server.make_state(&story.model, &old));
+    let (view, ids) = (server.view(), StateIds::Whole(hashes(&new)));
+
+    let short = view.restate(&ids, &StateIds::Whole(hashes(&old)), base).unwrap().unwrap();
+    let edits = |ids| view.edits_towards(base.0, ids).unwrap().unwrap();
+    assert!(matches!(&short, StateIds::Relative { added, .. } if added.len() == 2));
+    assert_eq!(edits(&short), edits(&ids));
+
+    let with_more_than_the_state = StateIds::Whole(&hashes(&old) | &hashes(&new));
+    assert_eq!(view.restate(&ids, &with_more_than_the_state, base).unwrap(), None);
 }

@@ -84,6 +84,26 @@ impl View {
         }
     }
 
+    /// A whole list as its difference from an `earlier` one, from which `base` was assembled. Two
+    /// lists are compared far sooner than a list and a state, whose every node must be read.
+    pub fn restate(
+        &self,
+        ids: &StateIds,
+        earlier: &StateIds,
+        base: FullState,
+    ) -> Result<Option<StateIds>> {
+        let (StateIds::Whole(ids), StateIds::Whole(earlier)) = (ids, earlier) else {
+            return Ok(None);
+        };
+        // Assembling leaves out what we reject, and then the list does not describe the state.
+        let is_exact = base.0.tally(self, Prefix::ALL)?.entries as usize == earlier.len();
+        Ok(is_exact.then(|| StateIds::Relative {
+            base,
+            removed: earlier - ids,
+            added: ids - earlier,
+        }))
+    }
+
     pub(crate) fn reconcile(
         &self,
         anchor: EventIndex,
