@@ -30,7 +30,9 @@ pub(crate) enum Heard {
 /// The state that was last learned in a room, with its list. A busy room has dozens of edges, for
 /// each of which a plain server lists nearly the same events (journal/227). Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Precedent(Arc<Mutex<Option<(Arc<StateIds>, FullState)>>>);
+pub(crate) struct Precedent(Arc<Mutex<Option<Learned>>>);
+
+type Learned = (Arc<StateIds>, FullState);
 
 impl Precedent {
     /// A large room's list takes megabytes.
