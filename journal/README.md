@@ -130,6 +130,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 150 [Chunks from a swarm, sealed by one teller](150-chunks-from-a-swarm.md)
 - 151 [Chunks in binary, each member after its own chain](151-binary-chunks.md)
 - 152 [The plain way, in both directions](152-the-plain-way.md)
+- 220 [Where a lone resync spends its time](220-where-a-lone-resync-spends-its-time.md)
 
 ## What an event costs to keep
 
