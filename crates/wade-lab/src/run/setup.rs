@@ -15,7 +15,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::{runtime::Handle, time::timeout};
+use tokio::{
+    runtime::{Handle, Runtime},
+    time::timeout,
+};
 use wade_lab_check::history::{self, Recorder};
 use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network, Unsynced};
 use wade_lab_room::{Authority, Form, Layout, Room, StandIns};
@@ -101,7 +104,10 @@ pub(crate) async fn set_up(
         Recorder::overheard(&history, machines.clock, move |record| listener.overhear(record))?;
     let network = start_network(&plan, &setup.roster, &machine).await?;
     let layout = layout(&plan.cast, &setup.roster);
-    let stand_ins = StandIns::start(&plan.room, &authority, &layout, here, recorder.clone())?;
+    let stand_ins = {
+        let _threads = stand_ins_runtime()?.enter();
+        StandIns::start(&plan.room, &authority, &layout, here, recorder.clone())?
+    };
     for_each(&progress, "Starting servers", nodes.values().collect(), async |node| {
         node.start().await?;
         node.register_users().await
@@ -228,4 +234,11 @@ fn layout(cast: &Cast, roster: &Roster) -> Layout {
         + 2 * shards[roster.this].len();
     let connections = (OPEN_FILES.saturating_sub(taken) / 2).max(64);
     Layout { shards, addresses: BTreeMap::new(), connections }
+}
+
+/// While one stand-in lists a large room's state, every other that has an event for their shared copy
+/// blocks its thread. On the clients' threads that would count against the servers (journal/228).
+fn stand_ins_runtime() -> Result<&'static Runtime> {
+    // It lasts as long as the process, since no runtime may be dropped from within another.
+    Ok(Box::leak(Box::new(Runtime::new()?)))
 }
