@@ -13,3 +13,5 @@ last word. If a topic arrives late and loses in resolution, no `state` section c
 We cut. It costs that client a `/messages` request, and happens only when the last event for some
 key in one answer is not the state's. Clients that ask for `state_after` get the whole timeline.
 The tests run lazy and eager clients of both kinds side by side, and add up their syncs.
+
+The cut took too much: see [225](225-leave-out-only-the-losers.md).

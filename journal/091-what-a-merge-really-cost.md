@@ -30,4 +30,4 @@ past 300 events, where the others had about ten. They are still over half of the
 
 As an experiment I let our events cite any head. The review of 83,000 events then took 13 s, in the run
 beside the one that took 49 s. It is not in, since an invented edge could then strand our users'
-messages. Citing a head once a server that we already depend on has built on it might do.
+messages. Citing a head once a server that we already depend on has built on it might do. It did: [226](226-building-on-the-residents-word.md).

@@ -86,6 +86,10 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 136 [A server that dies for good is a lost disk](136-a-server-that-dies-for-good.md)
 - 091 [What a merge really cost](091-what-a-merge-really-cost.md)
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
+- 225 [Leave out only the losers](225-leave-out-only-the-losers.md)
+- 226 [Building on the resident's word](226-building-on-the-residents-word.md)
+- 227 [A list beside the last list](227-a-list-beside-the-last-list.md)
+- 228 [The upsets again](228-the-upsets-again.md)
 - 095 [What one hostile member could do](095-what-one-hostile-member-could-do.md)
 
 ## The relay
