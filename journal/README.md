@@ -1,8 +1,8 @@
 # Journal
 
 One entry for each decision: the problem, the options with their figures, and the wrong guesses.
-For where Wade stands against its promises, read [008](008-the-baseline.md) and
-[009](009-the-baseline-in-the-lab.md).
+For where Wade stands against its promises, read [230](230-where-the-speed-work-stands.md). For where it began,
+[008](008-the-baseline.md) and [009](009-the-baseline-in-the-lab.md).
 
 ## The job, the engine and the baseline
 
@@ -167,3 +167,7 @@ For where Wade stands against its promises, read [008](008-the-baseline.md) and
 - 132 [What a few thousand seeds found](132-what-a-few-thousand-seeds-found.md)
 - 210 [The graph overrules the clocks](210-the-graph-overrules-the-clocks.md)
 - 211 [A join that outlives its resident, or its answer](211-a-join-that-outlives-its-resident.md)
+
+## The figures
+
+- 230 [Where the speed work stands](230-where-the-speed-work-stands.md)
