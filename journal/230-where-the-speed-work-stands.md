@@ -42,15 +42,39 @@ has 15 s before the load in which servers fetch each other's keys, which the bas
 | the busiest uplink | 3.0 Mbit/s among founders, 9.9 for a newcomer that handed on chunks | 50 |
 | a founder's memory | 74 MiB median, 81 at worst; a resident's 109 | 96, among a thousand |
 
+A second run, at `ced0e14`, began while other work had the whole machine. It kept all five promises too, with a p99 of 7.7 s until visible
+and 3.1 s to send.
+
 ## Storms
 
 **The full-size storm has not been measured on this code.** On 32 cores the lab could not even send its load, and we stopped it. A third of
 the machine went to the kernel's search for a free port in the lab's relays, which is mended. But fifty resyncs alone are 3,000 seconds of CPU
 within a minute, so it needs several machines.
 
-STORM
+A tenth of it fits: 240 servers, 40,000 events and 30 messages a second, with all 20 founders and 50 newcomers. This is `b524070`, on a
+machine that was a fifth busy. The baseline took turns with it, and finished none of its three runs within their 220 s.
+
+| seed | 7201 | 7202 | 7203 |
+|---|---|---|---|
+| the slowest had joined and read after, s | 1.05 | 1.21 | 1.14 |
+| time to speak, median, s | 1.09 | 1.40 | 1.76 |
+| **time to speak, the slowest**, s | 1.68 | **4.21** | 2.88 |
+| full state, the slowest, s | 4.9 | 7.9 | 6.6 |
+| the busier resident sent, MB | 24 | 33 | 32 |
+| residents' own sends, p99 of about 35, ms | 8 | 172 | 63 |
+
+All five promises held. An earlier run on a busy machine had 5.3 s, for which I blamed the machine, and seed 7202 shows that it is
+not only that. In that earlier run the founders had every first message within 2.4 s, and plain peers took up to 5.7 s, worst in a clump that came 3 s
+after another. So the tail is in the carriers. Part of it may be the lab's: on one machine the stand-ins close each connection once
+about 4,000 are open, which the first clump reaches. We have not told the two apart.
+
+## A million seeds
+
+The engine's two differential tests, of any order of arrival and of a partial join, each ran seeds 1,000,000 to 1,500,000. The engine changed
+meanwhile, and the last 57% ran on `6d5e42c`. Two seeds failed, for one cause ([201](201-an-auth-event-that-nothing-vouches-for.md)), and are kept.
+`late-surprise` also kept all promises at `ced0e14`, on seed 8801, with a stall of 4.3 s and a time to speak of 2.4 and 4.3 s.
 
 ## Not run
 
-`peak-1000`, `full-rate-300`, `relays-killed`, `chaos` and `storm-resident-dies` at their sizes. `long-history` was stopped after
+`peak-1000`, `full-rate-300`, `relays-killed`, `chaos` and `storm-resident-dies` at their sizes, and the simulator's 100,000 seeds. `long-history` was stopped after
 13 minutes of import and 3 GB, about a sixth of the way.
