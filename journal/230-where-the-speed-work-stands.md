@@ -29,8 +29,9 @@ Full state is bound by the newcomer's two cores ([220](220-where-a-lone-resync-s
 
 ## Three hundred real servers
 
-`peak-300` at `b20d91d`, seed 501, once, with builds taking a third of the machine. It had never reached a verdict before. It now
-has 15 s before the load in which servers fetch each other's keys, which the baseline's runs did not.
+**`peak-300` itself has still reached no verdict.** At `ced0e14` the lab's relays ran out of files after 23 s. Its servers start with
+nobody's keys, so presumably they take every peer for plain and connect to all of them. For a while the scenario gave them 15 s to fetch keys first, which hid that.
+That easier form is now `peak-300-warm`. Here it is at `b20d91d`, on seed 501, with builds taking a third of the machine.
 
 | | | goal |
 |---|---|---|
