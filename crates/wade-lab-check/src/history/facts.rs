@@ -35,6 +35,8 @@ pub struct Aims {
     pub fork_conflicts: usize,
     /// Users on every real server send and read at once throughout, here and in a side room.
     pub carry_on: bool,
+    /// Every newcomer also reads a non-resident, and is heard by one, within 3 s.
+    pub speak_at_once: bool,
 }
 
 /// A machine that took part.

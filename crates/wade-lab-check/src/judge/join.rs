@@ -78,6 +78,17 @@ fn lazy_streams<'a>(streams: &'a [Stream], join: &Join) -> impl Iterator<Item = 
     streams.iter().filter(|it| it.client.user == join.user && it.client.members == Members::Lazy)
 }
 
+impl Case<'_> {
+    /// Whether the joiner and one of its residents stayed up and connected.
+    pub(super) fn has_resident(&self, join: &Join, from: Time, until: Time) -> bool {
+        join.via.iter().any(|resident| {
+            let in_room = self.stay_at(resident, from).is_some_and(|stay| stay.until > until);
+            (in_room || self.kinds.get(resident.as_str()) == Some(&ServerKind::StandIn))
+                && self.outages.connected(&join.server, resident, from, until)
+        })
+    }
+}
+
 struct Judge<'a> {
     case: &'a Case<'a>,
     arrival: &'a Arrival<'a>,
@@ -90,16 +101,6 @@ impl Judge<'_> {
         self.findings.violation(Promise::Join, format!("{user}, joining at {due}, {what}"));
     }
 
-    /// Whether the joiner and one of its residents stayed up and connected.
-    fn has_resident(&self, from: Time, until: Time) -> bool {
-        let (case, join) = (self.case, self.arrival.join);
-        join.via.iter().any(|resident| {
-            let in_room = case.stay_at(resident, from).is_some_and(|stay| stay.until > until);
-            (in_room || case.kinds.get(resident.as_str()) == Some(&ServerKind::StandIn))
-                && case.outages.connected(&join.server, resident, from, until)
-        })
-    }
-
     fn promptness(&mut self, streams: &[Stream]) {
         let (case, Arrival { join, returned, first_send, room_shown, .. }) =
             (self.case, self.arrival);
@@ -110,7 +111,7 @@ impl Judge<'_> {
         if join.outcome.as_ref().is_err_and(forbidden) {
             return self.findings.excused(Promise::Join, "joins by banned users");
         }
-        if !self.has_resident(join.due, join.due + AT_ONCE) {
+        if !case.has_resident(join, join.due, join.due + AT_ONCE) {
             return self
                 .findings
                 .excused(Promise::Join, "joins without a resident up and connected");
@@ -145,7 +146,7 @@ impl Judge<'_> {
         // Time that the user let pass before speaking is not the server's.
         let answered = join.done + send.done.since(send.due.max(join.done));
         match (&send.outcome, late(answered)) {
-            _ if !self.has_resident(send.due, send.due + AT_ONCE) => {}
+            _ if !case.has_resident(join, send.due, send.due + AT_ONCE) => {}
             (Err(failure), _) if forbidden(failure) => {}
             (Err(failure), _) => self.violation(format!("could not speak: {failure}")),
             (Ok(_), Some(took)) => self.violation(format!("could speak only after {took:.2?}")),
@@ -175,7 +176,7 @@ impl Judge<'_> {
                 && sightings.first(source, ix).is_some()
                 && case.last_stay(&join.server).is_some()
                 && deadline < stay.until
-                && self.has_resident(made.due, deadline)
+                && case.has_resident(join, made.due, deadline)
                 && case.outages.connected(&join.server, source, made.due, deadline)
             {
                 let waited = next.unwrap_or(&case.end).since(since);

@@ -12,16 +12,14 @@ mod partial;
 mod saved;
 mod service;
 mod sightings;
+mod speech;
 mod streams;
 mod upsets;
 mod view;
 
 pub(crate) use self::{
-    case::{Case, Made},
-    findings::some_of,
-    join::Arrival,
-    service::Service,
-    sightings::Sightings,
+    case::{Case, Made}, findings::some_of, join::Arrival, service::Service, sightings::Sightings,
+    speech::Speech,
 };
 pub use self::{
     findings::{Findings, Promise, Tally, Violation},
@@ -46,6 +44,7 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     coverage::judge(case, &streams, &mut findings);
     saved::judge(case, &sightings, &mut findings);
     let arrivals = join::judge(case, &streams, &sightings, &mut findings);
+    speech::judge(case, &sightings, &arrivals, &mut findings);
     partial::judge(case, &streams, &mut findings)?;
     converge::judge(case, &streams, &mut findings)?;
     order::judge_descent(case, &mut findings);

@@ -12,37 +12,8 @@ use super::{
 };
 use crate::{
     history::{Join, Sent, Time},
-    judge::{Arrival, Case, Made, Sightings},
+    judge::{Arrival, Case, Speech},
 };
-
-/// When each of the four conditions of "time to speak" came true: at the end of the run if it never
-/// did, and `None` if the run gave it no chance to.
-#[derive(Clone, Copy)]
-pub(super) struct Speech([Option<Time>; 4]);
-
-impl Speech {
-    pub(super) fn of(case: &Case, sightings: &Sightings, arrival: &Arrival) -> Self {
-        let Join { server, via, witness, due, .. } = arrival.join;
-        let Some(returned) = arrival.returned else { return Self([Some(case.end); 4]) };
-        let heard = arrival.first_send.zip(witness.as_ref()).map(|(send, witness)| {
-            let own = send.outcome.as_ref().ok().and_then(|&id| case.oracle.graph.find(id));
-            own.and_then(|ix| sightings.passed(case.oracle, witness, ix, send.due))
-                .unwrap_or(case.end)
-        });
-        let from_afar =
-            |made: &Made| made.origin != server && !via.iter().any(|it| it == made.origin);
-        let read = (case.messages())
-            .filter(|(_, made)| made.due >= *due && from_afar(made))
-            .map(|(ix, _)| sightings.first(server, ix).unwrap_or(case.end))
-            .min();
-        Self([Some(returned), arrival.first_send.map(|send| send.done), read, heard])
-    }
-
-    /// When the last of them did.
-    pub(super) fn spoke(self) -> Option<Time> {
-        self.0.into_iter().try_fold(Time(0), |last, at| Some(last.max(at?)))
-    }
-}
 
 /// One join. Times count from when it was due, and costs from then until it had full state.
 #[derive(Clone, Debug, Serialize)]
@@ -67,17 +38,16 @@ impl JoinFigures {
     pub(super) fn new(case: &Case, arrival: &Arrival, speech: Speech) -> Self {
         let Join { server, due, .. } = arrival.join;
         let took = |at: Option<Time>, unit: Duration| Some(at?.since(*due).div_duration_f64(unit));
-        let [returned_ms, sent_ms, read_ms, heard_ms] = speech.0.map(|at| took(at, MILLISECOND));
         let samples: Vec<_> = case.history.usage.iter().filter(|it| it.server == *server).collect();
         let cost = cost::cost(case, &samples, *due..arrival.full.unwrap_or(case.end));
         let cost = cost.as_ref();
         Self {
             server: server.clone(),
             due_s: due.since(case.start).as_secs_f64(),
-            returned_ms,
-            sent_ms,
-            read_ms,
-            heard_ms,
+            returned_ms: took(speech.returned, MILLISECOND),
+            sent_ms: took(speech.sent, MILLISECOND),
+            read_ms: took(speech.read, MILLISECOND),
+            heard_ms: took(speech.heard, MILLISECOND),
             full_s: took(arrival.full, SECOND),
             cpu_s: cost.map(|it| it.cpu_s),
             received_mb: cost.and_then(|it| it.received_mb),

@@ -21,14 +21,13 @@ pub use self::{
     spread::Spread,
 };
 use self::{
-    joins::Speech,
     latency::Journey,
     spread::Samples,
     table::{COSTS, JOINS, Table},
 };
 use crate::{
     history::{ServerKind, Stage, Time},
-    judge::{Arrival, Case, Findings, Fork, Judgement, Overturned, Promise, Service},
+    judge::{Arrival, Case, Findings, Fork, Judgement, Overturned, Promise, Service, Speech},
     oracle::{Confirmation, Ix},
 };
 

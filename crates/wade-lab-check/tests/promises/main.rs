@@ -8,5 +8,6 @@ mod partial;
 mod report;
 mod room;
 mod saved;
+mod speech;
 mod story;
 mod upsets;
