@@ -23,7 +23,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedServerName};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::sync::{mpsc, oneshot, watch};
 use wade_rooms::{Room, Rooms};
 
@@ -32,7 +32,7 @@ use crate::{
     extension::relay::Role,
     inbox::Inbox,
     repair::Repair,
-    roster::{Rosters, Servers},
+    roster::{Rosters, Servers, Survey},
     source::Retrieval,
 };
 
@@ -67,6 +67,14 @@ pub(crate) struct Route {
     pub(crate) entries: Vec<OwnedServerName>,
     /// These get it from others.
     pub(crate) relayed: Servers,
+    /// So do these, most likely. Any that turns out not to is still owed all of it.
+    pub(crate) presumed: Servers,
+}
+
+impl Route {
+    pub(crate) fn reaches(&self, server: &ServerName) -> bool {
+        self.relayed.contains(server) || self.presumed.contains(server)
+    }
 }
 
 impl Relay {
@@ -76,7 +84,7 @@ impl Relay {
 
     /// Starts a driver for each room that is or becomes large.
     pub(crate) async fn supervise(self) {
-        let mut survey = self.means.rosters.survey();
+        let mut survey = Survey::new(self.means.rosters.clone(), self.means.rooms.clone());
         loop {
             for room in self.means.rooms.awaiting_roll_call().await {
                 survey.cover(&room);
@@ -95,7 +103,7 @@ impl Relay {
         let entries = is_relayed.then(|| self.hub(room).entries.borrow().clone()).flatten();
         let Some(entries) = entries else { return Route::default() };
         let relayed = entries.iter().fold(roster.wade, |rest, entry| rest.without(entry));
-        Route { entries, relayed }
+        Route { entries, relayed, presumed: roster.likely_wade }
     }
 
     /// The stream for a server that is in the room, unless we have no place for it.

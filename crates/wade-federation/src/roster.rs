@@ -11,8 +11,9 @@ use imbl::{OrdSet, ordmap::DiffItem};
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::watch;
-use wade_rooms::{Audience, Room};
+use wade_rooms::{Audience, Room, Status};
 
+pub(crate) use self::survey::Survey;
 use crate::{Dialect, KeyRing, extension::Extension, keys::Announced};
 
 pub(crate) type Servers = OrdSet<OwnedServerName>;
@@ -25,6 +26,10 @@ pub(crate) struct Roster {
     pub(crate) plain: Servers,
     /// We have not asked yet, or they have not answered.
     pub(crate) unknown: Servers,
+    /// The unknown, while they are still to be asked and most of the known speak Wade.
+    pub(crate) likely_wade: Servers,
+    /// Whether every unknown server has had a chance to answer since we started.
+    is_surveyed: bool,
     /// Whether the room has too many servers for each to push to all. Never without extensions.
     pub(crate) is_large: bool,
     /// Whether it has too many even without those that are known to speak Wade.
@@ -57,7 +62,8 @@ impl Rosters {
     /// The roster as of now.
     pub(crate) fn of(&self, room: &Room) -> Roster {
         let mut rooms = self.rooms.lock();
-        let (audience, announced) = (room.status().audience, self.announced.borrow().clone());
+        let (Status { audience, via, .. }, announced) =
+            (room.status(), self.announced.borrow().clone());
         let kept = rooms
             .entry(room.id().to_owned())
             .or_insert_with(|| Kept { announced: announced.clone(), ..Kept::default() });
@@ -66,7 +72,8 @@ impl Rosters {
             | DiffItem::Update { new: (server, _), .. }
             | DiffItem::Remove(server, _) => server,
         });
-        let Roster { wade, plain, unknown, is_large, has_many_plain } = &mut kept.roster;
+        let Roster { wade, plain, unknown, likely_wade, is_surveyed, is_large, has_many_plain } =
+            &mut kept.roster;
         for server in audience.changed_since(&kept.audience).chain(heard) {
             let mut lists = [&mut *wade, &mut *plain, &mut *unknown];
             lists.iter_mut().for_each(|list| drop(list.remove(server)));
@@ -80,7 +87,16 @@ impl Rosters {
         }
         *is_large = wade.len() + plain.len() + unknown.len() > self.largest_small;
         *has_many_plain = plain.len() + unknown.len() > self.largest_small;
+        // A server that has joined need not guess: its resident knows the room, and is its agent.
+        let is_guessing = !*is_surveyed && via.is_empty() && plain.len() <= wade.len();
+        *likely_wade = if is_guessing { unknown.clone() } else { Servers::new() };
         (kept.audience, kept.announced) = (audience, announced);
         kept.roster.clone()
+    }
+
+    fn mark_surveyed(&self, room: &Room) {
+        if let Some(kept) = self.rooms.lock().get_mut(room.id()) {
+            kept.roster.is_surveyed = true;
+        }
     }
 }

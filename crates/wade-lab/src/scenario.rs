@@ -23,9 +23,6 @@ pub(crate) struct Scenario {
     /// How long the servers may take to catch up once the load has stopped.
     #[serde(with = "humantime_serde")]
     pub(crate) patience: Duration,
-    /// How long the founders run before the load, as in a room that they have long been in.
-    #[serde(default, with = "humantime_serde")]
-    pub(crate) warm_up: Duration,
     pub(crate) room: RoomShape,
     pub(crate) servers: Servers,
     pub(crate) load: Load,

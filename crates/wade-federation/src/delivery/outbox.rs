@@ -110,11 +110,9 @@ impl Outbox {
         if *end != old.end {
             concerned.extend(self.caught_up.drain());
         }
+        concerned.extend(removed(&old.route.presumed, &route.presumed).cloned());
         // Those that the relay no longer serves are sent the rest from where it left off.
-        let dropped = old.route.relayed.diff(&route.relayed).filter_map(|change| match change {
-            DiffItem::Remove(name) => Some(name),
-            DiffItem::Add(_) => None,
-        });
+        let dropped = removed(&old.route.relayed, &route.relayed);
         let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
         for name in Vec::from_iter(dropped.chain(entries).cloned()) {
             self.advance(&name, self.cursor(&self.us));
@@ -133,7 +131,7 @@ impl Outbox {
             Some(_) if self.consigned.contains_key(peer) => Need::Nothing,
             Some(_) => Need::Transaction,
             None => {
-                if self.news.audience.contains(peer) && !self.news.route.relayed.contains(peer) {
+                if self.news.audience.contains(peer) && !self.news.route.reaches(peer) {
                     self.caught_up.insert(peer.clone());
                 }
                 Need::Nothing
@@ -235,7 +233,7 @@ impl Outbox {
 
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
-        let is_ours_to_send = !self.news.route.relayed.contains(peer);
+        let is_ours_to_send = !self.news.route.reaches(peer);
         self.news.audience.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
     }
 
@@ -258,4 +256,11 @@ impl Outbox {
             self.has_moved = true;
         }
     }
+}
+
+fn removed<'a>(old: &'a Servers, new: &'a Servers) -> impl Iterator<Item = &'a OwnedServerName> {
+    old.diff(new).filter_map(|change| match change {
+        DiffItem::Remove(name) => Some(name),
+        DiffItem::Add(_) => None,
+    })
 }

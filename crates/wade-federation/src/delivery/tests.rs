@@ -248,7 +248,7 @@ fn a_conversation_in_a_small_room_does_not_wait_for_a_broadcast_in_a_huge_one() 
 
 fn route(entries: &[&str], relayed: &[&str]) -> Route {
     let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| name(it)));
-    Route { entries: names(entries), relayed: names(relayed).into() }
+    Route { entries: names(entries), relayed: names(relayed).into(), ..Route::default() }
 }
 
 #[test]
@@ -262,6 +262,18 @@ fn a_new_entry_to_the_relay_is_sent_what_any_old_one_has_not_taken() {
     story.answer("a", Taken);
     story.route = route(&["a", "c"], &["b"]);
     assert_eq!(story.outbox(3, &peers), sent("c", 2..3));
+}
+
+#[test]
+fn a_stranger_is_left_to_the_relay_and_loses_nothing_if_it_turns_out_to_be_plain() {
+    let (mut story, peers) = (Story::new(), ["entry", "plain", "wade"]);
+    story.route = route(&["entry"], &[]);
+    story.route.presumed = vec![name("plain"), name("wade")].into();
+    assert_eq!(story.outbox(2, &peers), sent("entry", 0..2));
+    assert_eq!(story.answer("entry", Taken), []);
+
+    story.route = route(&["entry"], &["wade"]);
+    assert_eq!(story.outbox(2, &peers), sent("plain", 0..2));
 }
 
 #[test]

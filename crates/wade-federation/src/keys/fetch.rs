@@ -175,13 +175,18 @@ impl KeyRing {
         }
     }
 
-    /// Starts asking a server that has never answered us, and says whether that was due. We have no
-    /// other business with it, so the connection is not kept.
+    /// Starts asking a server whose own word we lack, or have only for the past, and says whether
+    /// that was due. We have no other business with it, so the connection is not kept.
     pub(crate) fn ask_ahead(&self, owner: &ServerName) -> bool {
-        let is_known = self.0.ring.announced.borrow().contains_key(owner);
-        !is_known
-            && !self.0.owners.is_being_asked(owner)
+        let is_current = self.0.ring.read(owner, |held| Some(held.is_current(Timestamp::now())));
+        is_current != Some(true)
+            && self.0.owners.open_question(owner).is_none()
             && self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST).is_some()
+    }
+
+    /// Waits for as long as `owner` is being asked.
+    pub(crate) async fn answer_of(&self, owner: &ServerName) {
+        OptionFuture::from(self.0.owners.open_question(owner).map(Question::ended)).await;
     }
 
     fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {

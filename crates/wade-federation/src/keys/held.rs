@@ -103,6 +103,11 @@ impl HeldKeys {
         is_in_use.then_some(key)
     }
 
+    /// Whether the owner's own word for a key still holds.
+    pub(super) fn is_current(&self, now: Timestamp) -> bool {
+        self.owners_keys().any(|key| now <= key.validity.end())
+    }
+
     /// `None` until the owner itself has answered.
     pub(super) fn announced(&self) -> Option<&Extensions> {
         (!self.documents.is_empty()).then_some(&self.extensions)

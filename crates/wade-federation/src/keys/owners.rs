@@ -48,8 +48,8 @@ impl Owners {
         }
     }
 
-    pub(super) fn is_being_asked(&self, owner: &ServerName) -> bool {
-        self.questions.lock().peek(owner).is_some_and(|last| last.ended.borrow().is_none())
+    pub(super) fn open_question(&self, owner: &ServerName) -> Option<Question> {
+        self.questions.lock().peek(owner).filter(|last| last.ended.borrow().is_none()).cloned()
     }
 
     /// Runs `request` to its end, unless one is under way or ended within the owner's rest.

@@ -45,7 +45,6 @@ struct Notes {
 pub(super) async fn load(lab: &Arc<Lab>, machines: &mut Machines) -> Result<AbortOnDropHandle<()>> {
     follow_founders(lab).await?;
     let scenario = &lab.plan.scenario;
-    sleep(scenario.warm_up).await;
     let start = machines.exchange(lab.recorder.now()).await?.into_iter().max().unwrap_or_default();
     let start = start + NOTICE;
     let mut joins = JoinSet::new();
