@@ -12,6 +12,7 @@ mod document;
 mod fetch;
 mod held;
 mod owners;
+mod queries;
 mod ring;
 mod serve;
 mod testimony;
@@ -32,7 +33,7 @@ pub(crate) use self::{
     disputes::Dispute,
     serve::{own_keys, query_many, query_one},
 };
-use self::{held::Provenance, owners::Owners, ring::Ring};
+use self::{held::Provenance, owners::Owners, queries::Queries, ring::Ring};
 use crate::{
     Dialect,
     extension::{Extension, Extensions},
@@ -104,6 +105,7 @@ struct Shared {
     extensions: Extensions,
     ring: Arc<Ring>,
     owners: Owners,
+    queries: Queries,
     fruitless: Mutex<Cache<Search, Instant>>,
 }
 
@@ -122,8 +124,9 @@ impl KeyRing {
         let ring = Ring::load(store).await?;
         ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
         let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
-        let extensions = dialect.extensions();
-        let shared = Shared { identity, transport, notaries, extensions, ring, owners, fruitless };
+        let (extensions, queries) = (dialect.extensions(), Queries::new(transport.clone()));
+        let shared =
+            Shared { identity, transport, notaries, extensions, ring, owners, queries, fruitless };
         Ok(Self(Arc::new(shared)))
     }
 

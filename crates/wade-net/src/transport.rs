@@ -295,6 +295,7 @@ impl Transport {
         {
             (response, connection)
         } else {
+            tracing::trace!(%server, path = request.uri().path(), "connecting");
             // Boxed so that the common request, on a kept connection, stays small.
             let mut connection = Box::pin(self.connect(server)).await?;
             (connection.send(request).await?, connection)

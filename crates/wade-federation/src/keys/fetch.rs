@@ -58,7 +58,6 @@ const FRUITLESS_REST: Duration = Duration::from_secs(2);
 
 const OWNER_LIMITS: Limits =
     Limits { timeout: Duration::from_secs(15), max_bytes: MAX_DOCUMENT_BYTES as u64 };
-const QUERY_LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_bytes: 4 << 20 };
 
 /// Who answered a query, and with what.
 type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
@@ -66,7 +65,7 @@ type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
 #[derive(Clone, Copy)]
 enum Pace {
     Thrifty,
-    /// Every witness is asked at once.
+    /// Every witness is asked at once, and ahead of other searches.
     Hasty,
 }
 
@@ -92,7 +91,7 @@ impl KeyRing {
         };
         let first = self.0.notaries.iter().chain(witnesses.all().take(at_first));
         let first = Vec::from_iter(first.cloned());
-        let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first);
+        let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first, pace);
 
         let early = (fewest_owners..=SERVERS_PER_QUERY).contains(&owners.len());
         let early_answers = early.then(|| query(&needs));
@@ -139,7 +138,7 @@ impl KeyRing {
         time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();
         if self.request_key(server, key_id).is_none() {
             let need = Need::new(server, [key_id], Timestamp::now());
-            let mut answers = self.query(&[need], &self.0.notaries);
+            let mut answers = self.query(&[need], &self.0.notaries, Pace::Thrifty);
             let owner = question.ended();
             let notaries = async {
                 while let Some(Ok((_, documents))) = answers.join_next().await {
@@ -184,6 +183,11 @@ impl KeyRing {
             && self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST).is_some()
     }
 
+    /// How many owners have been asked in the last moments, and have yet to answer.
+    pub(crate) fn awaited_owners(&self) -> usize {
+        self.0.owners.awaited()
+    }
+
     /// Waits for as long as `owner` is being asked.
     pub(crate) async fn answer_of(&self, owner: &ServerName) {
         OptionFuture::from(self.0.owners.open_question(owner).map(Question::ended)).await;
@@ -217,13 +221,19 @@ impl KeyRing {
     }
 
     /// Starts asking `sources`.
-    fn query(&self, needs: &[Need], sources: &[OwnedServerName]) -> Answers {
+    fn query(&self, needs: &[Need], sources: &[OwnedServerName], pace: Pace) -> Answers {
         let mut answers = Answers::new();
-        self.query_more(&mut answers, needs, sources);
+        self.query_more(&mut answers, needs, sources, pace);
         answers
     }
 
-    fn query_more(&self, answers: &mut Answers, needs: &[Need], sources: &[OwnedServerName]) {
+    fn query_more(
+        &self,
+        answers: &mut Answers,
+        needs: &[Need],
+        sources: &[OwnedServerName],
+        pace: Pace,
+    ) {
         let mut wanted = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
         for need in needs {
             let keys = wanted.entry(need.server.clone()).or_default();
@@ -242,8 +252,15 @@ impl KeyRing {
             let others: Vec<_> = wanted.iter().filter(|(server, _)| *server != source).collect();
             for batch in others.chunks(SERVERS_PER_QUERY) {
                 let batch = batch.iter().map(|&(server, keys)| (server.clone(), criteria(keys)));
-                let (transport, source) = (self.0.transport.clone(), source.clone());
-                answers.spawn(put_query(transport, source, query::Request::new(batch.collect())));
+                let (queries, source) = (self.0.queries.clone(), source.clone());
+                let query = query::Request::new(batch.collect());
+                answers.spawn(async move {
+                    let documents = match pace {
+                        Pace::Thrifty => queries.put_in_turn(source.clone(), query).await,
+                        Pace::Hasty => queries.put(source.clone(), query).await,
+                    };
+                    (source, documents)
+                });
             }
         }
     }
@@ -299,7 +316,8 @@ impl KeyRing {
                 }
                 Some(()) = OptionFuture::from(rest_due.map(time::sleep_until)) => {
                     rest_due = None;
-                    self.query_more(&mut answers, &self.worth_asking(needs, witnesses), &rest);
+                    let needs = self.worth_asking(needs, witnesses);
+                    self.query_more(&mut answers, &needs, &rest, Pace::Thrifty);
                     verdict_due = verdict_due.or(answers.is_empty().then(Instant::now));
                 }
                 Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
@@ -337,26 +355,4 @@ impl KeyRing {
             });
         }
     }
-}
-
-/// The documents that `source` has of the servers asked about. Its own signature on them is not
-/// checked, since that would only repeat what TLS has shown.
-async fn put_query(
-    transport: Transport,
-    source: OwnedServerName,
-    request: query::Request,
-) -> (OwnedServerName, Vec<Document>) {
-    let asked: BTreeSet<_> = request.server_keys.keys().cloned().collect();
-    let documents = match transport.send_within(&source, request, QUERY_LIMITS).await {
-        Ok(answer) => answer.server_keys,
-        Err(error) => {
-            tracing::debug!(%source, %error, "no answer to a key query");
-            Vec::new()
-        }
-    };
-    let check = move || {
-        let checked = documents.iter().filter_map(|d| Document::check(d.json(), Timestamp::now()));
-        checked.filter(|document| asked.contains(&document.server)).collect()
-    };
-    (source, tokio::task::spawn_blocking(check).await.unwrap_or_default())
 }

@@ -1,13 +1,13 @@
 //! Asking a server for its own keys: one request at a time, and not again too soon.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{OwnedServerName, ServerName};
 use tokio::{
     sync::{Semaphore, watch},
-    time::Instant,
+    time::{self, Instant},
 };
 
 const MAX_IN_FLIGHT: usize = 2048;
@@ -16,6 +16,9 @@ const MAX_REMEMBERED: usize = 16_384;
 pub(super) const SHORTEST_REST: Duration = Duration::from_secs(1);
 pub(super) const LONGEST_REST: Duration = Duration::from_mins(5);
 
+/// An owner that takes longer is more likely dead than busy.
+const AWAITED_FOR: Duration = Duration::from_millis(1500);
+
 /// After this long without a question, the rests start short again.
 const FORGET_AFTER: Duration = Duration::from_hours(1);
 
@@ -23,6 +26,8 @@ const FORGET_AFTER: Duration = Duration::from_hours(1);
 pub(super) struct Owners {
     questions: Mutex<Cache<OwnedServerName, Question>>,
     in_flight: Arc<Semaphore>,
+    /// Each question holds a clone for as long as it is awaited.
+    awaited: Arc<()>,
 }
 
 /// A request to an owner, which any number of callers may wait for.
@@ -45,7 +50,12 @@ impl Owners {
         Self {
             questions: Cache::new(MAX_REMEMBERED).into(),
             in_flight: Semaphore::new(MAX_IN_FLIGHT).into(),
+            awaited: Arc::default(),
         }
+    }
+
+    pub(super) fn awaited(&self) -> usize {
+        Arc::strong_count(&self.awaited) - 1
     }
 
     pub(super) fn open_question(&self, owner: &ServerName) -> Option<Question> {
@@ -73,8 +83,14 @@ impl Owners {
 
         let permit = self.in_flight.clone().try_acquire_owned().ok()?;
         let (end, ended) = watch::channel(None);
+        let awaited = self.awaited.clone();
         tokio::spawn(async move {
-            request.await;
+            let mut request = pin!(request);
+            let is_overdue = time::timeout(AWAITED_FOR, &mut request).await.is_err();
+            drop(awaited);
+            if is_overdue {
+                request.await;
+            }
             end.send_replace(Some(Instant::now()));
             drop(permit);
         });

@@ -26,7 +26,9 @@ use wade_store::Store;
 use super::{
     KeyRing, Need, Unproven,
     document::{Document, countersign, publish},
+    fetch::GRACE,
     held::{Key, Validity},
+    queries,
 };
 use crate::{Dialect, witnesses::Witnesses};
 
@@ -144,6 +146,25 @@ async fn an_owner_is_asked_once_and_its_key_outlives_a_restart() {
     assert!(restarted.check(event(&alice)).is_ok());
     let forged = restarted.check(event(&identity("alice", "1", 9)));
     assert!(matches!(forged, Err(Unproven::BadSignature(_))));
+}
+
+#[tokio::test]
+async fn a_witness_has_only_a_few_queries_at_once_however_many_searches_need_it() {
+    let mut world = World::new();
+    let (open, most) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
+    let (counted, most_seen) = (Arc::downgrade(&open), most.clone());
+    let ponder = move |_: Bytes| async move {
+        let _open = counted.upgrade();
+        most.fetch_max(counted.strong_count() - 1, SeqCst);
+        tokio::time::sleep(GRACE / 10).await;
+        Json(json!({ "server_keys": [] }))
+    };
+    world.host("witness", Router::new().fallback(ponder)).await;
+
+    let (ring, witnesses) = (world.ring().await, via(&["witness"]));
+    let search = |id: usize| ring.verify(event(&identity("dead", &id.to_string(), 1)), &witnesses);
+    assert!(join_all((0..20).map(search)).await.into_iter().all(is_unavailable));
+    assert!((1..=queries::AT_ONCE).contains(&most_seen.load(SeqCst)));
 }
 
 #[tokio::test]

@@ -12,10 +12,18 @@ use wade_rooms::{Room, Rooms};
 
 use super::{Roster, Rosters};
 
-/// For all rooms together. Each request is a TLS handshake, so this is about 2% of a core.
-const PACE: Duration = Duration::from_millis(40);
+/// For all rooms together.
+struct Pace {
+    interval: Duration,
+    /// Nobody is asked while so many answers are awaited, whoever wanted them. So the survey gives
+    /// way to keys that are needed now, and slows down when we or the others are busy.
+    at_once: usize,
+}
+
+/// Each request is a TLS handshake, so this is about 3% of a core.
+const LEISURE: Pace = Pace { interval: Duration::from_millis(40), at_once: 7 };
 /// While plain servers are likely to be among those that wait for our events.
-const HASTE: Duration = Duration::from_millis(5);
+const HASTE: Pace = Pace { interval: Duration::from_millis(5), at_once: 128 };
 
 /// A newcomer has better uses for its first seconds, and hears of the busiest servers anyway.
 const NEWCOMERS_PAUSE: Duration = Duration::from_secs(3);
@@ -116,9 +124,18 @@ impl Surveyor {
         for server in servers {
             let _turn = self.turn.lock().await;
             if self.rosters.keys.ask_ahead(&server) {
-                let roster = self.rosters.of(room);
-                let is_urgent = !roster.plain.is_empty() && !roster.likely_wade.is_empty();
-                time::sleep(if is_urgent { HASTE } else { PACE }).await;
+                self.rest(room).await;
+            }
+        }
+    }
+
+    async fn rest(&self, room: &Room) {
+        loop {
+            let Roster { plain, likely_wade, .. } = self.rosters.of(room);
+            let pace = if plain.is_empty() || likely_wade.is_empty() { LEISURE } else { HASTE };
+            time::sleep(pace.interval).await;
+            if self.rosters.keys.awaited_owners() < pace.at_once {
+                return;
             }
         }
     }
