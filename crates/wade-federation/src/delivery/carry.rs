@@ -150,7 +150,10 @@ impl Carriers {
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
             let rest = Vec::from_iter(rest.map(|(peer, _)| peer.clone()));
+            // A carrier could strip it, and a plain peer would keep that in its state (journal/251).
+            let has_a_setting = run.iter().any(|it| it.slot().is_some_and(|it| !it.is_member()));
             let fates = match agent.as_ref().filter(|_| sender == self.us) {
+                _ if has_a_setting => self.push(errand.cargo, rest).await,
                 Some(agent) => {
                     let included = HashSet::<_>::from_iter(&rest);
                     let others = status.audience.servers().filter(|it| !included.contains(it));

@@ -84,6 +84,19 @@ impl Scene {
         }
     }
 
+    /// The hub's first reports to `asker`, beginning with those in its `answer` to a commission.
+    async fn reports(&self, asker: &Puppet, answer: Value) -> Value {
+        let any = |mut answer: Value| Some(answer["reports"].take()).filter(|it| *it != json!([]));
+        let ask = async || {
+            let request = Request::new(self.room.parse().unwrap(), Vec::new());
+            any(asker.ask(self.hub.name(), request).await.ok())
+        };
+        match any(answer) {
+            Some(reports) => reports,
+            None => eventually("the carrier reports", ask).await,
+        }
+    }
+
     /// A message of `puppet`'s that nobody has seen.
     async fn unsent(&self, puppet: &Puppet, text: &str) -> Verified {
         let pen = Pen::of(puppet, &self.hub.server, &self.hub.user, &self.room).await;
@@ -176,16 +189,9 @@ async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitle
 
     assert_eq!(commission(&outsider, &scene.hub, &event, &[member.name()]).await.status, 403);
     let destinations = [outsider.name(), member.name(), kicked.name(), member.name()];
-    let mut answer = commission(&asker, &scene.hub, &event, &destinations).await.ok();
-    let reported = async || {
-        let request = Request::new(scene.room.parse().unwrap(), Vec::new());
-        Some(asker.ask(scene.hub.name(), request).await.ok())
-            .filter(|it| it["reports"] != json!([]))
-    };
-    if answer["reports"] == json!([]) {
-        answer = eventually("the carrier reports", reported).await;
-    }
-    assert_eq!(answer["reports"], json!([{ "ticket": 7, "taken_by": [member.name()] }]));
+    let answer = commission(&asker, &scene.hub, &event, &destinations).await.ok();
+    let reports = scene.reports(&asker, answer).await;
+    assert_eq!(reports, json!([{ "ticket": 7, "taken_by": [member.name()] }]));
     let pushes = [&outsider, member, kicked].map(|it| it.bearers_of(saying("Hello")).len());
     assert_eq!(pushes, [0, 1, 0]);
 }
@@ -200,6 +206,34 @@ async fn a_server_that_has_a_forgery_carried_is_turned_away() {
     commission(&asker, &scene.hub, &event, &[]).await.ok();
     scene.hub.server.logs("events to carry were not accepted here").await;
     assert_eq!(commission(&asker, &scene.hub, &event, &[]).await.status, 429);
+}
+
+#[tokio::test]
+async fn a_server_is_not_turned_away_for_an_event_that_its_carrier_is_slow_to_place() {
+    let scene = Scene::new().await;
+    let (asker, peer) = (Puppet::new(&scene.world).await, scene.crowd[0].name());
+    let pen = Pen::of(&asker, &scene.hub.server, &scene.hub.user, &scene.room).await;
+    let withheld = pen.message("First", &scene.hub.user.say(&scene.room, "Go on").await);
+    let event = json!(pen.message("Second", withheld.id().as_str()).json());
+
+    let answer = commission(&asker, &scene.hub, &event, &[peer]).await.ok();
+
+    assert_eq!(scene.reports(&asker, answer).await, json!([{ "ticket": 7, "taken_by": [peer] }]));
+    commission(&asker, &scene.hub, &json!(withheld.json()), &[peer]).await.ok();
+}
+
+/// A plain peer keeps the first copy, and an ACL without its content shuts everybody out.
+#[tokio::test]
+async fn no_carrier_gets_the_chance_to_strip_a_setting_of_the_room() {
+    let scene = Scene::new().await;
+    let acl = json!({ "allow": ["*"] });
+    scene.hub.user.set_state(&scene.room, "m.room.server_acl", acl).await;
+
+    let is_it = |event: &Value| event["type"] == "m.room.server_acl";
+    for puppet in &scene.crowd {
+        puppet.is_pushed(is_it).await;
+        assert_eq!(puppet.bearers_of(is_it), [scene.hub.name()]);
+    }
 }
 
 /// One short request has an agent reach the whole room, and Synapse keeps the first copy it gets.

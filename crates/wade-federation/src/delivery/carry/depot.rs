@@ -2,6 +2,7 @@
 //!
 //! Events are passed on while we take them in, not after, since a newcomer's key is three round
 //! trips away and each peer checks for itself. A server whose events then prove bad is turned away.
+//! One whose events we are too busy to judge is not.
 
 use std::{
     collections::HashSet,
@@ -43,6 +44,15 @@ pub(crate) struct Depot {
     unplaced: watch::Sender<Vec<OwnedEventId>>,
 }
 
+/// What our own room has made of some cargo.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reception {
+    Accepted,
+    Bad,
+    /// We are busy, or lack a parent or a key, none of which need be the origin's fault.
+    Undecided,
+}
+
 pub(crate) async fn carry(
     (rooms, depot): (Rooms, Depot),
     Peer(origin): Peer,
@@ -79,65 +89,79 @@ impl Depot {
             self.carriers.staff(&room, |staff| staff.crew.saw_a_stranger(Instant::now()));
         }
         turn.comes().await;
-        let fates = match role {
+        let (reception, fates) = match role {
             Role::Carrier => {
                 let taking = self.take_in(&room, &origin, &cargo);
                 let fates = self.carriers.push(cargo.clone(), peers.clone()).await;
                 drop(turn);
-                taking.await.map(|()| fates)
+                (taking.await, fates)
             }
             // These are taken in first, since carriers would hold bad events against us.
             Role::Agent => {
-                let share_out = async {
-                    let _turn = turn;
-                    self.take_in(&room, &origin, &cargo).await?;
-                    let entitled = self.entitled(&room, cargo.clone()).await.ok()?;
-                    let is_news = self.is_news(&room, &origin, &cargo).await?;
-                    peers.retain(|peer| is_news && entitled.contains(peer));
-                    let entitled =
-                        only(&self.carriers.rosters.of(&room).wade, |it| entitled.contains(it));
-                    let lane = self.carriers.lane(&room, &sender);
-                    let errand =
-                        Errand { room: room.clone(), cargo: cargo.clone(), lane, entitled };
-                    Some(self.carriers.share_out(errand, peers.clone(), ATTEMPTS).await)
+                let reception = self.take_in(&room, &origin, &cargo).await;
+                let entitled = match reception {
+                    Reception::Accepted => self.owed(&room, &origin, &cargo).await,
+                    Reception::Bad | Reception::Undecided => HashSet::new(),
                 };
-                share_out.await
+                peers.retain(|peer| entitled.contains(peer));
+                let entitled =
+                    only(&self.carriers.rosters.of(&room).wade, |it| entitled.contains(it));
+                let lane = self.carriers.lane(&room, &sender);
+                let errand = Errand { room: room.clone(), cargo, lane, entitled };
+                let fates = self.carriers.share_out(errand, peers.clone(), ATTEMPTS).await;
+                drop(turn);
+                (reception, fates)
             }
         };
-        let Some(fates) = fates else {
+        if reception == Reception::Bad {
             self.books.lock().distrust(Instant::now(), &origin);
             return tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
-        };
+        }
         let taken = peers.into_iter().zip(fates.await).filter(|(_, fate)| *fate != Fate::Missed);
         let report = Report { ticket, taken_by: taken.map(|(peer, _)| peer).collect() };
         self.books.lock().file(Instant::now(), &origin, room.id(), report);
     }
 
-    /// `None` unless the room soon accepts all of `cargo`. It counts as unplaced from this call on.
+    /// Gives `cargo` to the room. It counts as unplaced from this call on.
     fn take_in(
         &self,
         room: &Room,
         origin: &OwnedServerName,
         cargo: &Cargo,
-    ) -> impl Future<Output = Option<()>> {
+    ) -> impl Future<Output = Reception> {
         let ids = Vec::from_iter(cargo.iter().map(|(hash, _)| hash.event_id()));
         self.unplaced.send_modify(|unplaced| unplaced.extend_from_slice(&ids));
         async move {
             let taking = async {
                 let pdus = cargo.iter().map(|(_, json)| json.clone()).collect();
-                let report = self.inbox.take(room.id().to_owned(), pdus, origin).await.ok()?;
-                report.values().all(Result::is_ok).then_some(())?;
+                let report = self.inbox.take(room.id().to_owned(), pdus, origin).await?;
+                if report.values().any(Result::is_err) {
+                    return Ok(Reception::Bad);
+                }
                 loop {
                     let ids = ids.clone();
-                    match room.read(move |view| are_accepted(view, &ids)).await.ok()? {
-                        Some(are_accepted) => return are_accepted.then_some(()),
-                        None => time::sleep(LOOK_EVERY).await,
+                    match room.read(move |view| reception_of(view, &ids)).await {
+                        Ok(Reception::Undecided) => time::sleep(LOOK_EVERY).await,
+                        decided => return decided,
                     }
                 }
             };
-            let outcome = time::timeout(PATIENCE, taking).await.ok().flatten();
+            let outcome = time::timeout(PATIENCE, taking).await.ok().and_then(Result::ok);
             self.unplaced.send_modify(|unplaced| unplaced.retain(|id| !ids.contains(id)));
-            outcome
+            outcome.unwrap_or(Reception::Undecided)
+        }
+    }
+
+    /// The servers to which `origin`'s agent is to bring `cargo`, which is held.
+    async fn owed(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        cargo: &Cargo,
+    ) -> HashSet<OwnedServerName> {
+        match self.is_news(room, origin, cargo).await {
+            Some(true) => self.entitled(room, cargo.clone()).await.unwrap_or_default(),
+            Some(false) | None => HashSet::new(),
         }
     }
 
@@ -177,16 +201,15 @@ impl Depot {
     }
 }
 
-/// `None` while one of them is not placed.
-fn are_accepted(view: &View, ids: &[OwnedEventId]) -> wade_rooms::Result<Option<bool>> {
+fn reception_of(view: &View, ids: &[OwnedEventId]) -> wade_rooms::Result<Reception> {
     for id in ids {
-        let Some(event) = view.find(id)? else { return Ok(None) };
+        let Some(event) = view.find(id)? else { return Ok(Reception::Undecided) };
         let standing = view.standing(event.index)?;
         if standing.is_rejected() {
-            return Ok(Some(false));
+            return Ok(Reception::Bad);
         } else if standing.place.is_none() {
-            return Ok(None);
+            return Ok(Reception::Undecided);
         }
     }
-    Ok(Some(true))
+    Ok(Reception::Accepted)
 }
