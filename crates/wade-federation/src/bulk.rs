@@ -20,7 +20,7 @@ use wade_rooms::{Room, View};
 
 use self::index::Place;
 pub(crate) use self::{
-    index::{Index, Listing},
+    index::{Index, Listing, MAX_EVENTS},
     progress::Progress,
     scanner::Scanner,
 };

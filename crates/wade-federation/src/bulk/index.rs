@@ -9,7 +9,10 @@ use std::{
 };
 
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName};
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{
+    Deserialize, Serialize,
+    de::{Error as _, IgnoredAny},
+};
 use serde_json::value::RawValue;
 
 use super::Scanner;
@@ -17,6 +20,10 @@ use crate::Need;
 
 /// Each is asked for its keys, so a list of invented ones must have an end.
 const MAX_KEYS: usize = 50_000;
+const MAX_KEY_ID_BYTES: usize = 255;
+const MAX_SERVERS: usize = MAX_KEYS;
+/// More than the largest answer has room for, unless they are no events.
+pub(crate) const MAX_EVENTS: usize = 2_000_000;
 
 const POWER_EVENTS: [&str; 3] = ["m.room.create", "m.room.power_levels", "m.room.join_rules"];
 
@@ -132,6 +139,7 @@ impl Index {
             "members_omitted" => self.members_omitted = json.value::<Option<bool>>()? == Some(true),
             "servers_in_room" => {
                 let names = json.value::<Option<Vec<String>>>()?.into_iter().flatten();
+                let names = names.take(MAX_SERVERS.saturating_sub(self.servers.len()));
                 self.servers.extend(names.filter_map(|name| name.try_into().ok()));
             }
             _ => drop(json.value::<IgnoredAny>()?),
@@ -143,6 +151,8 @@ impl Index {
         let (offset, event) = (json.offset()?, json.value::<&RawValue>()?.get());
         if !event.starts_with('{') {
             return Ok(());
+        } else if self.places.len() == MAX_EVENTS {
+            return Err(serde_json::Error::custom("it has too many events"));
         }
         // Whether it is malformed is for the second pass to say, by the one rule for that.
         let outline = serde_json::from_str::<Outline>(event).ok();
@@ -174,9 +184,9 @@ impl Index {
         }
         self.cited.extend(authoriser.map(|user| self.fingerprint(&user.0)));
 
-        let Some(server) = event.sender.server().filter(|_| self.key_count < MAX_KEYS) else {
-            return;
-        };
+        let has_room =
+            self.key_count < MAX_KEYS && self.servers.len().max(self.officers.len()) < MAX_SERVERS;
+        let Some(server) = event.sender.server().filter(|_| has_room) else { return };
         if POWER_EVENTS.contains(&&*event.kind.0) {
             let latest = self.officers.entry(server.to_owned()).or_default();
             *latest = event.depth.max(*latest);
@@ -196,6 +206,7 @@ impl Index {
     fn add_key(&mut self, server: &ServerName, id: &str, at: Timestamp) {
         match self.keys.get_mut(server).and_then(|ids| ids.get_mut(id)) {
             Some(latest) => *latest = at.max(*latest),
+            None if self.key_count == MAX_KEYS || id.len() > MAX_KEY_ID_BYTES => {}
             None => {
                 self.keys.entry(server.to_owned()).or_default().insert(id.into(), at);
                 self.key_count += 1;

@@ -8,14 +8,17 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{
+    Deserialize,
+    de::{Error as _, IgnoredAny},
+};
 use wade_graph::{Event, EventHash, FullState, Graph};
 use wade_net::{Error::BadAnswer, Limits};
 use wade_rooms::{Error, StateIds, View};
 
 use super::Source;
 use crate::{
-    bulk::Scanner,
+    bulk::{MAX_EVENTS, Scanner},
     checkpoint::{self, Manifest},
     digests::{Difference, Encoded, Landmark},
     extension::{
@@ -179,7 +182,10 @@ impl Answer {
         json.object(|json, name| match name {
             "pdu_ids" => {
                 let mut ids = Vec::new();
-                json.array(|json| json.value().map(|Id(id)| ids.push(id)))?;
+                json.array(|json| match ids.len() {
+                    MAX_EVENTS => Err(serde_json::Error::custom("it has too many IDs")),
+                    _ => json.value().map(|Id(id)| ids.push(id)),
+                })?;
                 answer.pdu_ids = Some(BTreeSet::from_iter(ids));
                 Ok(())
             }

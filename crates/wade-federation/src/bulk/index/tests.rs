@@ -59,3 +59,16 @@ fn an_answer_that_is_cut_short_or_has_an_endless_event_is_refused() {
     assert!(Index::of(cut_short.as_bytes()).is_err());
     assert!(Index::of(br#"{"pdus": [{"a": ""#.chain(io::repeat(b'a'))).is_err());
 }
+
+#[test]
+fn an_answer_takes_bounded_memory_however_small_its_parts() {
+    let crumbs = format!(r#"{{"pdus": [{}{{}}]}}"#, "{},".repeat(2_000_000));
+    assert!(Index::of(crumbs.as_bytes()).is_err());
+
+    let names = Vec::from_iter((0..2 * MAX_KEYS).map(|number| format!("s{number}")));
+    let mut event: serde_json::Value = serde_json::from_str(&member(1, "a", "leave")).unwrap();
+    event["signatures"]["a"] = names.iter().map(|name| (format!("ed25519:{name}"), "")).collect();
+    let answer = json!({ "servers_in_room": names, "state": [event] }).to_string();
+    let index = Index::of(answer.as_bytes()).unwrap();
+    assert!(index.servers.len() <= MAX_KEYS && index.keys().len() <= MAX_KEYS);
+}
