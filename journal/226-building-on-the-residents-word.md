@@ -19,4 +19,4 @@ until then the merges are cheap, and a quiet room may have few others who could 
 The timelines then kept up with the forgeries.
 
 What it risks: if the resident has built on an edge whose state nobody will then tell us, our users' events are set aside
-with that edge. What it does not mend: a resident that says nothing, or whose messages are never heads when our users speak.
+with that edge (mended in [252](252-an-edge-that-everybody-denies.md)). What it does not mend: a resident that says nothing, or whose messages are never heads when our users speak.

@@ -149,7 +149,9 @@ impl Engine {
                         break;
                     }
                 };
-                let Some(state) = self.rewind(gap.state, &event)? else {
+                // Nobody may tell the state at a forgery, and it changed nothing.
+                let unchanged = (display == Display::Hidden).then_some(gap.state);
+                let Some(state) = self.rewind(gap.state, &event)?.or(unchanged) else {
                     outcome.needs_state = Some((event.id().to_owned(), Stop::Visibility));
                     break;
                 };

@@ -175,17 +175,6 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
-        let Some(index) = self.ledger.find(id)?.filter(|&index| self.is_guessed(index)) else {
-            return Ok(());
-        };
-        // Once the join is settled, its parents are edges like any other.
-        if !(self.may_guess() && self.is_join_parent(&self.ledger.event(index)?.pdu)) {
-            self.close_edge(index, id);
-        }
-        Ok(())
-    }
-
     pub(super) fn is_guessed(&self, event: EventIndex) -> bool {
         self.partial.as_ref().is_some_and(|partial| partial.guessed.contains_key(&event))
     }

@@ -8,6 +8,7 @@ mod announce;
 mod bridges;
 mod cascade;
 mod current;
+mod denied;
 mod forgery;
 mod gather;
 mod heads;

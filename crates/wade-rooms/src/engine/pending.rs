@@ -96,6 +96,13 @@ impl Pending {
         self.is_wanted(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
     }
 
+    /// The events that wait for `parent` to be placed, each with its origin.
+    pub(super) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
+        let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
+        let children = waiters.filter(|waiting| waiting.need == Need::Parent);
+        children.map(|child| (child.event.id().to_owned(), child.origin.clone())).collect()
+    }
+
     /// Adds an event, or improves on the copy that is waiting, and has it looked at.
     pub(super) fn add(
         &mut self,

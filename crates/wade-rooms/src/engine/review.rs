@@ -13,7 +13,7 @@ use wade_store::rooms::{Display, Judgement, LogIndex, LogRow, Verdict};
 
 use super::{
     Engine,
-    heads::{Behind, Heads, Predecessors},
+    heads::{Author, Behind, Heads, Predecessors},
     judge::{Basis, World},
 };
 use crate::Result;
@@ -141,7 +141,12 @@ impl Engine {
         let judgement = match self.review_event(&event, row.place)? {
             Ok(judgement) => judgement,
             Err(Before::Unknown) if !is_first && !self.is_guessed(row.event) => {
-                review.unsettled.push(row.event);
+                if self.author(&event) == Author::Theirs {
+                    review.unsettled.push(row.event);
+                } else if let Some(state) = self.state_so_far(review)? {
+                    self.shore_up(&event, state)?;
+                    return self.review_row(review, row);
+                }
                 return Ok(());
             }
             Err(_) => {
@@ -159,12 +164,7 @@ impl Engine {
                 && self.claims_power_to_redact(&event)?
                 && review.heads.indexes().next().is_some()
             {
-                let heads = review.heads.merge();
-                let Some(current) = self.resolve_for_review(&heads)? else {
-                    self.merges.request(heads, None);
-                    review.is_blocked = true;
-                    return Ok(());
-                };
+                let Some(current) = self.state_so_far(review)? else { return Ok(()) };
                 self.weigh_redaction(&event, self.levels_in(current)?)?;
             }
             let predecessors =
@@ -177,6 +177,17 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// The resolution of the review's heads. If that is costly, the review is blocked meanwhile.
+    fn state_so_far(&mut self, review: &mut Review) -> Result<Option<State>> {
+        let heads = review.heads.merge();
+        let state = self.resolve_for_review(&heads)?;
+        if state.is_none() {
+            self.merges.request(heads, None);
+            review.is_blocked = true;
+        }
+        Ok(state)
     }
 
     fn review_event(

@@ -6,7 +6,7 @@ use wade_store::StreamPosition;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
-    model::{FOUNDER, Model, member, message},
+    model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
 use crate::{Display, History};
@@ -109,6 +109,24 @@ fn history_lacks_all_that_rests_on_a_forged_chain_at_the_price_of_one_request() 
     assert_shows_the_accepted(&server, &model);
 }
 
+/// Synapse tells no state at an event that it has rejected, so history would end there.
+#[test]
+fn history_goes_on_past_a_forged_change_of_its_visibility_without_a_request() {
+    let mut model = room();
+    let membership = [model.add(member(MALLORY, MALLORY, "join"))];
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let content = json!({"history_visibility": "joined"});
+    let forgery = draft(MALLORY, "m.room.history_visibility", Some(""), content);
+    model.add_after(forgery, &[newest(&model)], &membership);
+    cite_newest(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(scroll_back(&mut server, &model).is_empty());
+
+    assert_shows_the_accepted(&server, &model);
+}
+
 #[test]
 fn history_keeps_what_was_said_under_power_levels_that_lost_a_resolution() {
     let mut model = room();
@@ -166,6 +184,23 @@ fn news_that_cites_power_levels_forged_before_the_join_is_withdrawn() {
         server.assert_agrees(&model);
         assert_eq!(withdrawn(&server), [news]);
     }
+}
+
+#[test]
+fn so_it_is_if_every_peer_denies_the_state_before_the_forgery() {
+    let mut model = room();
+    let forgery = forged_levels(&mut model).remove(0);
+    cite_newest(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let news =
+        model.add_after(message(PUPPET, "obey"), &model.heads(), std::slice::from_ref(&forgery));
+    follow(&mut server, &model, model.number(&news));
+
+    server.resync_without(&model, &forgery);
+
+    server.assert_agrees(&model);
+    assert_eq!(withdrawn(&server), [news]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod arrival;
 mod cases;
+mod denied;
 mod doubtful;
 mod forks;
 mod gaps;

@@ -199,6 +199,20 @@ impl Server {
         }
     }
 
+    /// As [`Self::resync`], where every peer denies the state before one edge.
+    pub(super) fn resync_without(&mut self, model: &Model, denied: &OwnedEventId) {
+        // Once for the resync that it holds up, and once for whatever then waits for it.
+        for _ in 0..2 {
+            self.engine.set_aside(denied).unwrap();
+            self.run();
+            self.fetch_all(model);
+            while let Some(edge) = self.engine.status().edges.keys().find(|&edge| edge != denied) {
+                self.tell(model, edge);
+                self.fetch_all(model);
+            }
+        }
+    }
+
     pub(super) fn hold(&mut self, model: &Model, ids: impl IntoIterator<Item = OwnedEventId>) {
         let mut chain = Vec::from_iter(model.oracle.chain(ids));
         chain.sort();

@@ -163,3 +163,28 @@ async fn a_fork_from_long_before_the_join_counts_as_it_does_for_those_who_were_t
         assert_eq!(bob.content(&room, "m.room.topic").await.ok()["topic"], "Topic 29");
     }
 }
+
+/// Any member can bring this about among Synapses, by citing an old event that they have rejected.
+#[tokio::test]
+#[ignore = "waits out a minute of denials"]
+async fn an_old_event_whose_state_no_peer_tells_does_not_stop_the_room_that_has_built_on_it() {
+    let world = World::new();
+    let ((hub, gate), newcomer, rogue) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    let pen = Pen::of(&rogue, &hub, &ada, &room).await;
+    let old = pen.at_depth(2).message("Long ago", &ada.say(&room, "Go on").await);
+    ada.say(&room, "Time passes").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    gate.falsify(&format!("event_id=%24{}", &old.id().as_str()[1..]), |answer| {
+        answer["pdu_ids"] = json!([format!("${}", "A".repeat(43))]);
+        answer["pdus"] = json!([]);
+    });
+
+    push(&rogue, &hub, &[pdu(&old)]).await.ok();
+    ada.say(&room, "Who said that?").await;
+
+    bob.sees(&room, &ada.say(&room, "Never mind").await).await;
+    newcomer.logs("nobody knows the state before it").await;
+}

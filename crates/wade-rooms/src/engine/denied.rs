@@ -1,0 +1,43 @@
+//! Getting past an edge whose state every peer denies (journal/252).
+//!
+//! That need not mean that the room has passed it by. Synapse tells no state at an event that it has
+//! rejected, and no server does at one whose child it was told the state at.
+
+use ruma::EventId;
+use wade_graph::{Event, Graph, State};
+
+use super::Engine;
+use crate::Result;
+
+impl Engine {
+    pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
+        let Some(index) = self.ledger.find(id)? else { return Ok(()) };
+        let edge = self.ledger.event(index)?;
+        // Once the join is settled, its parents are edges like any other.
+        if self.is_guessed(index) && !(self.may_guess() && self.is_join_parent(&edge)) {
+            self.close_edge(index, id);
+        }
+        if let Some(origin) = self.suspects.get(&index).cloned()
+            && self.pending.get(id).is_some()
+        {
+            // Nothing need descend from a suspect, but the state before it follows from its parents'.
+            self.want_parents(&edge, &origin)?;
+        }
+        for (child, origin) in self.pending.children_of(id) {
+            let held = self.ledger.find_standing(&child)?;
+            if held.is_some_and(|(_, standing)| standing.told.is_none() && !standing.unsound) {
+                self.pending.edges.insert(child, origin);
+            }
+        }
+        Ok(())
+    }
+
+    /// Our user's `event` follows an edge that is set aside, and must not wait with it (ruling 5).
+    /// `state` is that of all that is settled before it, and gives way once its parents are.
+    pub(super) fn shore_up(&mut self, event: &Event, state: State) -> Result<()> {
+        self.ledger.amend(event.index, |standing| standing.told = Some(state))?;
+        self.anchors.insert(event.index);
+        self.bridge(event);
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! An edge whose state every peer denies, as Synapse does for an event that it has rejected.
+
+use ruma::OwnedEventId;
+
+use super::{
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, message, topic},
+    server::Server,
+};
+use crate::Display;
+
+const ADA: &str = "@ada:newcomer";
+
+/// Ada's server has just joined, and has yet to hear of the edge.
+fn a_join_beside_an_edge(model: &mut Model) -> (Server, OwnedEventId) {
+    let beside = model.add(message(MALLORY, "beside the join"));
+    let edge = model.add_after(topic(MALLORY, "edge"), &[beside], &[]);
+    let branch = model.order.split_off(model.order.len() - 2);
+    chatter(model);
+    let server = ada_joins(model);
+    model.order.extend(branch);
+    (server, edge)
+}
+
+#[test]
+fn a_room_that_has_built_on_it_goes_on_from_the_state_at_its_child() {
+    let mut model = room();
+    let (mut server, edge) = a_join_beside_an_edge(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    chatter(&mut model);
+    follow(&mut server, &model, start);
+
+    server.resync_without(&model, &edge);
+
+    assert!(server.shown(Display::Live).ends_with(&model.order[start..]));
+    server.tell(&model, &edge);
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_state_since() {
+    let mut model = room();
+    let (mut server, edge) = a_join_beside_an_edge(&mut model);
+    let start = model.order.len();
+    (0..4).for_each(|_| chatter(&mut model));
+    follow(&mut server, &model, start);
+    let vouching = model.order.last().unwrap().clone();
+    let hello = server.send(&mut model, message(ADA, "hello")).unwrap();
+    assert!(model[&hello].event.prev_events().contains(&vouching));
+
+    server.tell(&model, &server.engine.status().resync.unwrap().join_parents[0]);
+    server.engine.set_aside(&edge).unwrap();
+    server.run();
+
+    assert!(!server.engine.status().state.is_partial());
+    assert!(server.shown(Display::Live).contains(&hello));
+    let again = server.send(&mut model, message(ADA, "still here")).unwrap();
+    assert!(model[&again].event.prev_events().contains(&hello));
+
+    model.add(message(FOUNDER, "I am back"));
+    follow(&mut server, &model, start);
+    server.resync(&model);
+    server.assert_agrees(&model);
+}
