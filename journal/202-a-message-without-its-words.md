@@ -15,4 +15,4 @@ in the end, and replaced the copy. With a relay nobody pushes, and comparing hea
 - **Stop making such copies, and mend those that we take.** Built. A message with no place is not served at all. And
   whoever takes a stripped copy from a third server asks the event's own server for it, for about an hour.
 
-The mending is kept in memory. If we restart meanwhile, or the event's server never answers, the copy stays stripped.
+The mending was kept in memory, and asked nobody else, until [250](250-the-search-for-stripped-content.md).

@@ -99,8 +99,7 @@ impl Inbox {
         retrieval: Retrieval,
         joins: Joins,
     ) -> wade_store::Result<Self> {
-        let parking =
-            Parking::open(store.clone(), rooms.clone(), retrieval.examiner.clone()).await?;
+        let parking = Parking::open(store.clone(), rooms.clone(), retrieval.clone()).await?;
         Ok(Self { store, rooms, retrieval, joins, parking, admission: Admission::default() })
     }
 

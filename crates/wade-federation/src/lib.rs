@@ -20,6 +20,7 @@ mod inbox;
 mod keys;
 mod outside;
 mod peer;
+mod places;
 mod relay;
 mod remote;
 mod repair;
@@ -103,12 +104,14 @@ impl Federation {
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
         let checkpoints = Checkpoints::new(identity.clone(), spool_folder);
         let retrieval = Retrieval::new(
+            store.clone(),
             transport.clone(),
             keys.clone(),
             examiner,
             checkpoints.clone(),
             spool_folder,
         );
+        retrieval.resume_mending(&rooms).await?;
         let inbox =
             Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone()).await?;
         tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));

@@ -17,6 +17,7 @@ use std::path::Path;
 use ruma::OwnedServerName;
 use wade_net::Transport;
 use wade_rooms::Room;
+use wade_store::Store;
 
 use self::backlogs::Backlogs;
 pub(crate) use self::{
@@ -44,6 +45,7 @@ pub(crate) struct Retrieval {
 impl Retrieval {
     /// Large answers are spooled in `folder`.
     pub(crate) fn new(
+        store: Store,
         transport: Transport,
         keys: KeyRing,
         examiner: Examiner,
@@ -59,7 +61,7 @@ impl Retrieval {
             backlogs: Backlogs::default(),
             checkpoints,
             whole_states: Turns::default(),
-            menders: Default::default(),
+            menders: mending::Menders::new(store),
         }
     }
 

@@ -1,6 +1,8 @@
-//! Events that a peer was told we have, and that wait for a signing key.
+//! Events that a peer was told we have, and that wait for a signing key or for their content.
 
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, UInt};
+use std::time::Duration;
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, RoomId, ServerName, UInt};
 use serde_json::value::RawValue;
 use wade_graph::EventHash;
 
@@ -15,14 +17,32 @@ pub struct Ticket {
     pub since: MilliSecondsSinceUnixEpoch,
 }
 
+impl Ticket {
+    pub fn new(event: EventHash, origin: &ServerName, room: &RoomId) -> Self {
+        let since = MilliSecondsSinceUnixEpoch::now();
+        Self { event, origin: origin.to_owned(), room: room.to_owned(), since }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.since.to_system_time().and_then(|since| since.elapsed().ok()).unwrap_or_default()
+    }
+}
+
 impl Store {
     pub fn parked(&self) -> Result<Vec<Ticket>> {
+        self.tickets("SELECT hash, origin, room_id, since FROM parked")
+    }
+
+    pub fn stripped(&self) -> Result<Vec<Ticket>> {
+        self.tickets("SELECT hash, origin, room_id, since FROM stripped")
+    }
+
+    fn tickets(&self, sql: &'static str) -> Result<Vec<Ticket>> {
         let ticket = |(event, origin, room, since)| {
             let since = MilliSecondsSinceUnixEpoch(UInt::new_saturating(since));
             Ticket { event, origin, room, since }
         };
-        let rows = self.rows("SELECT hash, origin, room_id, since FROM parked", params![])?;
-        Ok(rows.into_iter().map(ticket).collect())
+        Ok(self.rows(sql, params![])?.into_iter().map(ticket).collect())
     }
 
     pub fn parked_event(&self, ticket: &Ticket) -> Result<Option<Box<RawValue>>> {
@@ -44,6 +64,18 @@ impl Batch {
 
     pub fn unpark(&mut self, ticket: &Ticket) {
         let sql = "DELETE FROM parked WHERE hash = ?1 AND origin = ?2";
+        self.push(sql, params![ticket.event, &*ticket.origin]);
+    }
+
+    pub fn note_stripped(&mut self, Ticket { event, origin, room, since }: &Ticket) {
+        self.push(
+            "INSERT INTO stripped VALUES (?1, ?2, ?3, ?4) ON CONFLICT (hash, origin) DO NOTHING",
+            params![*event, &**origin, &**room, u64::from(since.0)],
+        );
+    }
+
+    pub fn forget_stripped(&mut self, ticket: &Ticket) {
+        let sql = "DELETE FROM stripped WHERE hash = ?1 AND origin = ?2";
         self.push(sql, params![ticket.event, &*ticket.origin]);
     }
 }

@@ -1,26 +1,21 @@
 //! Pushed events that cannot be checked for want of a key. Their senders will not push them again,
 //! so they are kept on disk and tried again until the key turns up.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName};
+use ruma::OwnedServerName;
 use tokio::time;
-use wade_graph::{EventHash, Unverified};
+use wade_graph::Unverified;
 use wade_rooms::{Arrival, Result, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 
 use crate::{
     Unproven,
-    examine::{Examiner, KeySearch, usable},
+    examine::{KeySearch, usable},
+    places::Places,
+    source::Retrieval,
 };
-
-const MAX_PER_ORIGIN: usize = 500;
-const MAX_IN_ALL: usize = 10_000;
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
@@ -37,24 +32,18 @@ pub(crate) struct Full;
 pub(super) struct Parking {
     store: Store,
     rooms: Rooms,
-    examiner: Examiner,
+    retrieval: Retrieval,
     places: Arc<Mutex<Places>>,
-}
-
-#[derive(Default)]
-struct Places {
-    by_origin: HashMap<OwnedServerName, HashSet<EventHash>>,
-    taken: usize,
 }
 
 impl Parking {
     pub(super) async fn open(
         store: Store,
         rooms: Rooms,
-        examiner: Examiner,
+        retrieval: Retrieval,
     ) -> wade_store::Result<Self> {
         let tickets = store.read(Store::parked).await?;
-        let parking = Self { store, rooms, examiner, places: Arc::default() };
+        let parking = Self { store, rooms, retrieval, places: Arc::default() };
         tickets.into_iter().for_each(|ticket| parking.attend(ticket));
         Ok(parking)
     }
@@ -68,8 +57,7 @@ impl Parking {
         if !self.places.lock().has_room_for(origin) {
             return Ok(Err(Full));
         }
-        let (room, origin) = (event.room_id().to_owned(), origin.clone());
-        let ticket = Ticket { event: event.hash(), origin, room, since: Timestamp::now() };
+        let ticket = Ticket::new(event.hash(), origin, event.room_id());
         let mut batch = Batch::default();
         batch.park(&ticket, event.json());
         self.store.commit(batch).await?;
@@ -98,8 +86,7 @@ impl Parking {
     }
 
     async fn retry(&self, ticket: &Ticket) -> Result<Stay> {
-        let age = ticket.since.to_system_time().and_then(|since| since.elapsed().ok());
-        if age < Some(KEPT_FOR) && self.offer_to_room(ticket).await? == Stay::GoesOn {
+        if ticket.age() < KEPT_FOR && self.offer_to_room(ticket).await? == Stay::GoesOn {
             return Ok(Stay::GoesOn);
         }
         let mut batch = Batch::default();
@@ -119,8 +106,12 @@ impl Parking {
         };
 
         let search = KeySearch::new(&room, KEY_PATIENCE);
-        match self.examiner.verify(vec![event], &search).await.swap_remove(0) {
-            Ok(event) => room.receive(vec![event], ticket.origin.clone(), Arrival::Pushed).await?,
+        match self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0) {
+            Ok(copy) => {
+                let copy =
+                    self.retrieval.source(&room, ticket.origin.clone()).best_copy(copy).await;
+                room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
+            }
             Err(Unproven::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),
             Err(Unproven::BadSignature(_)) => {}
         }
@@ -132,28 +123,4 @@ impl Parking {
 enum Stay {
     GoesOn,
     Over,
-}
-
-impl Places {
-    fn has_room_for(&self, origin: &OwnedServerName) -> bool {
-        self.taken < MAX_IN_ALL
-            && self.by_origin.get(origin).map_or(0, HashSet::len) < MAX_PER_ORIGIN
-    }
-
-    /// False if the ticket has a place already.
-    fn take(&mut self, ticket: &Ticket) -> bool {
-        let is_new = self.by_origin.entry(ticket.origin.clone()).or_default().insert(ticket.event);
-        self.taken += usize::from(is_new);
-        is_new
-    }
-
-    fn give_up(&mut self, ticket: &Ticket) {
-        self.taken -= 1;
-        if let Some(events) = self.by_origin.get_mut(&ticket.origin)
-            && events.remove(&ticket.event)
-            && events.is_empty()
-        {
-            self.by_origin.remove(&ticket.origin);
-        }
-    }
 }

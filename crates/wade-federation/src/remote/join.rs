@@ -216,6 +216,7 @@ impl Remote {
         }
         .map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
+        tokio::spawn(self.retrieval.source(&room, resident.clone()).mend_settings());
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
         } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {

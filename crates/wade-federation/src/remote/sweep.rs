@@ -12,7 +12,7 @@ use std::{
 use futures_util::{StreamExt, stream};
 use ruma::{OwnedEventId, OwnedServerName, api::federation::backfill::get_backfill};
 use tokio::time;
-use wade_graph::Unverified;
+use wade_graph::{Body, Unverified};
 use wade_rooms::{Arrival, Need, Room, Status};
 
 use crate::{
@@ -51,7 +51,9 @@ pub(super) async fn sweep(retrieval: Retrieval, room: Room, resident: OwnedServe
     let pages = stream::unfold(walk, Walk::next_page).take(MAX_PAGES);
     let mut pages = Box::pin(pages.map(verify).buffered(MAX_PAGES));
     while let Some(page) = pages.next().await {
-        let events = Vec::from_iter(page.into_iter().filter_map(usable));
+        // Clients are shown an event once, so the usual search first tries for a better copy.
+        let events = page.into_iter().filter_map(usable).filter(|it| it.body() == Body::Intact);
+        let events = Vec::from_iter(events);
         tracing::debug!(events = events.len(), "a page of the events beside the join");
         if room.receive(events, resident.clone(), Arrival::Fetched).await.is_err() {
             return;

@@ -59,7 +59,9 @@ impl Source {
     pub(crate) async fn ask(&self, question: Question) -> Result<Answer> {
         let makes_do = matches!(question, Question::Event(_, Copies::Any));
         let answer = self.ask_only(question).await?;
-        answer.events.iter().filter(|_| makes_do).for_each(|copy| self.mend_later(copy));
+        for copy in answer.events.iter().filter(|_| makes_do) {
+            self.mend_later(copy).await;
+        }
         Ok(answer)
     }
 

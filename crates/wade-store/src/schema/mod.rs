@@ -13,6 +13,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("runs.sql"),
     include_str!("joins.sql"),
     include_str!("speakers.sql"),
+    include_str!("stripped.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use ruma::api::federation::event::get_event;
 use serde_json::json;
 
-use super::{Pen, converge, pdu, public_room, push, scroll_back};
-use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
+use super::{Pen, pdu, public_room, push, scroll_back};
+use crate::harness::{Gate, Puppet, Server, User, World};
 
 /// Returns what was said, and the last event's ID.
 async fn count_to(end: usize, user: &User, room: &str) -> (Vec<String>, String) {
@@ -103,36 +103,4 @@ async fn a_message_that_waits_for_its_parent_is_not_passed_on_without_its_words(
 
     push(&author, &hub, &[pdu(&first)]).await.ok();
     assert_eq!(ask().await.ok()["pdus"][0]["content"]["body"], "Second");
-}
-
-/// The hub strips other servers' events, as Synapse does while its state is partial.
-#[tokio::test]
-async fn a_message_that_could_only_be_had_without_its_words_gets_them_from_its_own_server() {
-    let world = World::new();
-    let ((hub, gate), (author, authors_gate), (home, homes_gate)) = tokio::join!(
-        world.gated(Speaks::PlainMatrix),
-        world.gated(Speaks::PlainMatrix),
-        world.gated(Speaks::PlainMatrix)
-    );
-    let ((ada, room), cleo, bob) =
-        tokio::join!(public_room(&hub), author.user("cleo"), home.user("bob"));
-    cleo.join(&room, hub.name()).await;
-    bob.join(&room, hub.name()).await;
-    for user in [&cleo, &bob] {
-        converge(user, &ada, &room).await;
-    }
-    gate.falsify("/get_missing_events/", |answer| answer["events"] = json!([]));
-    gate.falsify("/v1/event/", |answer| answer["pdus"][0]["content"] = json!({}));
-    homes_gate.shut_out(author.name());
-    authors_gate.shut_out(home.name());
-
-    let words = cleo.say(&room, "Mark my words").await;
-    ada.sees(&room, &words).await;
-    bob.sees(&room, &ada.say(&room, "I will").await).await;
-    let content = async || bob.event(&room, &escape(&words)).await.ok()["content"].take();
-    assert_eq!(content().await, json!({}));
-
-    authors_gate.release();
-    let is_whole = async || (content().await["body"] == "Mark my words").then_some(());
-    eventually("the words are there", is_whole).await;
 }

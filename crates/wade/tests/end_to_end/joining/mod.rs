@@ -11,6 +11,7 @@ mod keys;
 mod lies;
 mod resync;
 mod routes;
+mod stripped;
 mod transactions;
 mod unverified;
 mod upheavals;

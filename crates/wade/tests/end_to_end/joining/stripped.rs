@@ -1,0 +1,144 @@
+//! Events whose first copy came without its content.
+
+use serde_json::{Value, json};
+
+use super::{Pen, converge, pdu, public_room, push};
+use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
+
+/// Bob's server has a message of Cleo's without its words, and can reach only the hub.
+struct Scene {
+    room: String,
+    words: String,
+    bob: User,
+    home: Server,
+    authors_gate: Gate,
+    bystanders_gate: Gate,
+    _rest: (World, [Server; 3], [Gate; 2]),
+}
+
+impl Scene {
+    /// The hub strips other servers' events, as Synapse does while its state is partial.
+    async fn new() -> Self {
+        let world = World::new();
+        let plain = || world.gated(Speaks::PlainMatrix);
+        let ((hub, gate), (author, authors_gate), (home, homes_gate), (bystander, bystanders_gate)) =
+            tokio::join!(plain(), plain(), plain(), plain());
+        let ((ada, room), cleo, bob, dan) = tokio::join!(
+            public_room(&hub),
+            author.user("cleo"),
+            home.user("bob"),
+            bystander.user("dan")
+        );
+        for user in [&cleo, &bob, &dan] {
+            user.join(&room, hub.name()).await;
+        }
+        for user in [&cleo, &bob, &dan] {
+            converge(user, &ada, &room).await;
+        }
+        gate.falsify("/get_missing_events/", |answer| answer["events"] = json!([]));
+        gate.falsify("/v1/event/", |answer| answer["pdus"][0]["content"] = json!({}));
+        homes_gate.shut_out(author.name());
+        [&authors_gate, &bystanders_gate].iter().for_each(|gate| gate.shut_out(home.name()));
+
+        let words = cleo.say(&room, "Mark my words").await;
+        tokio::join!(ada.sees(&room, &words), dan.sees(&room, &words));
+        bob.sees(&room, &ada.say(&room, "I will").await).await;
+        let _rest = (world, [hub, author, bystander], [gate, homes_gate]);
+        let scene = Self { room, words, bob, home, authors_gate, bystanders_gate, _rest };
+        assert_eq!(scene.content().await, json!({}));
+        scene
+    }
+
+    async fn content(&self) -> Value {
+        self.bob.event(&self.room, &escape(&self.words)).await.ok()["content"].take()
+    }
+
+    async fn the_words_come(&self) {
+        let is_whole = async || (self.content().await["body"] == "Mark my words").then_some(());
+        eventually("the words are there", is_whole).await;
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_could_only_be_had_without_its_words_gets_them_from_its_own_server() {
+    let scene = Scene::new().await;
+    scene.authors_gate.release();
+    scene.the_words_come().await;
+}
+
+#[tokio::test]
+async fn a_message_without_its_words_gets_them_after_a_crash() {
+    let mut scene = Scene::new().await;
+    scene.home.crash_and_restart().await;
+    scene.authors_gate.release();
+    scene.the_words_come().await;
+}
+
+#[tokio::test]
+async fn a_message_without_its_words_gets_them_from_another_server_if_its_own_is_gone() {
+    let scene = Scene::new().await;
+    scene.bystanders_gate.release();
+    scene.the_words_come().await;
+}
+
+#[tokio::test]
+async fn a_resident_cannot_leave_a_newcomer_with_a_setting_stripped() {
+    let world = World::new();
+    let (founder, (resident, gate), newcomer) =
+        tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&founder), resident.user("cleo"), newcomer.user("bob"));
+    ada.set_topic(&room, "Soldering").await;
+    for _ in 0..30 {
+        ada.say(&room, "Time passes").await;
+    }
+    cleo.join(&room, founder.name()).await;
+    converge(&cleo, &ada, &room).await;
+    for (route, list) in [("/send_join/", "state"), ("/state/", "pdus")] {
+        gate.falsify(route, move |answer| {
+            let mut events = answer[list].as_array_mut().unwrap().iter_mut();
+            events.find(|event| event["type"] == "m.room.topic").unwrap()["content"] = json!({});
+        });
+    }
+
+    bob.join(&room, resident.name()).await;
+
+    let topic = async || bob.content(&room, "m.room.topic").await.body["topic"].take();
+    eventually("the topic is there", async || (topic().await == "Soldering").then_some(())).await;
+}
+
+/// In a large room a plain resident is asked for the events beside the join by the hundred.
+#[tokio::test]
+async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_stripped_it() {
+    let world = World::new();
+    let ((hub, gate), (home, homes_gate), puppet) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::Wade),
+        Puppet::new(&world)
+    );
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    let pen = Pen::of(&puppet, &hub, &ada, &room).await;
+    let crowd = json!(Vec::from_iter((1..=100).map(|host| format!("127.0.0.{host}:1"))));
+    gate.falsify("/send_join/", move |answer| answer["servers_in_room"] = crowd.clone());
+    gate.falsify("/backfill/", |answer| answer["pdus"][0]["content"] = json!({}));
+    ["/send_join/", "/get_missing_events/", "/v1/event/"].iter().for_each(|it| gate.hold(it));
+    homes_gate.shut_out(hub.name());
+
+    let beside = async {
+        home.logs("sending the join").await;
+        let words = ada.say(&room, "Mark my words").await;
+        let answer = [pdu(&pen.message("I will", &words))];
+        let let_in = async {
+            homes_gate.is_asked("/send/").await;
+            gate.stop_holding("/send_join/");
+        };
+        tokio::join!(push(&puppet, &home, &answer), let_in).0.ok();
+        words
+    };
+    let (_, words) = tokio::join!(bob.join(&room, hub.name()), beside);
+    home.logs("a page of the events beside the join").await;
+    gate.release();
+
+    bob.sees(&room, &words).await;
+    assert_eq!(bob.event(&room, &escape(&words)).await.ok()["content"]["body"], "Mark my words");
+}
