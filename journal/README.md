@@ -159,6 +159,9 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 
 - 215 [The quickest copy may have no words](215-the-quickest-copy-may-have-no-words.md)
 - 216 [One line, and the whole room connects](216-one-line-and-the-whole-room-connects.md)
+- 250 [The search for stripped content outlives a restart, and its author](250-the-search-for-stripped-content.md)
+- 251 [Which of the short cuts' holes are real](251-which-holes-are-real.md)
+- 252 [An edge that everybody denies](252-an-edge-that-everybody-denies.md)
 
 ## The simulator
 
