@@ -22,7 +22,10 @@ mod shim;
 pub use self::{
     disk::{DiskCopy, DiskModel, Fsync, Lost, Unsynced, copy_folder, folder_bytes},
     machine::Machine,
-    network::{Cut, Host, HostId, HostKind, Link, Network, Partition, Plan, Traffic, run_relay},
+    network::{
+        Channel, Cut, Host, HostId, HostKind, Link, Network, Partition, Plan, Switchboard, Traffic,
+        run_relay,
+    },
     process::{Process, Usage},
     server::{Limits, Server, ServerSpec, Status},
 };

@@ -1,5 +1,7 @@
 //! A throw-away certificate authority, so that every server in a run has real TLS.
 
+mod checked_once;
+
 use std::sync::Arc;
 
 use rcgen::{
@@ -9,10 +11,13 @@ use rcgen::{
 use ruma::ServerName;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
+    client::{VerifierBuilderError, WebPkiServerVerifier},
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject},
 };
 use serde::{Deserialize, Serialize};
+
+use self::checked_once::CheckedOnce;
 
 /// The authority of one run. Serialize it to let other machines issue certificates too.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +41,8 @@ pub enum CertificateError {
     Pem(#[from] pem::Error),
     #[error("cannot use a certificate: {0}")]
     Tls(#[from] rustls::Error),
+    #[error("cannot trust the authority: {0}")]
+    Trust(#[from] VerifierBuilderError),
 }
 
 impl Authority {
@@ -68,9 +75,12 @@ impl Authority {
     pub fn client_config(&self) -> Result<ClientConfig, CertificateError> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(self.certificate_pem.as_bytes())?)?;
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build()?;
         Ok(ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(CheckedOnce::new(verifier)))
             .with_no_client_auth())
     }
 

@@ -1,7 +1,9 @@
 //! A server's signing key.
 
+use std::sync::Arc;
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
-use ed25519_dalek::{Signer, SigningKey};
 use ruma::{OwnedServerSigningKeyId, ServerName, SigningKeyAlgorithm, serde::Base64, signatures};
 use sha2::{Digest, Sha256};
 
@@ -10,7 +12,8 @@ use sha2::{Digest, Sha256};
 #[derive(Clone, Debug)]
 pub struct Key {
     id: OwnedServerSigningKeyId,
-    secret: SigningKey,
+    seed: [u8; 32],
+    pair: Arc<Ed25519KeyPair>,
 }
 
 impl Key {
@@ -25,10 +28,11 @@ impl Key {
     }
 
     fn derive(seed: u64, server: &ServerName, version: &str) -> Self {
-        let secret = Sha256::digest(format!("{seed} {server} {version}"));
+        let seed: [u8; 32] = Sha256::digest(format!("{seed} {server} {version}")).into();
         Self {
             id: format!("ed25519:{version}").try_into().expect("our key versions are valid"),
-            secret: SigningKey::from_bytes(&secret.into()),
+            pair: Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes will do").into(),
+            seed,
         }
     }
 
@@ -38,18 +42,18 @@ impl Key {
     }
 
     pub fn public(&self) -> Base64 {
-        Base64::new(self.secret.verifying_key().to_bytes().to_vec())
+        Base64::new(self.pair.public_key().as_ref().to_vec())
     }
 
     /// The contents of a `signing.key` file, as Wade and Synapse read it.
     pub fn to_file_contents(&self) -> String {
-        let seed = BASE64_STANDARD_NO_PAD.encode(self.secret.as_bytes());
+        let seed = BASE64_STANDARD_NO_PAD.encode(self.seed);
         format!("ed25519 {} {seed}\n", self.id.key_name())
     }
 
     /// The signature of `message`, in unpadded base64.
     pub(crate) fn signature(&self, message: &[u8]) -> String {
-        BASE64_STANDARD_NO_PAD.encode(self.secret.sign(message).to_bytes())
+        BASE64_STANDARD_NO_PAD.encode(self.pair.sign(message))
     }
 }
 
@@ -59,6 +63,6 @@ impl signatures::KeyPair for Key {
             SigningKeyAlgorithm::Ed25519,
             self.id.key_name().as_str().into(),
         );
-        signatures::Signature::new(id, self.secret.sign(message).to_vec())
+        signatures::Signature::new(id, self.pair.sign(message).as_ref().to_vec())
     }
 }

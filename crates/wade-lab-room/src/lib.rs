@@ -15,6 +15,7 @@ mod key;
 mod pdu;
 mod room;
 mod server;
+mod sockets;
 mod spec;
 mod standins;
 
@@ -24,6 +25,7 @@ pub use self::{
     key::Key,
     room::{Form, Room, StateEntry},
     server::{Fate, Server},
+    sockets::{Socket, Sockets, Tcp},
     spec::{RoomSpec, SpecError},
     standins::{
         Conspiracy, Layout, Misbehaviour, Mischief, Scope, StandIns, StartError, Tally, Traffic,

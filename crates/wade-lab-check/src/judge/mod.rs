@@ -18,7 +18,11 @@ mod upsets;
 mod view;
 
 pub(crate) use self::{
-    case::{Case, Made}, findings::some_of, join::Arrival, service::Service, sightings::Sightings,
+    case::{Case, Made},
+    findings::some_of,
+    join::Arrival,
+    service::Service,
+    sightings::Sightings,
     speech::Speech,
 };
 pub use self::{

@@ -3,10 +3,13 @@
 //! Peers dial a host at one address and it listens at another. In between, relay processes carry the
 //! bytes, and share the state of all links through a table in memory.
 
+mod bundle;
+mod end;
 mod meter;
 mod pipe;
 mod plan;
 mod relay;
+mod switchboard;
 mod table;
 mod window;
 
@@ -14,6 +17,8 @@ use std::{
     collections::HashSet,
     fs,
     io::{self, BufRead, BufReader},
+    mem,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
     sync::{Arc, Weak},
     time::Duration,
@@ -24,14 +29,16 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::{task::spawn_blocking, time::Instant};
 
+pub use self::{
+    bundle::Channel,
+    plan::{Host, HostId, HostKind, Link, Plan},
+    relay::run_relay,
+    switchboard::Switchboard,
+};
 use self::{
     meter::Meter,
     relay::Orders,
     table::{Global, PARTITIONS, Table, Way},
-};
-pub use self::{
-    plan::{Host, HostId, HostKind, Link, Plan},
-    relay::run_relay,
 };
 use crate::{Machine, Process, Usage};
 
@@ -68,6 +75,9 @@ pub struct Partition(usize);
 #[derive(Debug)]
 pub struct Network {
     relays: Mutex<Vec<Process>>,
+    /// A socket to each relay, until the switchboard has them.
+    bundles: Vec<UnixStream>,
+    hosts: Vec<Host>,
     links: Arc<Links>,
     /// Held while a partition looks for a free slot and takes it.
     cutting: Mutex<()>,
@@ -106,10 +116,12 @@ impl Network {
 
         let orders = Orders { plan, machine: here, table: table_path };
         fs::write(&orders_path, serde_json::to_vec(&orders)?)?;
+        let mut bundles = Vec::new();
         let start = |number: usize| {
-            let mut command = relay();
+            let (mut command, (ours, theirs)) = (relay(), UnixStream::pair()?);
+            bundles.push(ours);
             command.env(relay::ORDERS, &orders_path).env(relay::NUMBER, number.to_string());
-            machine.spawn(command.stdin(Stdio::null()).stdout(Stdio::piped()))
+            machine.spawn(command.stdin(OwnedFd::from(theirs)).stdout(Stdio::piped()))
         };
         let starting = (0..orders.plan.relays()).map(start).collect::<io::Result<Vec<_>>>()?;
         let relays =
@@ -118,7 +130,14 @@ impl Network {
 
         let links = Arc::new(Links { table, meters });
         tokio::spawn(read_meters(Arc::downgrade(&links)));
-        Ok(Self { relays: Mutex::new(relays), links, cutting: Mutex::new(()), _scratch: scratch })
+        let (relays, hosts) = (Mutex::new(relays), orders.plan.hosts);
+        Ok(Self { relays, bundles, hosts, links, cutting: Mutex::new(()), _scratch: scratch })
+    }
+
+    /// Connects this machine's stand-ins, on the current runtime. There is only one to be had.
+    pub fn switchboard(&mut self) -> Switchboard {
+        assert!(!self.bundles.is_empty(), "the switchboard was taken before");
+        Switchboard::start(mem::take(&mut self.bundles), &self.hosts, self.links.clone())
     }
 
     /// Changes a host's link, for its open connections too.

@@ -12,8 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWriteExt, ReadBuf},
-    net::tcp::{ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     time::{Instant, sleep_until},
 };
 
@@ -60,11 +59,15 @@ impl<'a> Pipe<'a> {
     }
 
     /// Runs until the sender's close has arrived. An error means that the connection was reset.
-    pub(super) async fn run(&self, from: ReadHalf<'_>, to: WriteHalf<'_>) -> io::Result<()> {
+    pub(super) async fn run(
+        &self,
+        from: impl AsyncRead + Unpin,
+        to: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
         tokio::try_join!(biased; self.send(from), self.deliver(to)).map(drop)
     }
 
-    async fn send(&self, mut from: ReadHalf<'_>) -> io::Result<()> {
+    async fn send(&self, mut from: impl AsyncRead + Unpin) -> io::Result<()> {
         let mut window = Window::new(Instant::now());
         loop {
             let cargo = read(&mut from).await;
@@ -82,7 +85,7 @@ impl<'a> Pipe<'a> {
         }
     }
 
-    async fn deliver(&self, mut to: WriteHalf<'_>) -> io::Result<()> {
+    async fn deliver(&self, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
         loop {
             let (arrives, cargo) = self.when(Queue::pop).await;
             wait_until(arrives).await;
@@ -165,7 +168,7 @@ impl Cargo {
 }
 
 /// Reads through the stack, so that an idle connection holds no buffer.
-async fn read(from: &mut ReadHalf<'_>) -> Cargo {
+async fn read(from: &mut (impl AsyncRead + Unpin)) -> Cargo {
     poll_fn(|context| {
         let mut space = [MaybeUninit::uninit(); CHUNK];
         let mut buffer = ReadBuf::uninit(&mut space);

@@ -35,7 +35,7 @@ pub struct HostId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostKind {
     Real,
-    /// Talks only to real servers, so fewer connections are planned for.
+    /// Lives in the lab, and has its connections from the [`Switchboard`](crate::Switchboard).
     StandIn,
 }
 
@@ -66,13 +66,12 @@ pub struct Plan {
     pub machines: Vec<SocketAddr>,
 }
 
-/// A relay may have 20,000 open files, and a connection takes two.
-const CONNECTIONS_PER_RELAY: usize = 10_000;
-/// What a real server may hold to each peer, on average. One that falls behind opens more than one.
+const FILES_PER_RELAY: usize = 20_000;
+/// What a real server may hold to each real peer, on average. One that falls behind opens more than one.
 const TO_A_REAL_SERVER: usize = 5;
-const TO_A_STAND_IN: usize = 3;
-/// The stand-ins of a machine share one process, and so this many connections at most.
-const FROM_ALL_STAND_INS: usize = 10_000;
+/// Between a real server and a stand-in there is one each way, and more for a few busy servers.
+const WITH_A_STAND_IN: usize = 2;
+const BUSY_SERVERS: usize = 8;
 
 /// Everybody who falls behind turns to the same few busy servers, whose callers alone would take
 /// all of one relay's files.
@@ -91,11 +90,12 @@ impl Plan {
                 .count()
         };
         let callers = (0..self.machines.len().max(1)).map(real_on).max().unwrap_or(0);
-        let busiest = callers * (real * TO_A_REAL_SERVER + stand_ins * TO_A_STAND_IN)
-            + FROM_ALL_STAND_INS.min(stand_ins * real * TO_A_REAL_SERVER);
+        // A connection takes two files, or one if a stand-in's end of it is here.
+        let busiest = 2 * callers * real * TO_A_REAL_SERVER
+            + (callers + callers.min(BUSY_SERVERS)) * stand_ins * WITH_A_STAND_IN;
         // Between machines, a connection passes a relay at each end.
-        let connections = if self.machines.len() > 1 { 2 * busiest } else { busiest };
-        connections.div_ceil(CONNECTIONS_PER_RELAY).max(1)
+        let files = if self.machines.len() > 1 { 3 * busiest } else { busiest };
+        files.div_ceil(FILES_PER_RELAY).max(1)
     }
 
     /// The hosts that one of `relays` listens for. The kernel spreads a host's callers over its relays.

@@ -7,21 +7,19 @@ use std::{
     collections::HashMap,
     fs, io,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     path::PathBuf,
     pin::pin,
     sync::Arc,
     time::Duration,
 };
 
-use futures_util::{
-    FutureExt,
-    future::{Either, select},
-};
+use futures_util::future::{Either, select};
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, Interest, copy_bidirectional},
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Notify,
     task::JoinSet,
@@ -29,8 +27,11 @@ use tokio::{
 };
 
 use super::{
-    HostId, Plan,
+    HostId, HostKind, Plan,
+    bundle::{Bundle, Side},
+    end::End,
     pipe::{Pipe, wait_until},
+    switchboard::parties,
     table::{Flow, Global, Table},
 };
 
@@ -64,6 +65,7 @@ pub fn run_relay() -> io::Result<()> {
         plan: orders.plan,
         machine: orders.machine,
         number,
+        stand_ins: Bundle::new(Side::Relay),
         held: Notify::new(),
         healed: Notify::new(),
     });
@@ -80,6 +82,8 @@ pub(super) struct Relay {
     callers: HashMap<IpAddr, HostId>,
     machine: usize,
     number: u16,
+    /// It runs over the standard input, which is a socket.
+    stand_ins: Arc<Bundle>,
     /// A flow has begun to wait for `healed`. Until one does, the relay need not wake to look.
     held: Notify,
     healed: Notify,
@@ -112,6 +116,11 @@ impl Relay {
             })?;
             listeners.spawn(Arc::clone(&self).accept(listener, door));
         }
+        let (relay, lab) = (Arc::clone(&self), io::stdin().as_fd().try_clone_to_owned()?);
+        tokio::spawn(Arc::clone(&self.stand_ins).run(lab.into(), move |caller, value| {
+            let (from, to) = parties(value);
+            tokio::spawn(Arc::clone(&relay).serve(End::Channel(caller), Some(from), to));
+        }));
         println!("\n{LISTENING}");
 
         let mut heals = 0;
@@ -129,7 +138,7 @@ impl Relay {
         loop {
             match listener.accept().await {
                 Ok((caller, from)) => {
-                    drop(tokio::spawn(Arc::clone(&self).serve(caller, from.ip(), door)))
+                    drop(tokio::spawn(Arc::clone(&self).answer(caller, from.ip(), door)))
                 }
                 Err(error) => {
                     self.note(&error);
@@ -139,26 +148,35 @@ impl Relay {
         }
     }
 
-    async fn serve(self: Arc<Self>, mut caller: TcpStream, from: IpAddr, door: Door) {
-        if let Err(error) = self.carry(&mut caller, from, door).await {
-            self.note(&error);
-            let _ = caller.set_zero_linger();
+    async fn answer(self: Arc<Self>, mut caller: TcpStream, from: IpAddr, door: Door) {
+        let parties = match door {
+            Door::Host(to) => Some((self.callers.get(&from).copied(), to)),
+            Door::Trunk => self.read_parties(&mut caller).await,
+        };
+        if let Some((from, to)) = parties {
+            self.serve(End::Socket(caller), from, to).await;
         }
     }
 
-    async fn carry(&self, caller: &mut TcpStream, from: IpAddr, door: Door) -> io::Result<()> {
-        let (from, to) = match door {
-            Door::Host(to) => (self.callers.get(&from).copied(), to),
-            Door::Trunk => {
-                let host = |id| Some(HostId(id as usize)).filter(|id| id.0 < self.plan.hosts.len());
-                let (from, to) = (host(caller.read_u32().await?), host(caller.read_u32().await?));
-                (from, to.filter(|&to| self.is_here(to)).ok_or(io::ErrorKind::InvalidData)?)
-            }
-        };
+    async fn read_parties(&self, trunk: &mut TcpStream) -> Option<(Option<HostId>, HostId)> {
+        let host = |id| Some(HostId(id as usize)).filter(|id| id.0 < self.plan.hosts.len());
+        let (from, to) = (host(trunk.read_u32().await.ok()?), host(trunk.read_u32().await.ok()?));
+        Some((from, to.filter(|&to| self.is_here(to))?))
+    }
+
+    async fn serve(self: Arc<Self>, mut caller: End, from: Option<HostId>, to: HostId) {
+        if let Err(error) = self.carry(&mut caller, from, to).await {
+            self.note(&error);
+            caller.abort();
+        }
+    }
+
+    async fn carry(&self, caller: &mut End, from: Option<HostId>, to: HostId) -> io::Result<()> {
         let Some(from) = from else {
             self.table.count(Global::UnknownCallers);
             return Box::pin(async {
-                copy_bidirectional(caller, &mut self.dial(None, to).await?).await.map(drop)
+                let mut callee = self.dial(None, to).await?;
+                copy_bidirectional(&mut caller.stream(), &mut callee.stream()).await.map(drop)
             })
             .await;
         };
@@ -170,9 +188,9 @@ impl Relay {
             self.dial(Some(from), to).await
         })
         .await?;
-        let ((requests, to_caller), (answers, to_callee)) = (caller.split(), callee.split());
         let (there, back) = (Pipe::new(self, flow), Pipe::new(self, flow.reversed()));
         let carried = {
+            let ((requests, to_caller), (answers, to_callee)) = (caller.split(), callee.split());
             let there = pin!(there.run(requests, to_callee));
             let back = pin!(back.run(answers, to_caller));
             match select(there, back).await {
@@ -183,18 +201,16 @@ impl Relay {
                 Either::Left((failed, _)) | Either::Right((failed, _)) => failed,
             }
         };
-        carried.inspect_err(|_| drop(callee.set_zero_linger()))
+        carried.inspect_err(|_| callee.abort())
     }
 
     /// Spends the round trip of TCP's handshake, once both directions are open.
-    async fn shake_hands(&self, caller: &TcpStream, flow: Flow) -> io::Result<()> {
+    async fn shake_hands(&self, caller: &End, flow: Flow) -> io::Result<()> {
         for flow in [flow, flow.reversed()] {
             let mut healed = pin!(self.until_healed(flow));
             while timeout(Duration::from_secs(1), &mut healed).await.is_err() {
                 // Callers that gave up would otherwise pile up for as long as the partition lasts.
-                if let Some(ready) = caller.ready(Interest::READABLE).now_or_never()
-                    && ready?.is_read_closed()
-                {
+                if caller.has_hung_up()? {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
             }
@@ -203,8 +219,13 @@ impl Relay {
         Ok(())
     }
 
-    async fn dial(&self, from: Option<HostId>, to: HostId) -> io::Result<TcpStream> {
+    async fn dial(&self, from: Option<HostId>, to: HostId) -> io::Result<End> {
         let host = &self.plan.hosts[to.0];
+        if host.kind == HostKind::StandIn && self.is_here(to) {
+            let open = || End::Channel(self.stand_ins.open(to.0 as u64));
+            let refused = io::ErrorKind::ConnectionRefused.into();
+            return self.table.is_listening(to).then(open).ok_or(refused);
+        }
         let Some(trunk) = self.trunk(host.machine).filter(|_| !self.is_here(to)) else {
             let socket = TcpSocket::new_v4()?;
             socket.set_nodelay(true)?;
@@ -213,13 +234,13 @@ impl Relay {
                 setsockopt(&socket, IpBindAddressNoPort, &true)?;
                 socket.bind((*self.plan.hosts[from.0].dial.ip(), 0).into())?;
             }
-            return socket.connect(host.listen.into()).await;
+            return socket.connect(host.listen.into()).await.map(End::Socket);
         };
         let mut stream = TcpStream::connect(trunk).await?;
         stream.set_nodelay(true)?;
         let header = [from.map_or(NOBODY, |from| from.0 as u32), to.0 as u32].map(u32::to_be_bytes);
         stream.write_all(header.as_flattened()).await?;
-        Ok(stream)
+        Ok(End::Socket(stream))
     }
 
     /// Where this relay's counterpart listens on a machine.

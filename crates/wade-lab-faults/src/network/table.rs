@@ -38,6 +38,8 @@ enum Field {
     /// The partitions that have it on their first side, and on their second.
     From,
     To,
+    /// Whether a stand-in takes calls.
+    Listens = 9,
 }
 
 #[derive(Clone, Copy)]
@@ -123,6 +125,14 @@ impl Table {
         for (way, bit_s) in [(Way::Up, link.up_bit_s), (Way::Down, link.down_bit_s)] {
             self.wire(host, way).bit_s.store(bit_s.unwrap_or(0), SeqCst);
         }
+    }
+
+    pub(super) fn set_listening(&self, host: HostId) {
+        self.field(host, Field::Listens).store(1, SeqCst);
+    }
+
+    pub(super) fn is_listening(&self, host: HostId) -> bool {
+        self.field(host, Field::Listens).load(SeqCst) != 0
     }
 
     pub(super) fn round_trip(&self, flow: Flow) -> Duration {

@@ -273,3 +273,48 @@ async fn links_hold_between_machines() {
     world.networks[0].heal(partition);
     assert_eq!(a.read_u8().await.unwrap(), 7);
 }
+
+fn stand_in(link: Link) -> Host {
+    Host { kind: HostKind::StandIn, ..host(link) }
+}
+
+#[tokio::test]
+async fn a_stand_in_calls_and_is_called_over_its_link_and_one_stalled_call_holds_up_no_other() {
+    let link = Link { round_trip: Duration::from_millis(40), ..Link::PERFECT };
+    let mut world = World::new(&[host(link), stand_in(link)]).await;
+    let (switchboard, own) = (world.networks[0].switchboard(), world.hosts[B.0].dial);
+    let mut calls = switchboard.listen((*own.ip()).into()).unwrap();
+    let long = Vec::from_iter((0..8u32 << 20).map(|n| (n % 251) as u8));
+
+    let (mut stalled, mut unread) = (world.dial(A, B).await, calls.recv().await.unwrap());
+    let sending = async {
+        stalled.write_all(&long).await.unwrap();
+        stalled.shutdown().await.unwrap();
+    };
+    let meanwhile = async {
+        let began = Instant::now();
+        let to = world.hosts[A.0].dial.into();
+        let mut call = switchboard.connect((*own.ip()).into(), to).unwrap();
+        call.write_all(&long).await.unwrap();
+        (call, began)
+    };
+    let receiving = async {
+        let (mut callee, from) = world.listeners[A.0].accept().await.unwrap();
+        let mut bytes = vec![0; long.len()];
+        callee.read_exact(&mut bytes).await.unwrap();
+        assert!(bytes == long && from.ip() == *own.ip());
+        bytes.clear();
+        unread.read_to_end(&mut bytes).await.unwrap();
+        assert!(bytes == long);
+    };
+    let ((), (_call, began), ()) = tokio::join!(sending, meanwhile, receiving);
+
+    assert!(began.elapsed() > 2 * link.round_trip);
+    assert!(world.networks[0].traffic(B).sent_bytes > long.len() as u64);
+}
+
+#[tokio::test]
+async fn a_stand_in_that_does_not_listen_refuses() {
+    let world = World::new(&[host(Link::PERFECT), stand_in(Link::SMALL)]).await;
+    assert!(world.dial(A, B).await.read_u8().await.is_err());
+}

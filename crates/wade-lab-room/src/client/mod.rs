@@ -2,29 +2,21 @@
 
 mod pool;
 
-use std::{
-    collections::BTreeMap,
-    error::Error,
-    io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, error::Error, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Method, Request, Response, header};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
-use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use ruma::{OwnedServerName, ServerName};
 use rustls::pki_types;
 use serde::Serialize;
 use serde_json::value::RawValue;
-use tokio::{net::TcpSocket, time::timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use self::pool::{Connection, Pool};
-use crate::{Authority, CertificateError, Key, authority::bare_host};
+use crate::{Authority, CertificateError, Key, Sockets, authority::bare_host};
 
 /// As long as Synapse waits for a transaction's answer.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -79,19 +71,20 @@ pub enum CallError {
 pub struct FederationClient {
     tls: TlsConnector,
     addresses: BTreeMap<OwnedServerName, SocketAddr>,
+    sockets: Arc<dyn Sockets>,
     pool: Pool,
 }
 
 impl FederationClient {
     /// A server is dialled at its entry in `addresses`, or else at its name if that is a loopback
-    /// address with a port. About `connections` are open at most.
+    /// address with a port.
     pub fn new(
         authority: &Authority,
         addresses: BTreeMap<OwnedServerName, SocketAddr>,
-        connections: usize,
+        sockets: Arc<dyn Sockets>,
     ) -> Result<Self, CertificateError> {
         let tls = Arc::new(authority.client_config()?).into();
-        Ok(Self { tls, addresses, pool: Pool::new(connections) })
+        Ok(Self { tls, addresses, sockets, pool: Pool::new() })
     }
 
     /// Makes one request and reads its whole answer. The request may be repeated, if it met a
@@ -103,10 +96,10 @@ impl FederationClient {
         call: Call<'_>,
     ) -> Result<Response<Bytes>, CallError> {
         let request = signed(from, to, call)?;
-        let (lease, reused) = self.pool.lease(&from.name, to).await;
+        let pair = (from.name.clone(), to.to_owned());
         let exchange = async {
             let mut answered = None;
-            if let Some(mut connection) = reused
+            if let Some(mut connection) = self.pool.take(&pair)
                 && connection.ready().await.is_ok()
                 && let Ok(response) = connection.send_request(request.clone()).await
             {
@@ -122,31 +115,16 @@ impl FederationClient {
             };
             let (head, body) = response.into_parts();
             let body = body.collect().await?.to_bytes();
-            lease.give_back(&from.name, connection);
+            self.pool.keep(pair, connection);
             Ok(Response::from_parts(head, body))
         };
         timeout(PATIENCE, exchange).await.unwrap_or(Err(CallError::Timeout))
     }
 
-    /// How often a request has had to wait for a connection, as a real server's would not have.
-    pub fn waits(&self) -> u64 {
-        self.pool.waits()
-    }
-
     async fn connect(&self, from: &ServerName, to: &ServerName) -> Result<Connection, CallError> {
         let address = self.address(to).ok_or_else(|| CallError::NoAddress(to.to_owned()))?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // The lab's links tell callers apart by their address.
-        if let Some(own) = self.address(from).map(|own| own.ip())
-            && [own, address.ip()].iter().all(|ip| matches!(ip, IpAddr::V4(ip) if ip.is_loopback()))
-        {
-            setsockopt(&socket, IpBindAddressNoPort, &true).map_err(io::Error::from)?;
-            socket.bind((own, 0).into())?;
-        }
-        socket.set_nodelay(true)?;
-
         let host = pki_types::ServerName::try_from(bare_host(to).to_owned());
-        let stream = socket.connect(address).await?;
+        let stream = self.sockets.connect(self.address(from).map(|own| own.ip()), address).await?;
         let stream = self.tls.connect(host.map_err(io::Error::other)?, stream).await?;
         let (connection, driver) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;

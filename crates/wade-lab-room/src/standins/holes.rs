@@ -10,9 +10,11 @@ use std::{
     time::Instant,
 };
 
-use ruma::CanonicalJsonObject;
 use serde::Deserialize;
-use serde_json::{json, value::to_raw_value};
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 use tokio::time::sleep;
 
 use super::{
@@ -59,7 +61,7 @@ impl Hole {
 
 #[derive(Deserialize)]
 struct Missing {
-    events: Vec<CanonicalJsonObject>,
+    events: Vec<Box<RawValue>>,
 }
 
 impl Intake {
@@ -154,7 +156,7 @@ impl Intake {
 
         let mut parents = BTreeSet::new();
         for pdu in events.into_iter().take(PULLED) {
-            let Ok(event) = self.verify(pdu, &via.to).await else { continue };
+            let Ok(event) = self.verify(&pdu, &via.to).await else { continue };
             self.record_delivery(&via.to, &[event.id]);
             let graph = &self.replica.read().graph;
             parents.extend(event.prev_ids.iter().filter_map(|&id| graph.find(id)));

@@ -9,13 +9,14 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, RwLock};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use quick_cache::sync::Cache;
 use ruma::{
     CanonicalJsonObject, OwnedServerName,
     signatures::{self, PublicKeyMap, Verified},
     state_res::{self, Event as _},
 };
 use serde::Deserialize;
-use serde_json::value::to_raw_value;
+use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::sleep;
 use wade_lab_check::history::{Delivery, Recorder};
 
@@ -35,7 +36,14 @@ const GRACE: Duration = Duration::from_millis(500);
 /// The wait doubles after each, so the last is made after about four minutes.
 const FETCH_ATTEMPTS: u32 = 9;
 
+pub(super) const REMEMBERED: usize = 4096;
+
+/// The servers that must sign an event, each behind the IDs of the keys that it used.
+type Signers = Arc<[(Vec<String>, OwnedServerName)]>;
+
 pub(super) struct Intake {
+    /// The copies that have lately passed, by their text.
+    pub(super) verified: Cache<String, (Arc<Received>, Signers)>,
     pub(super) arrears: Mutex<Arrears>,
     /// Those of every shard.
     pub(super) stand_ins: HashSet<OwnedServerName>,
@@ -58,16 +66,36 @@ pub(super) struct Handover {
 #[derive(Deserialize)]
 pub(super) struct Pdus {
     #[serde(default)]
-    pub(super) pdus: Vec<CanonicalJsonObject>,
+    pub(super) pdus: Vec<Box<RawValue>>,
 }
 
 impl Intake {
     /// Checks an event's form, hashes and signatures. A refusal names it, if it has a name.
     pub(super) async fn verify(
         &self,
-        mut pdu: CanonicalJsonObject,
+        pdu: &RawValue,
         to: &StandIn,
-    ) -> Result<Received, (Option<Id>, String)> {
+    ) -> Result<Arc<Received>, (Option<Id>, String)> {
+        let outcome = match self.verified.get(pdu.get()) {
+            // Thousands of neighbours are sent the same bytes. Each needs the keys, and one the sums.
+            Some((event, signers)) => match self.keys(&signers, to).await {
+                Ok(_) => Ok(event),
+                Err(why) => Err((Some(event.id), why)),
+            },
+            None => Box::pin(self.verify_anew(pdu, to)).await,
+        };
+        outcome.inspect_err(|(id, why)| {
+            self.counter.complain(|tally| &mut tally.invalid, format!("event {id:?}: {why}"));
+        })
+    }
+
+    async fn verify_anew(
+        &self,
+        as_sent: &RawValue,
+        to: &StandIn,
+    ) -> Result<Arc<Received>, (Option<Id>, String)> {
+        let mut pdu: CanonicalJsonObject =
+            serde_json::from_str(as_sent.get()).map_err(|why| (None, why.to_string()))?;
         pdu.remove("unsigned");
         let rules = self.replica.read().graph.rules.clone();
         let hash = signatures::reference_hash(&pdu, &rules);
@@ -76,40 +104,43 @@ impl Intake {
         let checks = async {
             let id = id.ok_or("it cannot be hashed")?;
             state_res::check_pdu_format(&pdu, &rules.event_format)?;
-            let mut keys = PublicKeyMap::new();
             let signers =
                 signatures::required_server_signatures_to_verify_event(&pdu, &rules.signatures);
-            for signer in signers.map_err(|why| why.to_string())? {
-                let wanted = key_ids(&pdu, signer.as_str()).ok_or("a signature is missing")?;
-                keys.insert(signer.to_string(), self.keyring.keys(to, &signer, &wanted).await?);
+            let signers = signers.map_err(|why| why.to_string())?.into_iter();
+            let signers = signers.map(|signer| Some((key_ids(&pdu, signer.as_str())?, signer)));
+            let signers = signers.collect::<Option<Signers>>().ok_or("a signature is missing")?;
+            let keys = self.keys(&signers, to).await?;
+            // A newcomer's key comes to many at once, which were all too early to find this.
+            if let Some((event, _)) = self.verified.get(as_sent.get()) {
+                return Ok(event);
+            }
+            let verified = signatures::verify_event(&keys, &pdu, &rules);
+            if verified.map_err(|why| why.to_string())? != Verified::All {
+                return Err("its content does not match its hash".into());
             }
             let json = to_raw_value(&pdu).map_err(|why| why.to_string())?;
-            // Thousands of neighbours are sent the same bytes, and need not all check them.
-            if !self.replica.read().holds_verbatim(id, json.get()) {
-                match signatures::verify_event(&keys, &pdu, &rules)
-                    .map_err(|why| why.to_string())?
-                {
-                    Verified::All => {}
-                    Verified::Signatures => {
-                        return Err("its content does not match its hash".into());
-                    }
-                }
-            }
-            let event = Received::parse(id, json.get().to_owned().into())?;
+            let event = Arc::new(Received::parse(id, json.get().to_owned().into())?);
             if event.room_id() != Some(self.replica.read().graph.room_id()) {
                 return Err("it belongs to another room".into());
             }
             self.recorder.pdu(short(id), &json);
+            self.verified.insert(as_sent.get().to_owned(), (event.clone(), signers));
             Ok(event)
         };
-        checks.await.map_err(|why: String| {
-            self.counter.complain(|tally| &mut tally.invalid, format!("event {id:?}: {why}"));
-            (id, why)
-        })
+        checks.await.map_err(|why| (id, why))
+    }
+
+    async fn keys(&self, signers: &Signers, asker: &StandIn) -> Result<PublicKeyMap, String> {
+        let mut keys = PublicKeyMap::new();
+        for (wanted, signer) in signers.iter() {
+            let wanted = Vec::from_iter(wanted.iter().map(String::as_str));
+            keys.insert(signer.to_string(), self.keyring.keys(asker, signer, &wanted).await?);
+        }
+        Ok(keys)
     }
 
     /// Offers an event to the room, and asks its bearer for whatever it cites that does not come.
-    pub(super) fn admit(self: &Arc<Self>, event: Received, handover: &Handover) -> Admission {
+    pub(super) fn admit(self: &Arc<Self>, event: Arc<Received>, handover: &Handover) -> Admission {
         self.admit_then_wait(event, handover, GRACE)
     }
 
@@ -135,11 +166,14 @@ impl Intake {
 
     fn admit_then_wait(
         self: &Arc<Self>,
-        event: Received,
+        event: Arc<Received>,
         via: &Handover,
         wait: Duration,
     ) -> Admission {
-        let admission = self.replica.write().admit(event, via.to.rank);
+        if let Some(index) = self.replica.read().graph.find(event.id) {
+            return Admission::Held(index);
+        }
+        let admission = self.replica.write().admit(Arc::unwrap_or_clone(event), via.to.rank);
         if let Admission::Waiting(missing) = &admission {
             for &id in missing {
                 self.tasks.spawn(self.clone().pursue(id, via.clone(), wait));
@@ -169,16 +203,16 @@ impl Intake {
         .boxed()
     }
 
-    pub(super) async fn fetch(&self, id: Id, via: &Handover) -> Option<Received> {
+    pub(super) async fn fetch(&self, id: Id, via: &Handover) -> Option<Arc<Received>> {
         let encoded = utf8_percent_encode(id.as_str(), NON_ALPHANUMERIC);
         let uri = format!("/_matrix/federation/v1/event/{encoded}");
         let answer = self.client.call(&via.to.caller, &via.from, Call::get(&uri)).await.ok()?;
         let Pdus { mut pdus } = serde_json::from_slice(answer.body()).ok()?;
-        self.verify(pdus.pop()?, &via.to).await.ok().filter(|event| event.id == id)
+        self.verify(&pdus.pop()?, &via.to).await.ok().filter(|event| event.id == id)
     }
 }
 
-fn key_ids<'a>(pdu: &'a CanonicalJsonObject, signer: &str) -> Option<Vec<&'a str>> {
+fn key_ids(pdu: &CanonicalJsonObject, signer: &str) -> Option<Vec<String>> {
     let signatures = pdu.get("signatures")?.as_object()?.get(signer)?.as_object()?;
-    Some(signatures.keys().map(String::as_str).collect())
+    Some(signatures.keys().cloned().collect())
 }

@@ -5,7 +5,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -34,9 +34,11 @@ struct Generated {
     public: PublicKeySet,
     /// A dead server's last word on its keys ran out at this time.
     died_ts: Option<u64>,
+    document: OnceLock<Option<CanonicalJsonObject>>,
 }
 
 struct Fetched {
+    json: Vec<u8>,
     document: CanonicalJsonObject,
     public: PublicKeySet,
     known_to: HashSet<Rank>,
@@ -54,6 +56,7 @@ impl Keyring {
                 retired_key: server.retired_key.clone(),
                 public: keys.map(|key| (key.id().to_string(), key.public())).collect(),
                 died_ts: end_ts.filter(|_| server.fate != Fate::Alive),
+                document: OnceLock::new(),
             };
             (server.name.clone(), generated)
         });
@@ -86,7 +89,12 @@ impl Keyring {
 
     /// What a generated server says of its own keys.
     pub(super) fn document(&self, server: &ServerName) -> Option<CanonicalJsonObject> {
-        let Generated { key, retired_key, died_ts, .. } = self.generated.get(server)?;
+        let generated = self.generated.get(server)?;
+        generated.document.get_or_init(|| Self::publish(server, generated)).clone()
+    }
+
+    fn publish(server: &ServerName, generated: &Generated) -> Option<CanonicalJsonObject> {
+        let Generated { key, retired_key, died_ts, .. } = generated;
         let old_verify_keys: HashMap<_, _> = (retired_key.iter())
             .map(|(key, expired)| (key.id(), json!({ "key": key.public(), "expired_ts": expired })))
             .collect();
@@ -119,14 +127,21 @@ impl Keyring {
 
     async fn fetch(&self, asker: &StandIn, server: &ServerName) -> Result<PublicKeySet, String> {
         let answer = self.client.call(&asker.caller, server, Call::get("/_matrix/key/v2/server"));
-        let (document, public) = (answer.await.map_err(|why| why.to_string()))
-            .and_then(|answer| self_signed(server, answer.body()))
-            .map_err(|why| format!("cannot get the keys of {server}: {why}"))?;
+        let failed = |why| format!("cannot get the keys of {server}: {why}");
+        let json = Box::pin(answer).await.map_err(|why| failed(why.to_string()))?.into_body();
+        if let Some(same) = self.fetched.lock().get_mut(server).filter(|it| it.json == json) {
+            same.known_to.insert(asker.rank);
+            return Ok(same.public.clone());
+        }
+        let (document, public) = self_signed(server, &json).map_err(failed)?;
 
         let mut fetched = self.fetched.lock();
         let mut known_to = fetched.remove(server).map(|it| it.known_to).unwrap_or_default();
         known_to.insert(asker.rank);
-        fetched.insert(server.to_owned(), Fetched { document, public: public.clone(), known_to });
+        fetched.insert(
+            server.to_owned(),
+            Fetched { json: json.to_vec(), document, public: public.clone(), known_to },
+        );
         Ok(public)
     }
 }

@@ -16,14 +16,10 @@ pub struct Layout {
     /// Where to dial the servers, real or not, whose name is not a loopback address with a port.
     /// A stand-in's own calls come from the address at which it is dialled.
     pub addresses: BTreeMap<OwnedServerName, SocketAddr>,
-    /// How many connections a shard may have open in each direction. It also takes a file for each
-    /// of its servers, and under pressure a second.
-    pub connections: usize,
 }
 
 impl Layout {
-    /// Deals servers out to shards, with a budget that lets one process play all 2,400 within
-    /// 20,000 open files.
+    /// Deals servers out to shards.
     pub fn dealt(
         servers: impl IntoIterator<Item = (OwnedServerName, SocketAddr)>,
         shards: usize,
@@ -32,7 +28,7 @@ impl Layout {
         for ((name, listen), shard) in servers.into_iter().zip((0..shards).cycle()) {
             dealt[shard].insert(name, listen);
         }
-        Self { shards: dealt, addresses: BTreeMap::new(), connections: 7000 }
+        Self { shards: dealt, addresses: BTreeMap::new() }
     }
 
     pub(super) fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {

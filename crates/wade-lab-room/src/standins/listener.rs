@@ -1,84 +1,59 @@
-//! Accepting TLS connections for thousands of servers within one process's open files.
+//! Answering calls, or not.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use http::{HeaderValue, header};
+use futures_util::{FutureExt, StreamExt, stream::BoxStream};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::ServerConfig;
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use tokio::{io, time::timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::{StandIn, Tasks, api::Api};
+use crate::Socket;
 
 /// How long a connection may go without a handshake or a request.
 const IDLE: Duration = Duration::from_secs(30);
 
+type Calls = BoxStream<'static, Box<dyn Socket>>;
+
 /// The shard's incoming connections.
 pub(super) struct Doors {
-    api: Api,
-    budget: usize,
-    vacancies: Arc<Semaphore>,
-    tasks: Tasks,
-}
-
-pub(super) fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_nodelay(true)?;
-    socket.bind(address)?;
-    socket.listen(1024)
+    pub(super) api: Arc<Api>,
+    pub(super) tasks: Tasks,
 }
 
 impl Doors {
-    pub(super) fn new(api: Api, budget: usize, tasks: Tasks) -> Self {
-        Self { api, budget, vacancies: Arc::new(Semaphore::new(budget)), tasks }
+    pub(super) fn open(&self, calls: Calls, tls: ServerConfig, at: &Arc<StandIn>) {
+        let (api, at, tls) = (self.api.clone(), at.clone(), TlsAcceptor::from(Arc::new(tls)));
+        self.for_each(calls, move |socket| serve(socket, tls.clone(), api.clone(), at.clone()));
     }
 
-    pub(super) fn open(
-        self: &Arc<Self>,
-        listener: TcpListener,
-        tls: ServerConfig,
-        at: &Arc<StandIn>,
-    ) {
-        let (doors, at, tls) = (self.clone(), at.clone(), TlsAcceptor::from(Arc::new(tls)));
+    /// Lets every caller wait until it gives up.
+    pub(super) fn stay_silent(&self, calls: Calls) {
+        self.for_each(calls, async |mut socket| drop(io::copy(&mut socket, &mut io::sink()).await));
+    }
+
+    fn for_each<F>(&self, mut calls: Calls, answer: impl Fn(Box<dyn Socket>) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let tasks = self.tasks.clone();
         self.tasks.spawn(async move {
-            loop {
-                let Ok((stream, _)) = listener.accept().await else {
-                    // Out of files, most likely, and trying again at once would not change that.
-                    sleep(Duration::from_millis(100)).await;
-                    continue;
-                };
-                let Ok(place) = doors.vacancies.clone().acquire_owned().await else { return };
-                let serving = doors.clone().serve(stream, tls.clone(), at.clone());
-                doors.tasks.spawn(async move {
-                    serving.await;
-                    drop(place);
-                });
+            while let Some(socket) = calls.next().await {
+                tasks.spawn(answer(socket));
             }
         });
     }
+}
 
-    async fn serve(self: Arc<Self>, stream: TcpStream, tls: TlsAcceptor, at: Arc<StandIn>) {
-        let Ok(Ok(stream)) = timeout(IDLE, tls.accept(stream)).await else { return };
-        let service = service_fn(|request| async {
-            let mut response = self.api.answer(request, &at).await;
-            // Half the budget is kept for connections at work. Saying so in an answer, unlike
-            // closing an idle connection, never races the peer's next request.
-            if self.vacancies.available_permits() < self.budget / 2 {
-                response
-                    .headers_mut()
-                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
-            }
-            Ok::<_, Infallible>(response)
-        });
-        let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE);
-        // However the connection ends, it is for the peer to try again.
-        let _ = http.serve_connection(TokioIo::new(stream), service).await;
-    }
+async fn serve(socket: Box<dyn Socket>, tls: TlsAcceptor, api: Arc<Api>, at: Arc<StandIn>) {
+    let Ok(Ok(stream)) = timeout(IDLE, tls.accept(socket)).await else { return };
+    // Boxed, so that the many connections that are idle are small.
+    let service =
+        service_fn(|request| async { Ok::<_, Infallible>(api.answer(request, &at).await) }.boxed());
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE);
+    // However the connection ends, it is for the peer to try again.
+    let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }

@@ -28,9 +28,10 @@ use std::{
 };
 
 use parking_lot::RwLock;
+use quick_cache::sync::Cache;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use ruma::{OwnedEventId, OwnedServerName, ServerName, UserId};
-use tokio::{net::TcpListener, sync::watch};
+use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wade_lab_check::history::Recorder;
 
@@ -53,7 +54,8 @@ pub use self::{
     traffic::Traffic,
 };
 use crate::{
-    Authority, Caller, CertificateError, Fate, FederationClient, Room, StateEntry, server::Rank,
+    Authority, Caller, CertificateError, Fate, FederationClient, Room, Sockets, StateEntry,
+    server::Rank,
 };
 
 /// One shard's running stand-ins. Dropping it stops them.
@@ -64,7 +66,6 @@ pub struct StandIns {
     stage: Stage,
     seed: u64,
     traffic: watch::Sender<Traffic>,
-    _silent: Vec<TcpListener>,
     _stop: DropGuard,
 }
 
@@ -93,7 +94,8 @@ struct Tasks(CancellationToken);
 
 impl Tasks {
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.0.clone().run_until_cancelled_owned(work));
+        // A token of its own, since each poll takes the token's lock.
+        tokio::spawn(self.0.child_token().run_until_cancelled_owned(work));
     }
 }
 
@@ -105,6 +107,7 @@ impl StandIns {
         authority: &Authority,
         layout: &Layout,
         shard: usize,
+        sockets: Arc<dyn Sockets>,
         recorder: Recorder,
     ) -> Result<Self, StartError> {
         let own = layout.shards.get(shard).ok_or(StartError::NoSuchShard(shard))?;
@@ -112,12 +115,13 @@ impl StandIns {
         let stop = tasks.0.clone().drop_guard();
 
         let addresses = layout.addresses.clone();
-        let client = Arc::new(FederationClient::new(authority, addresses, layout.connections)?);
+        let client = Arc::new(FederationClient::new(authority, addresses, sockets.clone())?);
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
         let keyring = Arc::new(Keyring::new(room, client.clone()));
         let outbox =
             Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone(), tasks.clone()));
         let intake = Arc::new(Intake {
+            verified: Cache::new(intake::REMEMBERED),
             arrears: Default::default(),
             stand_ins: layout.servers().cloned().collect(),
             replica: replica.clone(),
@@ -134,18 +138,17 @@ impl StandIns {
             outbox: outbox.clone(),
             counter: counter.clone(),
         };
-        let doors = Arc::new(Doors::new(api, layout.connections, tasks.clone()));
+        let doors = Doors { api: api.into(), tasks: tasks.clone() };
 
         let ranks: HashMap<_, _> = room.spec().servers.iter().zip((0..).map(Rank)).collect();
-        let (mut living, mut silent) = (HashMap::new(), Vec::new());
+        let mut living = HashMap::new();
         for (name, &address) in own {
             let rank = *ranks.get(name).ok_or_else(|| StartError::Stranger(name.clone()))?;
             let server = &room.servers()[rank.0];
-            let listen = || listener::bind(address).map_err(|why| StartError::Listen(address, why));
+            let listen = || sockets.listen(address).map_err(|why| StartError::Listen(address, why));
             match server.fate {
                 Fate::Refusing => {}
-                // Connections wait in the kernel for an `accept` that never comes, and cost no file.
-                Fate::Silent => silent.push(listen()?),
+                Fate::Silent => doors.stay_silent(listen()?),
                 Fate::Alive => {
                     let caller = Caller { name: name.clone(), key: server.key.clone() };
                     let stand_in = Arc::new(StandIn { caller, rank, conduct: Conduct::default() });
@@ -160,7 +163,7 @@ impl StandIns {
         if let Some(crowd) = Crowd::new(room, layout, shard, living.values()) {
             tasks.spawn(stage.clone().play(crowd, orders));
         }
-        Ok(Self { living, stage, seed: room.spec().seed, traffic, _silent: silent, _stop: stop })
+        Ok(Self { living, stage, seed: room.spec().seed, traffic, _stop: stop })
     }
 
     /// Changes the traffic from now on. Give every shard the same: each takes its own part of it.
@@ -185,7 +188,7 @@ impl StandIns {
     pub fn tally(&self) -> Tally {
         let Stage { replica, outbox, counter, .. } = &self.stage;
         let waiting = replica.read().waiting();
-        Tally { backlog: outbox.backlog(), starved: outbox.waits(), waiting, ..counter.read() }
+        Tally { backlog: outbox.backlog(), waiting, ..counter.read() }
     }
 
     /// The events that this shard holds and nothing cites yet.

@@ -72,10 +72,6 @@ impl Outbox {
         self.backlog.load(Ordering::Relaxed)
     }
 
-    pub(super) fn waits(&self) -> u64 {
-        self.client.waits()
-    }
-
     pub(super) fn push(
         self: &Arc<Self>,
         event: Outgoing,

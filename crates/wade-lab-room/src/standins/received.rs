@@ -13,7 +13,7 @@ use crate::{
     pdu::Id,
 };
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 struct Fields {
     auth_events: Vec<OwnedEventId>,
     content: Box<RawValue>,
@@ -27,6 +27,7 @@ struct Fields {
     event_type: TimelineEventType,
 }
 
+#[derive(Clone)]
 pub(super) struct Received {
     pub(super) id: Id,
     pub(super) json: Bytes,

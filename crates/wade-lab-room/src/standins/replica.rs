@@ -85,10 +85,6 @@ impl Replica {
         self.waiting.len() as u64
     }
 
-    pub(super) fn holds_verbatim(&self, id: Id, json: &str) -> bool {
-        self.graph.find(id).is_some_and(|index| self.pdus[index.0] == json)
-    }
-
     /// Whether an event has yet to arrive.
     pub(super) fn lacks(&self, id: Id) -> bool {
         !self.has_judged(id) && !self.waiting.contains(&id)

@@ -18,8 +18,6 @@ pub struct Tally {
     pub backlog: u64,
     /// Deliveries given up because the queue to a destination was full.
     pub dropped: u64,
-    /// Times that a request had to wait, since the connections to its destination were all in use.
-    pub starved: u64,
     /// Attempts at a transaction that got no 200.
     pub retries: u64,
     /// Pushed events for which a destination answered with an error.

@@ -13,7 +13,7 @@ use ruma::{CanonicalJsonObject, OwnedEventId, OwnedRoomId, RoomVersionId, Server
 use serde_json::{Value, json, value::to_raw_value};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
-use wade_lab_room::{Call, CallError, Caller, FederationClient, Key};
+use wade_lab_room::{Call, CallError, Caller, FederationClient, Key, Tcp};
 
 use crate::{
     oracle::Oracle,
@@ -55,7 +55,8 @@ impl Newcomer {
         ));
         Self {
             caller: Caller { name, key },
-            client: FederationClient::new(&world.authority, BTreeMap::new(), 100).unwrap(),
+            client: FederationClient::new(&world.authority, BTreeMap::new(), Arc::new(Tcp))
+                .unwrap(),
             inbox,
             shelf,
             room: world.room.id().to_owned(),

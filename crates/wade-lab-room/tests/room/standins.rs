@@ -30,10 +30,10 @@ pub(crate) fn power_levels(stand_ins: &StandIns) -> OwnedEventId {
 }
 
 #[tokio::test]
-async fn shards_on_few_connections_make_valid_traffic_and_end_in_the_resolved_state() {
+async fn shards_make_valid_traffic_and_end_in_the_resolved_state() {
     for version in [RoomVersionId::V10, RoomVersionId::V12] {
         let world = World::new(version);
-        let layout = Layout { connections: 8, ..world.layout(2) };
+        let layout = world.layout(2);
         let shards = [0, 1].map(|shard| world.start(&layout, shard));
         chat(&shards.each_ref(), 60).await;
 

@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,7 +11,7 @@ use ruma::{OwnedServerName, RoomVersionId};
 use tempfile::NamedTempFile;
 use tokio::time::{sleep, timeout};
 use wade_lab_check::history::{Clock, Record, Recorder};
-use wade_lab_room::{Authority, Fate, Form, Layout, Room, RoomSpec, StandIns, Tally, Traffic};
+use wade_lab_room::{Authority, Fate, Form, Layout, Room, RoomSpec, StandIns, Tally, Tcp, Traffic};
 
 use crate::{lines, oracle::Oracle, small_room};
 
@@ -58,7 +59,8 @@ impl World {
     }
 
     pub(crate) fn start(&self, layout: &Layout, shard: usize) -> StandIns {
-        StandIns::start(&self.room, &self.authority, layout, shard, self.recorder.clone()).unwrap()
+        let (sockets, recorder) = (Arc::new(Tcp), self.recorder.clone());
+        StandIns::start(&self.room, &self.authority, layout, shard, sockets, recorder).unwrap()
     }
 
     pub(crate) fn records(&self) -> Vec<Record> {

@@ -56,13 +56,6 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
             tally.invalid, tally.rejected, tally.unauthenticated, tally.bounced, tally.dropped,
         ));
     }
-    if tally.starved > 0 {
-        lab.progress.warn(format!(
-            "Stand-ins ran out of connections to a server {} times, and their requests had to wait. \
-             Latencies include that: more machines have more connections.",
-            tally.starved,
-        ));
-    }
     lab.progress.say(&overhead);
     let remarks = machines.exchange([vec![overhead], lab.progress.warnings()].concat()).await?;
     if !lab.leads() {

@@ -23,7 +23,7 @@ use crate::{
 
 /// Keeps the lab within its open files when servers stall. A request that waits for a place has
 /// the wait counted against it, since latency runs from when it was due.
-pub(super) const REQUESTS_IN_FLIGHT: usize = 3_000;
+const REQUESTS_IN_FLIGHT: usize = 3_000;
 
 /// Sends events for the users of real servers, and records every attempt.
 pub(crate) struct Sender {

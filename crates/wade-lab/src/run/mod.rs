@@ -12,6 +12,7 @@ mod peer;
 mod retry;
 mod setup;
 mod side_room;
+mod sockets;
 mod stages;
 mod upsets;
 

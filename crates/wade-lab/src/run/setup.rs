@@ -24,11 +24,7 @@ use wade_lab_faults::{DiskModel, Fsync, Host, HostId, HostKind, Machine, Network
 use wade_lab_room::{Authority, Form, Layout, Room, StandIns};
 
 use super::{
-    Lab,
-    ledger::Ledger,
-    load::{REQUESTS_IN_FLIGHT, Sender},
-    observers::Observers,
-    peer::{self, Peer},
+    Lab, ledger::Ledger, load::Sender, observers::Observers, peer::Peer, sockets::Switched,
 };
 use crate::{
     aside,
@@ -44,10 +40,6 @@ use crate::{
 /// The room's short form, for the checker.
 pub(super) const ROOM_FILE: &str = "room.jsonl";
 const JOINING_USER: &str = "newcomer";
-/// A process may have 20,000. The rest are for logs, pipes and the like.
-const OPEN_FILES: usize = 19_000;
-/// Its clients' connections, at rest and at work.
-const FILES_PER_NODE: usize = 8;
 
 /// What a run is given besides its scenario.
 pub(crate) struct Setup {
@@ -102,11 +94,12 @@ pub(crate) async fn set_up(
     let history = setup.out.join(history::FILE_NAME);
     let recorder =
         Recorder::overheard(&history, machines.clock, move |record| listener.overhear(record))?;
-    let network = start_network(&plan, &setup.roster, &machine).await?;
+    let mut network = start_network(&plan, &setup.roster, &machine).await?;
     let layout = layout(&plan.cast, &setup.roster);
     let stand_ins = {
         let _threads = stand_ins_runtime()?.enter();
-        StandIns::start(&plan.room, &authority, &layout, here, recorder.clone())?
+        let sockets = Arc::new(Switched(network.switchboard()));
+        StandIns::start(&plan.room, &authority, &layout, here, sockets, recorder.clone())?
     };
     for_each(&progress, "Starting servers", nodes.values().collect(), async |node| {
         node.start().await?;
@@ -222,18 +215,13 @@ async fn start_network(plan: &Plan, roster: &Roster, machine: &Machine) -> Resul
     Ok(Network::start(machine, plan, roster.this, relay).await?)
 }
 
-/// One shard on each machine, with the open files that the rest of the lab leaves over.
+/// One shard on each machine.
 fn layout(cast: &Cast, roster: &Roster) -> Layout {
     let mut shards = vec![BTreeMap::new(); roster.addresses.len()];
     for part in cast.all().filter(|part| !part.role.is_real()) {
         shards[part.machine].insert(part.name.clone(), part.listening_address().into());
     }
-    let taken = REQUESTS_IN_FLIGHT
-        + peer::CONNECTIONS
-        + FILES_PER_NODE * cast.real_on(roster.this).count()
-        + 2 * shards[roster.this].len();
-    let connections = (OPEN_FILES.saturating_sub(taken) / 2).max(64);
-    Layout { shards, addresses: BTreeMap::new(), connections }
+    Layout { shards, addresses: BTreeMap::new() }
 }
 
 /// While one stand-in lists a large room's state, every other that has an event for their shared copy

@@ -1,8 +1,8 @@
 //! Being the resident that a server joins through.
 
 use http::StatusCode;
-use ruma::{CanonicalJsonObject, UserId, events::StateEventType, state_res::Event as _};
-use serde_json::json;
+use ruma::{UserId, events::StateEventType, state_res::Event as _};
+use serde_json::{json, value::RawValue};
 
 use super::{Api, Refusal, Reply, Visit, at_length};
 use crate::{
@@ -50,10 +50,10 @@ impl Api {
         &self,
         visit: Visit,
         event_id: &str,
-        pdu: CanonicalJsonObject,
+        pdu: Box<RawValue>,
     ) -> Result<Reply, Refusal> {
         let (joiner, resident) = (&visit.parties.from, &visit.parties.to);
-        let join = self.intake.verify(pdu, resident).await;
+        let join = self.intake.verify(&pdu, resident).await;
         let join = join.map_err(|(_, why)| Refusal::bad_json(why))?;
         if join.id.as_str() != event_id
             || join.membership() != Some(Membership::Joined)

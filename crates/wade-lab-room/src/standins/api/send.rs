@@ -18,7 +18,7 @@ impl Api {
 
         let (mut verdicts, mut delivered) = (Map::new(), Vec::new());
         for pdu in pdus {
-            let (id, error) = match self.intake.verify(pdu, &visit.parties.to).await {
+            let (id, error) = match self.intake.verify(&pdu, &visit.parties.to).await {
                 Err((id, why)) => (id, Some(why)),
                 Ok(event) => {
                     let id = event.id;
