@@ -7,6 +7,7 @@ mod api;
 mod arrears;
 mod audience;
 mod conspiracy;
+mod contests;
 mod holes;
 mod intake;
 mod keyring;
@@ -197,7 +198,7 @@ impl StandIns {
         replica.graph.frontier.heads().iter().map(|head| head.id.into()).collect()
     }
 
-    /// The state after all the heads, sorted. See [`Tally::contested`] for when to trust it.
+    /// The newest version of each piece of state, sorted: the room's state, unless some are contested.
     pub fn state(&self) -> Vec<StateEntry> {
         StateEntry::all_in(&self.stage.replica.read().graph)
     }

@@ -13,6 +13,7 @@ use ruma::{
 use super::{
     Layout, StandIn,
     audience::{Audience, Destination},
+    contests::{Contests, Past},
     now,
     outbox::Outgoing,
     received::{Received, id_of},
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     Room,
     draft::Draft,
-    graph::{Ancestry, Event, Graph, Index, Membership, Parents, StateKey},
+    graph::{Event, Graph, Index, Membership, StateKey},
     pdu::Id,
     server::Rank,
 };
@@ -35,8 +36,9 @@ pub(super) struct Replica {
     /// Every piece of state that is not a membership, so that a partial join need not search.
     pub(super) other_state: Vec<StateKey>,
     pdus: Vec<Bytes>,
-    /// What each rejected event descends from, which its children inherit.
-    rejected: HashMap<Id, Ancestry>,
+    contests: Contests,
+    /// The state before each rejected event, which its children inherit.
+    rejected: HashMap<Id, Past>,
     /// Events that came early, under the event that each is waiting for.
     blocked: HashMap<Id, Vec<(Received, Rank)>>,
     waiting: HashSet<Id>,
@@ -61,6 +63,7 @@ impl Replica {
             audience: Audience::new(room, layout, shard),
             other_state: keys.filter(|key| key.0 != StateEventType::RoomMember).cloned().collect(),
             pdus: room.pdus.clone(),
+            contests: Contests::default(),
             rejected: HashMap::new(),
             blocked: HashMap::new(),
             waiting: HashSet::new(),
@@ -70,6 +73,15 @@ impl Replica {
 
     pub(super) fn pdus(&self, events: &[Index]) -> Vec<Bytes> {
         events.iter().map(|index| self.pdus[index.0].clone()).collect()
+    }
+
+    /// Oldest first.
+    pub(super) fn state_before(&self, event: Index) -> Vec<Index> {
+        self.contests.state(&self.graph, &self.contests.before(&self.graph, event))
+    }
+
+    pub(super) fn lookup_before(&self, event: Index, key: &StateKey) -> Option<Index> {
+        self.contests.lookup(&self.graph, &self.contests.before(&self.graph, event), key)
     }
 
     /// An event ready to be pushed, and everybody who should get it.
@@ -100,10 +112,11 @@ impl Replica {
         let now = now();
         let proposal = self.graph.propose(draft, by.rank, now, rng);
         let trial = Received::parse(Id::UNKNOWN, proposal.pdu.encode().into())?;
-        self.authorize_within(&trial, &proposal.parents.ancestry)?;
+        let before = self.merge(&proposal.parents.ids);
+        self.authorize_within(&trial, &before)?;
 
         let (event, mut unsigned) = self.graph.commit(proposal, now);
-        Ok(self.keep(event, unsigned.sign(&by.caller.key)))
+        Ok(self.keep(event, before, unsigned.sign(&by.caller.key)))
     }
 
     /// Makes an unauthorized event. The other stand-ins go on to cite it, as servers with partial
@@ -118,8 +131,9 @@ impl Replica {
         let now = now();
         let mut proposal = self.graph.propose(draft, by.rank, now, rng);
         self.graph.falsify(&mut proposal, pretence);
+        let before = self.merge(&proposal.parents.ids);
         let (event, mut unsigned) = self.graph.commit(proposal, now);
-        self.keep(event, unsigned.sign(&by.caller.key))
+        self.keep(event, before, unsigned.sign(&by.caller.key))
     }
 
     /// The content of the newest version of a piece of state.
@@ -161,52 +175,51 @@ impl Replica {
         }
         self.waiting.remove(&event.id);
 
-        let mut parents = Parents::default();
-        for &id in &event.prev_ids {
-            match self.graph.find(id) {
-                Some(index) => parents.add(&self.graph[index].node),
-                None => parents.ancestry.merge(&self.rejected[&id]),
-            }
-        }
-        match self.authorize(&event, &parents.ancestry) {
-            Ok(auth_events) => {
-                Admission::Held(self.accept(event, auth_events, parents.ancestry, at))
-            }
+        let before = self.merge(&event.prev_ids);
+        match self.authorize(&event, &before) {
+            Ok(auth_events) => Admission::Held(self.accept(event, auth_events, before, at)),
             Err(why) => {
                 self.counter.complain(|it| &mut it.rejected, format!("{:?}: {why}", event.id));
-                self.rejected.insert(event.id, parents.ancestry);
+                self.rejected.insert(event.id, before);
                 Admission::Rejected(why)
             }
         }
+    }
+
+    /// The state before an event with these parents, all of which have been judged.
+    fn merge(&mut self, parents: &[Id]) -> Past {
+        let Self { graph, contests, rejected, pdus, .. } = self;
+        let after = |id| match graph.find(id) {
+            Some(index) => contests.after(graph, index),
+            None => rejected[&id].clone(),
+        };
+        let parents = Vec::from_iter(parents.iter().copied().map(after));
+        contests.merge(graph, &parents, |index| read(graph, pdus, index))
     }
 
     fn accept(
         &mut self,
         event: Received,
         auth_events: Vec<Index>,
-        ancestry: Ancestry,
+        before: Past,
         at: Rank,
     ) -> Index {
         self.counter.count(|tally| &mut tally.accepted);
-        let key = event.key();
-        let newest = key.as_ref().and_then(|key| self.graph.newest(key));
-        if newest.is_some_and(|newest| !ancestry.contains(self.graph[newest].node.position)) {
-            self.counter.count(|tally| &mut tally.contested);
-        }
         let kept = Event {
-            node: self.graph.place(event.id, event.depth(), ancestry, at, now()),
+            node: self.graph.place(event.id, event.depth(), before.ancestry.clone(), at, now()),
+            key: event.key(),
             origin_server_ts: event.origin_server_ts().get().into(),
             membership: event.membership(),
             prev_events: event.prev_ids,
             auth_events,
-            key,
         };
-        self.keep(kept, event.json)
+        self.keep(kept, before, event.json)
     }
 
-    fn keep(&mut self, event: Event, pdu: Bytes) -> Index {
+    fn keep(&mut self, event: Event, before: Past, pdu: Bytes) -> Index {
         let index = self.graph.keep(event);
         self.pdus.push(pdu);
+        self.contests.note(&self.graph, index, before);
 
         let (event, replaced) = (&self.graph[index], self.graph.replaced_by(index));
         let is_join = |index: Index| self.graph[index].membership == Some(Membership::Joined);
@@ -227,7 +240,7 @@ impl Replica {
     }
 
     /// Checks an event against its own auth events, which it returns, and the state before it.
-    fn authorize(&self, event: &Received, ancestry: &Ancestry) -> Result<Vec<Index>, String> {
+    fn authorize(&self, event: &Received, before: &Past) -> Result<Vec<Index>, String> {
         let rules = &self.graph.rules.authorization;
         let held = |id: &_| Some(self.read(self.graph.find(id_of(id)?)?));
         state_res::check_state_independent_auth_rules(rules, event, held)?;
@@ -239,20 +252,20 @@ impl Replica {
             let mut candidates = cited.iter().copied().chain([Index::CREATE]);
             Some(self.read(candidates.find(|&index| self.graph[index].key == key)?))
         })?;
-        self.authorize_within(event, ancestry)?;
+        self.authorize_within(event, before)?;
         Ok(cited)
     }
 
-    fn authorize_within(&self, event: &Received, ancestry: &Ancestry) -> Result<(), String> {
+    fn authorize_within(&self, event: &Received, before: &Past) -> Result<(), String> {
         let rules = &self.graph.rules.authorization;
         state_res::check_state_dependent_auth_rules(rules, event, |kind, state_key| {
-            Some(self.read(self.graph.lookup(&(kind.clone(), state_key.to_owned()), ancestry)?))
+            let key = (kind.clone(), state_key.to_owned());
+            Some(self.read(self.contests.lookup(&self.graph, before, &key)?))
         })
     }
 
     fn read(&self, index: Index) -> Received {
-        Received::parse(self.graph[index].node.id, self.pdus[index.0].clone())
-            .expect("held events parse")
+        read(&self.graph, &self.pdus, index)
     }
 
     fn missing_for(&self, event: &Received) -> Vec<Id> {
@@ -263,4 +276,8 @@ impl Replica {
     fn has_judged(&self, id: Id) -> bool {
         self.graph.find(id).is_some() || self.rejected.contains_key(&id)
     }
+}
+
+fn read(graph: &Graph, pdus: &[Bytes], index: Index) -> Received {
+    Received::parse(graph[index].node.id, pdus[index.0].clone()).expect("held events parse")
 }

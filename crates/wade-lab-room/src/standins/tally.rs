@@ -30,10 +30,6 @@ pub struct Tally {
     pub invalid: u64,
     /// Received events that the authorization rules refused.
     pub rejected: u64,
-    /// Changes to a piece of state that had not seen the change before them. Stand-ins do not
-    /// resolve state, and let the later arrival win. So unless this is 0, the state that they
-    /// serve may be wrong.
-    pub contested: u64,
     /// The latest reason given for any of the refusals and failures above.
     pub last_complaint: Option<String>,
 }

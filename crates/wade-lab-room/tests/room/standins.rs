@@ -143,6 +143,40 @@ async fn a_newcomer_joins_with_partial_state_is_heard_and_gets_what_follows_its_
 }
 
 #[tokio::test]
+async fn the_state_that_is_served_is_resolved_where_changes_race_or_a_clock_is_slow() {
+    for version in [RoomVersionId::V10, RoomVersionId::V12] {
+        let world = World::new(version);
+        let (stand_ins, newcomer) =
+            (world.start(&world.layout(1), 0), Newcomer::start(&world).await);
+        let resident = &world.servers(Fate::Alive)[0];
+        let (join, _) = newcomer.join(resident, "omit_members=true").await;
+        let (ada, joined_at) = (&join.pdu["sender"], &join.pdu["origin_server_ts"]);
+        let rest = format!("/{}?ver={}", ada.as_str().unwrap(), world.room.spec().version);
+        let rename = async |clock_error_ms: i64| {
+            let mut pdu = newcomer.get(resident, "make_join", &rest).await["event"].take();
+            pdu["content"]["displayname"] = json!(clock_error_ms.to_string());
+            pdu["origin_server_ts"] = json!(joined_at.as_i64().unwrap() + clock_error_ms);
+            chat(&[&stand_ins], 10).await;
+            newcomer.sign(pdu)
+        };
+        for event in [rename(-60_000).await, rename(2).await, rename(1).await] {
+            assert_eq!(newcomer.send(resident, &event).await, json!({}));
+            chat(&[&stand_ins], 10).await;
+        }
+
+        let mut oracle = world.oracle();
+        newcomer.introduce_to(&mut oracle);
+        world.replay(&mut oracle);
+        let since = oracle.events.keys().filter(|id| descends(&oracle, id, &join.id));
+        for id in Vec::from_iter(since.cloned()) {
+            let mut listed = newcomer.get(resident, "state_ids", &format!("?event_id={id}")).await;
+            let listed: BTreeSet<_> = serde_json::from_value(listed["pdu_ids"].take()).unwrap();
+            assert_eq!(listed, oracle.state_before(&id));
+        }
+    }
+}
+
+#[tokio::test]
 async fn history_is_served_to_members_only() {
     let world = World::new(RoomVersionId::V10);
     let (_stand_ins, newcomer) = (world.start(&world.layout(1), 0), Newcomer::start(&world).await);

@@ -87,7 +87,7 @@ impl Visit {
 
     /// The full state as this stand-in serves it, honestly or not.
     pub(super) fn state_before(&self, replica: &Replica, event: Index) -> Vec<Index> {
-        let mut state = replica.graph.state_within(&replica.graph[event].node.ancestry);
+        let mut state = replica.state_before(event);
         self.conduct.distort_state(&mut state, &replica.graph);
         state
     }

@@ -94,8 +94,7 @@ fn full_state(replica: &Replica, visit: &Visit, join: Index) -> Reply {
 fn partial_state(replica: &Replica, visit: &Visit, join: Index) -> Reply {
     let graph = &replica.graph;
     let keys = replica.other_state.iter().chain(&graph[join].key);
-    let mut state: Vec<_> =
-        keys.filter_map(|key| graph.lookup(key, &graph[join].node.ancestry)).collect();
+    let mut state: Vec<_> = keys.filter_map(|key| replica.lookup_before(join, key)).collect();
     state.sort_unstable();
     let mut chain = graph.auth_chain(&[&state[..], &[join]].concat());
     chain.retain(|index| state.binary_search(index).is_err());
