@@ -155,7 +155,11 @@ async fn befall(lab: &Lab, node: &Node, mishap: &Mishap, lasting: Duration) -> F
         Mishap::ClockSkew { ms } => FaultKind::ClockSkew { ms },
     };
     let mut fault = begin(lab, kind, &[node.part.id]);
-    match suffer(lab, node, mishap, lasting, &mut fault).await {
+    let outcome = suffer(lab, node, mishap, lasting, &mut fault).await;
+    if matches!(mishap, Mishap::Destroy | Mishap::OldDisk | Mishap::EmptyDisk(_)) {
+        lab.ledger.note_lost_disk(node.part.id);
+    }
+    match outcome {
         Ok(()) if *mishap == Mishap::Destroy => {}
         Ok(()) => fault.until = Some(lab.recorder.now()),
         Err(error) => lab.progress.warn(format!("{} of {}: {error:#}", fault.kind, node.name())),

@@ -46,8 +46,8 @@ struct Book {
     made: Vec<Made>,
     sent_by: HashMap<HostId, Vec<Id>>,
     had: HashMap<HostId, RoaringBitmap>,
-    /// The servers whose timelines have skipped something.
-    gapped: HashSet<HostId>,
+    /// What was sent by a server that then lost its disk.
+    at_risk: Vec<(HostId, Id)>,
 }
 
 impl Ledger {
@@ -64,13 +64,22 @@ impl Ledger {
         book.sent_by.entry(server).or_default().push(id);
     }
 
-    /// Stops awaiting those events of a destroyed server that no other has had.
-    pub(crate) fn write_off(&self, server: HostId) {
+    /// A server has lost its disk, or the last of what it wrote there.
+    pub(crate) fn note_lost_disk(&self, server: HostId) {
         let mut book = self.book.lock();
-        book.had.remove(&server);
-        let mut lost = book.sent_by.remove(&server).unwrap_or_default();
-        let is_had = |&number: &u32| book.had.values().any(|had| had.contains(number));
-        lost.retain(|id| !book.numbers.get(id).is_some_and(is_had));
+        let sent = book.sent_by.remove(&server).unwrap_or_default();
+        book.at_risk.extend(sent.into_iter().map(|id| (server, id)));
+    }
+
+    /// Stops awaiting those events of lost disks that no other server has had.
+    pub(crate) fn write_off(&self) {
+        let book = self.book.lock();
+        let has_spread = |origin: HostId, id| {
+            let mut others = book.had.iter().filter(|&(&server, _)| server != origin);
+            book.numbers.get(id).is_some_and(|&number| others.any(|(_, had)| had.contains(number)))
+        };
+        let lost = book.at_risk.iter().filter(|(origin, id)| !has_spread(*origin, id));
+        let lost = Vec::from_iter(lost.map(|&(_, id)| id));
         drop(book);
         self.stop_awaiting(&lost);
     }
@@ -93,16 +102,11 @@ impl Ledger {
         book.credit(server, &ids);
     }
 
-    pub(crate) fn note_gap(&self, server: HostId) {
-        self.book.lock().gapped.insert(server);
-    }
-
-    /// The events that a server has not shown, if it may have left them in a gap.
-    pub(crate) fn maybe_skipped(&self, server: HostId, owed: &RoaringBitmap) -> Vec<String> {
+    /// [`Self::unseen`], as a server can be asked for them.
+    pub(crate) fn unseen_ids(&self, server: HostId, owed: &RoaringBitmap) -> Vec<String> {
         let unseen = self.unseen(server, owed);
         let book = self.book.lock();
-        let unseen = unseen.iter().filter(|_| book.gapped.contains(&server));
-        unseen.filter_map(|id| book.event_ids.get(id).cloned()).collect()
+        unseen.iter().filter_map(|id| book.event_ids.get(id).cloned()).collect()
     }
 
     /// Follows the stand-ins, which write to the history by themselves.

@@ -105,10 +105,6 @@ impl Observer {
                 }
             };
             let room = answer.room.as_ref().map(|room| room.to_update(&self.recorder));
-            if room.as_ref().is_some_and(|it| it.limited) && *self.sight.borrow() != Sight::Nothing
-            {
-                self.ledger.note_gap(self.host);
-            }
             self.recorder.record(Synced { next: answer.next_batch.clone(), room, ..synced });
             if let Some(room) = &answer.room {
                 if self.members == Members::Lazy {

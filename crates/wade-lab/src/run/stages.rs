@@ -100,8 +100,7 @@ pub(super) async fn settle(
 ) -> Result<Unseen> {
     let task = lab.progress.task("Settling", None);
     let deadline = lab.recorder.now() + lab.plan.scenario.patience;
-    let gone = lab.nodes.values().filter(|node| node.gone.is_cancelled());
-    gone.for_each(|node| lab.ledger.write_off(node.part.id));
+    lab.ledger.write_off();
     let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
         let notes = machines.exchange((left(), lab.recorder.now() >= deadline)).await?;
         let left: u64 = notes.iter().map(|&(left, _)| left).sum();
@@ -131,7 +130,7 @@ pub(super) async fn settle(
     Ok(owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
 }
 
-/// What a timeline skipped it will never show, so a server that has come to rest is asked for it.
+/// What a timeline skipped or hid it will never show, so a server that has come to rest is asked for it.
 async fn look_into_gaps(lab: &Lab, host: HostId, owed: &RoaringBitmap) {
     while let before @ 1.. = lab.ledger.lacks(host, owed) {
         sleep(AT_REST).await;
@@ -139,7 +138,7 @@ async fn look_into_gaps(lab: &Lab, host: HostId, owed: &RoaringBitmap) {
             continue;
         }
         let Some(node) = lab.nodes.get(&host) else { return };
-        for some in lab.ledger.maybe_skipped(host, owed).chunks(ASKED_AT_A_TIME) {
+        for some in lab.ledger.unseen_ids(host, owed).chunks(ASKED_AT_A_TIME) {
             let served = audit::served(lab, node, some.iter()).await;
             let held = some.iter().map(String::as_str).filter(|id| served.contains(&Id::of(id)));
             lab.ledger.shown(host, held);
