@@ -15,7 +15,8 @@ const MOST_TRACED: usize = 1000;
 #[derive(Default)]
 pub(super) struct Trace {
     pub(super) placed: Vec<(LogIndex, Arc<Event>)>,
-    /// Whether there may be others, behind an event that is not placed.
+    /// Whether there may be others, behind an event that is not placed. The parents of an edge
+    /// never are, and lead only further back.
     pub(super) is_broken: bool,
 }
 
@@ -81,19 +82,24 @@ impl Engine {
     /// `None` if there are too many.
     pub(super) fn trace(&mut self, event: &Pdu, from: LogIndex) -> Result<Option<Trace>> {
         let (mut trace, mut seen) = (Trace::default(), HashSet::new());
-        let mut unvisited = event.prev_events().to_vec();
-        while let Some(id) = unvisited.pop() {
+        let horizon = self.progress.horizon;
+        let parents = |child: &Pdu| {
+            let is_edge = horizon.is_after(child);
+            Vec::from_iter(child.prev_events().iter().map(|id| (id.clone(), is_edge)))
+        };
+        let mut unvisited = parents(event);
+        while let Some((id, is_of_an_edge)) = unvisited.pop() {
             let found = self.ledger.find_standing(&id)?;
             let found = found.filter(|(_, standing)| self.world().judgement(standing).is_some());
             match found.and_then(|(index, standing)| Some((index, standing.place?))) {
                 Some(_) if trace.placed.len() == MOST_TRACED => return Ok(None),
                 Some((index, place)) if place >= from && seen.insert(index) => {
                     let ancestor = self.ledger.event(index)?;
-                    unvisited.extend_from_slice(ancestor.prev_events());
+                    unvisited.extend(parents(&ancestor));
                     trace.placed.push((place, ancestor));
                 }
                 Some(_) => {}
-                None => trace.is_broken = true,
+                None => trace.is_broken |= !is_of_an_edge,
             }
         }
         Ok(Some(trace))

@@ -76,8 +76,7 @@ impl Engine {
         }
         // Either a depth was false or its sender's clock was put back, and the graph may say which.
         Ok(self.trace(event, shown.place)?.is_some_and(|trace| {
-            trace.placed.iter().all(|&(place, _)| place != shown.place)
-                && (!trace.is_broken || self.progress.horizon.is_after(event))
+            !trace.is_broken && trace.placed.iter().all(|&(place, _)| place != shown.place)
         }))
     }
 

@@ -239,6 +239,27 @@ fn an_ancestor_that_was_dated_after_our_join_and_is_pushed_again_does_not_stay_a
     }
 }
 
+#[test]
+fn an_ancestor_that_was_dated_after_our_join_is_not_shown_after_what_its_sender_said_since() {
+    let mut model = room();
+    chatter(&mut model);
+    let clock = model.clock;
+    model.clock += 1_000_000;
+    let old = model.add(message(MALLORY, "Knit one"));
+    model.clock = clock;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let new = model.add(message(MALLORY, "Purl one"));
+
+    for id in [&new, &old] {
+        server.push(&model, id);
+        server.resync(&model);
+    }
+
+    assert_eq!(server.shown(Display::Live).last(), Some(&new));
+}
+
 fn affirm(server: &mut Server, model: &Model, head: &OwnedEventId) {
     while let Acquaintance::PresumedPast(event) = server.view().acquaintance(head).unwrap() {
         server.engine.affirm_head(event.index).unwrap();
