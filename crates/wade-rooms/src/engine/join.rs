@@ -72,7 +72,7 @@ impl Engine {
             return Err(Error::invalid("that join has been made before"));
         }
 
-        self.note_unheard(&join, state)?;
+        self.note_partings()?;
         self.begin_stay(&join, state)?;
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();
@@ -100,9 +100,12 @@ impl Engine {
             Members::Doubted => self.servers_in(state)?,
             Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
-        self.replace_audience(listed.into_iter().chain([resident]).collect(), |_| outbox_start);
+        self.replace_audience(listed.into_iter().chain([resident.clone()]).collect(), |_| {
+            outbox_start
+        });
         self.review_from(self.progress.floor);
         self.resume_resync()?;
+        self.guess_at_partings(state, &resident)?;
         self.announce()
     }
 
@@ -247,9 +250,9 @@ impl Engine {
         Ok(())
     }
 
-    /// Notes what an accepted event of our own users changes.
+    /// Notes what an accepted event of our own users changes, unless it is from an earlier stay.
     pub(super) fn confirm(&mut self, event: &Event) -> Result<()> {
-        if self.partial.is_some()
+        if self.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
             && self.author(event) == Author::Ours
             && let (Some(partial), Some(entry)) = (&mut *self.partial, event.entry())
         {

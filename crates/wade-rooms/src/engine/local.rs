@@ -122,20 +122,25 @@ impl Engine {
         Ok(standings.iter().filter_map(|s| Some(world.judgement(s)?.0.after)).collect())
     }
 
+    fn state_after(&mut self, parents: &[EventIndex]) -> Result<State> {
+        let merge = self.merge_of(parents)?;
+        self.resolve_now(&merge)
+    }
+
     fn build_after(
         &mut self,
         parents: &[EventIndex],
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Verified> {
-        let parents = self
-            .unheard
-            .filter(|last| !parents.contains(last))
-            .into_iter()
-            .chain(parents.iter().copied());
-        let parents = Vec::from_iter(parents.take(MAX_PARENTS));
-        let (world, merge) = (self.world(), self.merge_of(&parents)?);
-        let before = self.resolve_now(&merge)?;
+        let (world, mut parents) = (self.world(), parents.to_vec());
+        let mut before = self.state_after(&parents)?;
+        if let Some(words) = self.unheard(&draft.sender, before)?.filter(|it| !parents.contains(it))
+        {
+            parents.truncate(MAX_PARENTS - 1);
+            parents.push(words);
+            before = self.state_after(&parents)?;
+        }
         let parents = parents.iter().map(|&parent| self.ledger.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
@@ -225,7 +230,7 @@ impl Engine {
         let event = self.hold(event)?;
         self.adopt_orphans(&event)?;
         self.note_signed(&event);
-        self.note_unheard_cited(&event)?;
+        self.note_return(&event, basis.state)?;
         self.place(&event, basis, Arrival::Pushed)?;
         self.push_out(&event)?;
         self.announce()?;

@@ -62,6 +62,7 @@ use self::{
     orphans::Adopted,
     pending::Pending,
     redaction::LevelsInForce,
+    rejoin::Partings,
     review::Review,
     speakers::{Leaps, Signed, Speakers},
     suspects::Suspects,
@@ -95,7 +96,7 @@ pub(crate) struct Engine {
     behind: Note<Behind>,
     bridges: Note<Bridges>,
     leaps: Note<Option<Leaps>>,
-    unheard: Note<Option<EventIndex>>,
+    partings: Note<Partings>,
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
@@ -166,7 +167,7 @@ impl Engine {
             behind: Note::load(&archive, "behind")?,
             bridges: Note::load(&archive, "bridges")?,
             leaps: Note::load(&archive, "leaps")?,
-            unheard: Note::load(&archive, "unheard")?,
+            partings: Note::load(&archive, "partings")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
             forgeries: Note::load(&archive, "forgeries")?,
@@ -242,7 +243,7 @@ impl Engine {
         self.behind.save(archive, batch);
         self.bridges.save(archive, batch);
         self.leaps.save(archive, batch);
-        self.unheard.save(archive, batch);
+        self.partings.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);

@@ -1,65 +1,134 @@
 //! Keeping a user's events in order when they come back through a resident that may not have heard
-//! their last words. The join does not descend from those, so our next event must (journal/132).
+//! their last words. The join does not descend from those, so their next event must (journal/245).
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use wade_graph::{Event, Graph, Membership, Pdu, Slot, State};
-use wade_store::rooms::Speaker;
+use ruma::{OwnedUserId, ServerName, UserId};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State};
+use wade_store::rooms::OutboxIndex;
 
-use super::{
-    Engine,
-    judge::{Basis, World},
-};
+use super::{Engine, intake::Arrival, judge::Basis, lineage::Lineage};
 use crate::Result;
 
+/// How far back in a stay's outbox they are sought. Older ones have had time to be delivered.
+const OUTBOX_ROWS: u32 = 1000;
+/// How many changes of a user's membership are looked through, for the one that took them out.
+const REACH: usize = 32;
+
+/// For each of our users whose events may not yet descend from those of an earlier stay.
+pub(super) type Partings = BTreeMap<OwnedUserId, Parting>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Parting {
+    last_words: EventIndex,
+    /// Their leave or removal, unless it crossed the words. Whoever has it has heard them.
+    exit: Option<EventIndex>,
+    cited_by: Option<EventIndex>,
+}
+
 impl Engine {
-    /// Before a new stay begins with `join`, for which the resident gave `state`.
-    pub(super) fn note_unheard(&mut self, join: &Event, state: State) -> Result<()> {
-        *self.unheard = None;
-        let Some(last) = self.last_words_of_joiner(join)? else { return Ok(()) };
-        let theirs = state.get(&self.ledger, Slot::member(join.sender()))?;
-        let is_behind = theirs.is_none_or(|entry| entry.membership == Some(Membership::Join));
-        let was_beside_removal = theirs.is_some_and(|entry| entry.event != last.index)
-            && self.heads.indexes().any(|head| head == last.index);
-        let standing = self.ledger.standing(last.index)?;
-        if (is_behind || was_beside_removal)
-            && World::Settled.judgement(&standing).is_some()
-            && !World::Settled.rejects(&standing)
-        {
-            *self.unheard = Some(last.index);
+    /// Before a new stay begins. Only the disk is consulted, so a restart changes nothing.
+    pub(super) fn note_partings(&mut self) -> Result<()> {
+        for (user, parting) in self.partings.clone() {
+            if self.is_heard(parting, self.progress.state)? {
+                self.partings.remove(&user);
+            }
+        }
+        let (archive, end) = (self.archive(), self.progress.outbox_end);
+        let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.progress.outbox_floor);
+        let mut last = BTreeMap::new();
+        for index in archive.store.outbox(archive.number, start..end)? {
+            let event = self.ledger.event(index)?;
+            if event.sender().server_name() == self.identity.server_name {
+                last.insert(event.sender().to_owned(), event);
+            }
+        }
+        for (user, words) in last {
+            let exit = self.exit_after(&words)?;
+            self.partings.insert(user, Parting { last_words: words.index, exit, cited_by: None });
         }
         Ok(())
     }
 
-    /// After a restart, only a leave is remembered.
-    fn last_words_of_joiner(&mut self, join: &Event) -> Result<Option<Arc<Event>>> {
-        if let Some(hash) = self.signed.get(&Speaker::of(join.sender())).copied() {
-            return self.ledger.find(&hash.event_id())?.map(|i| self.ledger.event(i)).transpose();
-        }
-        let member = self.progress.state.event(&self.ledger, Slot::member(join.sender()))?;
-        Ok(member.filter(|member| member.sender() == join.sender()))
+    /// The sender's member event, if it is `words` or descends from them.
+    fn exit_after(&mut self, words: &Event) -> Result<Option<EventIndex>> {
+        let member = self.progress.state.event(&self.ledger, Slot::member(words.sender()))?;
+        let (Some(exit), Some(place)) = (member, self.ledger.standing(words.index)?.place) else {
+            return Ok(None);
+        };
+        // With too many events between them, the two did not cross.
+        let follows = exit.index == words.index
+            || self.trace(&exit, place)?.is_none_or(|trace| {
+                trace.placed.iter().any(|(_, ancestor)| ancestor.index == words.index)
+            });
+        Ok(follows.then_some(exit.index))
     }
 
-    /// The state before an event that we admit. The last words are from another stay and have no
-    /// provisional state, so until the review they are left out.
-    pub(super) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
-        let (world, mut ids) = (self.world(), event.prev_events().to_vec());
-        if let Some(unheard) = *self.unheard {
-            let unheard = self.ledger.event(unheard)?;
-            if world.judgement(&self.ledger.standing(unheard.index)?).is_none() {
-                ids.retain(|id| id != unheard.id());
+    /// Whether whatever has `state` before it is known to descend from the last words.
+    fn is_heard(&self, parting: Parting, state: State) -> Result<bool> {
+        let Some(exit) = parting.exit else { return Ok(false) };
+        Lineage::of(state, REACH).includes(&self.ledger, &*self.ledger.event(exit)?)
+    }
+
+    /// Just after the join, which had `state` before it. Words from a stay that never turned full
+    /// have no state, so they become edges, and the review has one for them before it needs it.
+    pub(super) fn guess_at_partings(&mut self, state: State, resident: &ServerName) -> Result<()> {
+        for parting in self.partings.clone().into_values() {
+            let words = self.ledger.event(parting.last_words)?;
+            if self.ledger.standing(words.index)?.settled.is_none()
+                && !self.is_join_parent(&words)
+                && !self.is_heard(parting, state)?
+            {
+                self.note_leap(&words);
+                self.place_by_guess(&words, resident, Arrival::Fetched)?;
             }
         }
-        let Some(parents) = self.parents_among(world, &ids)? else { return Ok(None) };
+        Ok(())
+    }
+
+    /// What `user` must cite beside parents that resolve to `state`. Words whose state nobody could
+    /// tell us are left out, since all that followed them would wait for it (ruling 5).
+    pub(super) fn unheard(&mut self, user: &UserId, state: State) -> Result<Option<EventIndex>> {
+        let Some(&parting) = self.partings.get(user) else { return Ok(None) };
+        let (words, standing) = (parting.last_words, self.ledger.standing(parting.last_words)?);
+        let has_state = standing.settled.is_some()
+            || self.partial.is_some() && (standing.told.is_some() || self.is_guessed(words));
+        let is_due = has_state && !self.is_followed(parting)? && !self.is_heard(parting, state)?;
+        Ok(is_due.then_some(words))
+    }
+
+    /// Our events descend only from those of ours that are accepted.
+    fn is_followed(&mut self, parting: Parting) -> Result<bool> {
+        let Some(citing) = parting.cited_by else { return Ok(false) };
+        let (world, standing) = (self.world(), self.ledger.standing(citing)?);
+        Ok(world.judgement(&standing).is_some() && !world.rejects(&standing))
+    }
+
+    /// The state before an event that we admit. Last words are from another stay and have no
+    /// provisional state worth the name, so until the review they are left out.
+    pub(super) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
+        let mut ids = event.prev_events().to_vec();
+        if let Some(parting) = self.partings.get(event.sender()).filter(|_| self.partial.is_some())
+        {
+            let words = self.ledger.event(parting.last_words)?;
+            ids.retain(|id| id != words.id());
+        }
+        let Some(parents) = self.parents_among(self.world(), &ids)? else { return Ok(None) };
         Ok(Some(parents.resolved_to(self.resolve_now(&parents.states)?)))
     }
 
-    pub(super) fn note_unheard_cited(&mut self, event: &Pdu) -> Result<()> {
-        let Some(unheard) = *self.unheard else { return Ok(()) };
-        let unheard = self.ledger.event(unheard)?;
-        let is_ours = event.sender().server_name() == self.identity.server_name;
-        if is_ours && event.prev_events().iter().any(|id| id == unheard.id()) {
-            *self.unheard = None;
+    /// We have admitted `event`, after the state `before`.
+    pub(super) fn note_return(&mut self, event: &Event, before: State) -> Result<()> {
+        let Some(mut parting) = self.partings.get(event.sender()).copied() else { return Ok(()) };
+        let words = self.ledger.event(parting.last_words)?;
+        if event.prev_events().iter().any(|id| id == words.id()) {
+            parting.cited_by = Some(event.index);
+            self.partings.insert(event.sender().to_owned(), parting);
+        }
+        // The review may yet reject what has cited them.
+        if self.is_heard(parting, before)? || self.partial.is_none() && self.is_followed(parting)? {
+            self.partings.remove(event.sender());
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod model;
 mod oracle;
 mod partial;
 mod random;
+mod returns;
 mod server;
 mod stories;
 mod synapse;

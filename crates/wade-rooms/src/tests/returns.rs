@@ -1,0 +1,167 @@
+//! A user's events descend from their earlier ones, also across a time outside the room (`order`).
+
+use ruma::OwnedEventId;
+
+use super::{
+    latecomers::{ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, member, message},
+    server::Server,
+};
+use crate::{Display, Error};
+
+const ADA: &str = "@ada:newcomer";
+const BOB: &str = "@bob:newcomer";
+
+fn says(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
+    server.send(model, message(user, "Hello")).unwrap()
+}
+
+fn leaves(server: &mut Server, model: &mut Model, user: &str) -> OwnedEventId {
+    server.send(model, member(user, user, "leave")).unwrap()
+}
+
+/// The founder kicks Ada, having heard no more than `heard`.
+fn is_kicked(server: &mut Server, model: &mut Model, heard: &[OwnedEventId]) -> [OwnedEventId; 1] {
+    let kick = model.add_after(member(FOUNDER, ADA, "leave"), heard, &[]);
+    server.push(model, &kick);
+    [kick]
+}
+
+/// Ada joins through a resident that has heard no more than `heard`.
+fn returns(server: &mut Server, model: &mut Model, heard: &[OwnedEventId]) -> [OwnedEventId; 1] {
+    let join = model.add_after(member(ADA, ADA, "join"), heard, &[]);
+    server.join(model, &join);
+    [join]
+}
+
+fn descends(model: &Model, later: &OwnedEventId, earlier: &OwnedEventId) -> bool {
+    let mut parents = model[later].event.prev_events().iter();
+    later == earlier || parents.any(|parent| descends(model, parent, earlier))
+}
+
+/// Ada is in the room with full state. With what everyone has heard so far.
+fn settled() -> (Server, Model, Vec<OwnedEventId>) {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heard = model.heads();
+    (server, model, heard)
+}
+
+#[test]
+fn words_that_crossed_a_kick_are_followed_even_after_a_restart() {
+    let (mut server, mut model, heard) = settled();
+    let first = says(&mut server, &mut model, ADA);
+    let kick = is_kicked(&mut server, &mut model, &heard);
+    server.restart();
+
+    returns(&mut server, &mut model, &kick);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
+
+#[test]
+fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
+    let (mut server, mut model, heard) = settled();
+    let first = says(&mut server, &mut model, ADA);
+    let start = model.order.len();
+    chatter(&mut model);
+    follow(&mut server, &model, start);
+    let kick = is_kicked(&mut server, &mut model, &heard);
+
+    returns(&mut server, &mut model, &kick);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
+
+#[test]
+fn so_they_are_after_a_stay_in_which_the_user_said_nothing() {
+    let (mut server, mut model, heard) = settled();
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    let join = returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    let kick = is_kicked(&mut server, &mut model, &join);
+
+    returns(&mut server, &mut model, &kick);
+    let second = says(&mut server, &mut model, ADA);
+
+    assert!(descends(&model, &second, &first));
+}
+
+#[test]
+fn a_user_who_returns_after_another_follows_their_own_last_words() {
+    let (mut server, mut model, _) = settled();
+    server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    let heard = [leaves(&mut server, &mut model, ADA)];
+    let first = says(&mut server, &mut model, BOB);
+    leaves(&mut server, &mut model, BOB);
+
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    server.send(&mut model, member(BOB, BOB, "join")).unwrap();
+    let second = says(&mut server, &mut model, BOB);
+
+    assert!(descends(&model, &second, &first));
+}
+
+#[test]
+fn words_from_a_stay_that_never_turned_full_are_followed_and_nothing_is_withdrawn() {
+    let mut model = room();
+    let heard = model.heads();
+    let mut server = ada_joins(&mut model);
+    let first = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+
+    returns(&mut server, &mut model, &heard);
+    let second = says(&mut server, &mut model, ADA);
+    let third = says(&mut server, &mut model, ADA);
+    server.restart();
+    server.resync(&model);
+
+    assert!(descends(&model, &second, &first));
+    assert!(server.shown(Display::Live).ends_with(&[second, third]));
+    server.assert_agrees(&model);
+}
+
+/// Her leave wins over her return, since the clock was put back between them.
+#[test]
+fn words_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
+    let (mut server, mut model, heard) = settled();
+    model.clock += 1000;
+    says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
+    model.clock -= 1000;
+    let heard = [model.add_after(message(FOUNDER, "Meanwhile"), &heard, &[])];
+    returns(&mut server, &mut model, &heard);
+    let second = says(&mut server, &mut model, ADA);
+    server.resync(&model);
+    assert!(!model[&second].accepted);
+
+    let third = server.send(&mut model, message(ADA, "Hello?"));
+
+    assert!(matches!(third, Err(Error::Unauthorized(_))), "{third:?}");
+}
+
+#[test]
+fn what_the_resident_has_heard_is_not_cited_again() {
+    for is_a_kick in [false, true] {
+        let (mut server, mut model, _) = settled();
+        let words = says(&mut server, &mut model, ADA);
+        match is_a_kick {
+            true => drop(is_kicked(&mut server, &mut model, &[words])),
+            false => drop(leaves(&mut server, &mut model, ADA)),
+        }
+        model.add(member(FOUNDER, ADA, "invite"));
+        chatter(&mut model);
+        let heard = model.heads();
+
+        let join = returns(&mut server, &mut model, &heard);
+        let words = says(&mut server, &mut model, ADA);
+
+        assert_eq!(model[&words].event.prev_events(), join);
+    }
+}
