@@ -30,7 +30,7 @@ pub(super) enum Start {
     /// No state. But the user may have been in the room before, somewhere ahead of `log_end`.
     Returning {
         log_end: LogIndex,
-        departure: Option<Mark>,
+        shown_until: LogIndex,
     },
     Afresh,
 }
@@ -42,8 +42,9 @@ impl Start {
         Ok(if membership == Some(Membership::Join) && !is_held_back(ask, mark) {
             Self::Following(mark)
         } else {
-            let departure = record.departure.filter(|left| left.log_end <= mark.log_end);
-            Self::Returning { log_end: mark.log_end, departure }
+            // Only the last departure is kept. If it came later, another may lie anywhere before.
+            let left = record.departure.map_or(LogIndex::MIN, |left| left.log_end);
+            Self::Returning { log_end: mark.log_end, shown_until: left.min(mark.log_end) }
         })
     }
 

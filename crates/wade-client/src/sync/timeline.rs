@@ -32,7 +32,7 @@ impl Timeline {
         let Window { ask, viewer, start, end } = window;
         let wanted_from = start.followed().map_or(LogIndex::MIN, |mark| mark.log_end);
         let shown_until = match *start {
-            Start::Returning { departure: Some(departure), .. } => departure.log_end,
+            Start::Returning { shown_until, .. } => shown_until,
             _ => wanted_from,
         };
         // Whatever happened between two stays is not in the log, so no timeline spans both.

@@ -125,6 +125,25 @@ async fn coming_and_going_repeats_nothing_whichever_steps_a_client_sees() {
     }
 }
 
+/// Nor does a timeline show where a user was put out by resolution, or by a hidden kick.
+#[tokio::test]
+async fn leaving_a_second_time_repeats_nothing_though_the_first_leave_is_not_in_the_timeline() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = ada.create_public_room().await;
+    let mut follower = Follower::eager(&bob, &room);
+    follower.filter["timeline"]["types"] = json!(["m.room.message"]);
+
+    follower.sync().await;
+
+    for words in ["First", "Second"] {
+        bob.join(&room, hub.name()).await;
+        ada.say(&room, words).await;
+        bob.leave(&room).await;
+        assert_eq!(bodies(&follower.sync().await), [words]);
+    }
+}
+
 #[tokio::test]
 async fn a_left_room_is_shown_up_to_the_leave_and_later_only_on_request() {
     let hub = World::new().wade().await;
