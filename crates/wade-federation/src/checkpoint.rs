@@ -34,9 +34,6 @@ pub(crate) use self::{
 };
 use crate::failure::Result;
 
-/// A smaller room is fetched in the standard way in no more time.
-const FEWEST_MEMBERS: u32 = 256;
-
 /// In each room. The older ones are for newcomers that are still at work on them.
 const MAX_STOCKS: usize = 3;
 const KEPT_IDLE: Duration = Duration::from_mins(5);
@@ -54,6 +51,8 @@ pub(crate) struct Checkpoints(Arc<Shared>);
 struct Shared {
     identity: Arc<Identity>,
     folder: Box<Path>,
+    /// With no more members than this, a room is fetched in the standard way in no more time.
+    largest_small: u32,
     /// The newest last.
     rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
     /// Cutting and packing take one thread between them, however many newcomers there are.
@@ -69,9 +68,9 @@ struct Checkpoint {
 
 impl Checkpoints {
     /// Chunks are kept in `folder`, in files without a name.
-    pub(crate) fn new(identity: Arc<Identity>, folder: &Path) -> Self {
+    pub(crate) fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
         let (rooms, workbench) = Default::default();
-        Self(Arc::new(Shared { identity, folder: folder.into(), rooms, workbench }))
+        Self(Arc::new(Shared { identity, folder: folder.into(), largest_small, rooms, workbench }))
     }
 
     /// `None` if the room is small, or `state` is far from its present one.
@@ -85,7 +84,7 @@ impl Checkpoints {
         let (this, id) = (self.clone(), room.id().to_owned());
         room.read(move |view| {
             let _turn = turn;
-            if state.member_counts(view)?.entries < FEWEST_MEMBERS {
+            if state.member_counts(view)?.entries <= this.0.largest_small {
                 return Ok(None);
             }
             let plan = this.present_plan(&id, view)?;

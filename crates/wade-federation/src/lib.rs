@@ -75,6 +75,10 @@ pub struct Settings {
     pub dialect: Dialect,
     /// How long, after a start, the first request for a room waits for peers to name their heads.
     pub catch_up_wait: Duration,
+    /// Whether rooms go on comparing heads with peers. It needs no extension.
+    pub repair: bool,
+    /// A state with more members than this is given to Wade servers in chunks.
+    pub chunks_above: u32,
     /// In a room with more other servers than this, Wade servers pass events on for each other.
     pub relay_above: usize,
 }
@@ -97,12 +101,12 @@ impl Federation {
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let Settings { notaries, well_known, dialect, catch_up_wait, relay_above } = settings;
+        let Settings { notaries, well_known, dialect, catch_up_wait, relay_above, .. } = settings;
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
                 .await?;
         let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
-        let checkpoints = Checkpoints::new(identity.clone(), spool_folder);
+        let checkpoints = Checkpoints::new(identity.clone(), spool_folder, settings.chunks_above);
         let retrieval = Retrieval::new(
             store.clone(),
             transport.clone(),
@@ -129,8 +133,10 @@ impl Federation {
             inbox: inbox.clone(),
             repair: repair.clone(),
         });
-        if dialect == Dialect::Extended {
+        if settings.repair {
             tokio::spawn(repairing);
+        }
+        if dialect == Dialect::Extended {
             tokio::spawn(relay.clone().supervise());
         }
         let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);

@@ -30,9 +30,19 @@ const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(500);
 const START_ATTEMPTS: usize = 400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Extensions {
-    On,
-    Off,
+pub(crate) enum Manner {
+    Wade,
+    /// Without extensions.
+    Plain,
+    /// Without repair too. It stands for other homeservers, which ask nobody what they have missed.
+    Passive,
+}
+
+/// The sizes above which a room counts as large.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Thresholds {
+    pub relay_above: usize,
+    pub chunks_above: usize,
 }
 
 /// A stretch of time of which a server's disk keeps nothing.
@@ -45,7 +55,7 @@ pub(crate) struct Loss {
 pub(crate) struct Server {
     pub host: Host,
     pub name: String,
-    pub extensions: Extensions,
+    pub manner: Manner,
     pub losses: RefCell<Vec<Loss>>,
     network: Network,
     key: [u8; 32],
@@ -58,8 +68,8 @@ pub(crate) struct Server {
 impl Server {
     pub(crate) fn new(
         host: Host,
-        extensions: Extensions,
-        relay_above: usize,
+        manner: Manner,
+        Thresholds { relay_above, chunks_above }: Thresholds,
         network: &Network,
         folder: &Path,
     ) -> Result<Self> {
@@ -74,14 +84,17 @@ impl Server {
             registration.mode = 'open'
             limits.rate_limits = false
             federation.relay_above = {relay_above}
-            federation.extensions = {}",
-            extensions == Extensions::On
+            federation.chunks_above = {chunks_above}
+            federation.extensions = {}
+            federation.repair = {}",
+            manner == Manner::Wade,
+            manner != Manner::Passive
         );
         fs::write(&settings, text)?;
         Ok(Self {
             host,
             name,
-            extensions,
+            manner,
             losses: RefCell::default(),
             network: network.clone(),
             key,

@@ -5,7 +5,7 @@
 mod wire;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     hash::{DefaultHasher, Hash, Hasher},
     io,
@@ -96,6 +96,7 @@ struct Links {
     troubles: Vec<(Route, Trouble, Duration)>,
     listeners: BTreeMap<Host, (&'static Process, Doorbell)>,
     trace: DefaultHasher,
+    extensions_used: BTreeSet<String>,
 }
 
 impl Network {
@@ -106,12 +107,18 @@ impl Network {
             troubles: Vec::new(),
             listeners: BTreeMap::new(),
             trace: DefaultHasher::new(),
+            extensions_used: BTreeSet::new(),
         })))
     }
 
     /// A digest of every byte that anyone has sent, and when.
     pub(crate) fn trace(&self) -> u64 {
         self.0.lock().trace.finish()
+    }
+
+    /// The endpoints beyond the specification that have been asked.
+    pub(crate) fn extensions_used(&self) -> BTreeSet<String> {
+        self.0.lock().extensions_used.clone()
     }
 
     pub(crate) fn afflict(&self, from: Host, to: Host, trouble: Trouble, length: Duration) {
@@ -153,6 +160,7 @@ impl Network {
     fn carry(&self, route: Route, bytes: &[u8]) -> Fate {
         let mut links = self.0.lock();
         (now(), route, bytes).hash(&mut links.trace);
+        links.extensions_used.extend(extension(bytes));
         let at = links.arrival(route);
         if !links.has_mishap(route, bytes) {
             return Fate::Arrives(at);
@@ -194,7 +202,14 @@ impl Links {
 fn endpoint(bytes: &[u8]) -> Option<Vec<&[u8]>> {
     let path = bytes.split(|byte| b" ?".contains(byte)).nth(1)?.strip_prefix(b"/_matrix/")?;
     let is_word = |part: &&[u8]| part.iter().all(|byte| byte.is_ascii_lowercase() || *byte == b'_');
-    Some(path.split(|&byte| byte == b'/').filter(is_word).collect())
+    Some(path.split(|byte| b"/.".contains(byte)).filter(is_word).collect())
+}
+
+fn extension(bytes: &[u8]) -> Option<String> {
+    match endpoint(bytes)?[..] {
+        [b"federation", b"unstable", _, _, name, ..] => String::from_utf8(name.to_vec()).ok(),
+        _ => None,
+    }
 }
 
 #[derive(Clone)]

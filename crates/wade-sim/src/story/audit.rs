@@ -19,7 +19,7 @@ use crate::{
     client::{Client, items, text},
     kernel::{Process, now},
     network::{Host, name_of},
-    server::Extensions,
+    server::Manner,
 };
 
 const JOIN_LIMIT: Duration = Duration::from_secs(3);
@@ -46,16 +46,16 @@ pub(super) async fn all(world: &World) -> Result<()> {
             members.push(person);
         }
     }
-    let (wade, plain): (Vec<&Person>, Vec<&Person>) =
-        members.iter().partition(|person| world.home_of(person).extensions == Extensions::On);
+    let (wade, passive): (Vec<&Person>, Vec<&Person>) =
+        members.iter().partition(|person| world.home_of(person).manner != Manner::Passive);
     try_join_all(wade.into_iter().map(|person| converges(world, person, &state))).await?;
     all_is_saved(world, &members).await?;
 
-    // A server that compares heads with nobody learns of one from before its join when it is cited.
-    if !plain.is_empty() {
+    // Other homeservers are promised no more than that our next event cites what counts (ruling 3).
+    if !passive.is_empty() {
         creator.put(&world.path("send/m.room.message/last"), json!({ "body": "Well" })).await?;
         sleep(SILENCE).await;
-        try_join_all(plain.into_iter().map(|person| converges(world, person, &state))).await?;
+        try_join_all(passive.into_iter().map(|person| converges(world, person, &state))).await?;
     }
     a_latecomer_joins(world, state).await
 }

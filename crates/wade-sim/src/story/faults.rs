@@ -18,7 +18,7 @@ use crate::{
     disk::Ailment,
     kernel::now,
     network::{Host, Trouble},
-    server::{Extensions, Loss, Server},
+    server::{Loss, Manner, Server},
 };
 
 const MOST_FAULTS: usize = 14;
@@ -117,7 +117,7 @@ impl Strike<'_> {
     async fn apply(mut self, fault: Fault) -> Result<()> {
         let (world, server, length) = (self.world, self.server, self.length);
         // The room would be lost with it, or plain peers that it forgot would never remind it.
-        let has_plain = world.servers.iter().any(|server| server.extensions == Extensions::Off);
+        let has_plain = world.servers.iter().any(|server| server.manner != Manner::Wade);
         let is_spared = server.host == FOUNDER
             && (fault == Fault::EmptyDisk || fault == Fault::OldDisk && has_plain);
         let fault = if is_spared { Fault::Crash } else { fault };

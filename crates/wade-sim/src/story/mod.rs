@@ -44,6 +44,9 @@ pub(crate) async fn play<T>(
         verdict = plot(&world, sabotage, rng) => verdict,
     };
     let failure = verdict.err().map(|error| format!("{error:#}"));
+    for extension in world.network.extensions_used() {
+        world.count(&format!("seeds that used the extension: {extension}"));
+    }
     finish(&Outcome { failure, trace: world.network.trace(), tally: world.tally.take() })
 }
 

@@ -13,7 +13,7 @@ use crate::{
     kernel::now,
     network::{Host, Network},
     outcome::Tally,
-    server::{Extensions, Server},
+    server::{Manner, Server, Thresholds},
 };
 
 /// It keeps its extensions and never leaves, since plain peers alone promise nothing.
@@ -49,13 +49,18 @@ impl World {
         let plain_share = [0.0, 0.25, 0.6][rng.random_range(..3_usize)];
         // The room is relayed always, or as servers come and go, or never.
         let relay_above = [0, count - 2, 32][rng.random_range(..3_usize)];
-        tracing::info!("a room is relayed among more than {relay_above} other servers");
+        let chunks_above = [0, 4, 255][rng.random_range(..3_usize)];
+        let thresholds = Thresholds { relay_above, chunks_above };
+        tracing::info!("{thresholds:?}");
         let (mut servers, mut people) = (Vec::new(), Vec::new());
         for host in 0..count {
-            let is_plain = host != FOUNDER && rng.random_bool(plain_share);
-            let extensions = if is_plain { Extensions::Off } else { Extensions::On };
-            tracing::info!("s{host} has its extensions {extensions:?}");
-            servers.push(Server::new(host, extensions, relay_above, &network, folder)?);
+            let manner = match host != FOUNDER && rng.random_bool(plain_share) {
+                true if rng.random() => Manner::Passive,
+                true => Manner::Plain,
+                false => Manner::Wade,
+            };
+            tracing::info!("s{host} is {manner:?}");
+            servers.push(Server::new(host, manner, thresholds, &network, folder)?);
             for name in ["ada", "bob"].into_iter().take(1 + usize::from(rng.random_bool(0.3))) {
                 let role = match people.is_empty() {
                     true => Role::Creator,
@@ -65,7 +70,7 @@ impl World {
                 people.push(Person::new(Client::new(name, host, &network), role));
             }
         }
-        let latecomer = Server::new(count, Extensions::On, relay_above, &network, folder)?;
+        let latecomer = Server::new(count, Manner::Wade, thresholds, &network, folder)?;
         try_join_all(servers.iter().map(Server::start)).await?;
         try_join_all(people.iter().map(|person| person.client.register())).await?;
 

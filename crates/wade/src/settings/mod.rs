@@ -132,6 +132,8 @@ impl Federation {
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),
+            repair: source.take("federation.repair")?.unwrap_or(true),
+            chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
             relay_above: source.take("federation.relay_above")?.unwrap_or(32),
             dialect: match source.take("federation.extensions")? {
                 Some(false) => wade_federation::Dialect::Plain,

@@ -65,8 +65,8 @@ impl World {
         server.set("server_name", gate.address().to_string());
         server.set("federation.extensions", speaks == Speaks::Wade);
         if speaks == Speaks::PlainMatrix {
-            // Other servers ask nobody for heads when they start.
-            server.set("federation.catch_up_wait_ms", 0);
+            // Other servers ask nobody for heads, when they start or later.
+            server.set("federation.catch_up_wait_ms", 0).set("federation.repair", false);
         }
         (server, gate)
     }

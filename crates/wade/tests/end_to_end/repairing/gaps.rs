@@ -135,6 +135,30 @@ async fn it_does_so_even_if_that_peer_is_a_plain_one() {
     wade.gets(room, &last_words).await;
 }
 
+/// The lagging server's change is older than the newcomer's join, and nothing ever cites it.
+#[tokio::test]
+async fn a_server_without_extensions_counts_a_change_beside_its_join_in_a_silent_room() {
+    let Scene { world, room, hub, wade, plain } = &Scene::new().await;
+    let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
+    server.set("federation.extensions", false);
+    let newcomer = Member::of(server.started().await, gate).await;
+    [hub, plain, &newcomer].iter().for_each(|far| wade.cut_off_from(far));
+    let member = format!("m.room.member/{}", wade.user.id);
+    let content = json!({ "membership": "join", "displayname": "Ada the Second" });
+    let rename = wade.user.set_state(room, &member, content).await;
+    for _ in 0..3 {
+        hub.user.say(room, "Meanwhile").await;
+    }
+    newcomer.user.join(room, hub.name()).await;
+    converge(&newcomer.user, &hub.user, room).await;
+
+    [hub, wade, plain, &newcomer].iter().for_each(|member| member.gate.release());
+
+    hub.gets(room, &rename).await;
+    converge(&newcomer.user, &hub.user, room).await;
+    assert!(newcomer.gate.requests().iter().all(|request| !request.contains("riverbend")));
+}
+
 #[tokio::test]
 async fn messages_go_round_a_broken_link_in_order_and_in_both_directions() {
     let scene = Scene::new().await;

@@ -1,7 +1,7 @@
 //! Every saved event reaches every server, also where its own server's pushes do not (`saved`).
 //!
 //! In each story the room falls silent, so that no later event points to what was missed. A plain
-//! peer is a server with its extensions off, which compares heads with nobody.
+//! peer is a server with its extensions and its repair off, which compares heads with nobody.
 
 mod absence;
 mod gaps;
