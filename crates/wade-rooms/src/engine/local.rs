@@ -230,8 +230,8 @@ impl Engine {
         let event = self.hold(event)?;
         self.adopt_orphans(&event)?;
         self.note_signed(&event);
-        self.note_return(&event, basis.state)?;
         self.place(&event, basis, Arrival::Pushed)?;
+        self.note_return(&event, basis.state)?;
         self.push_out(&event)?;
         self.announce()?;
         Ok(event)
