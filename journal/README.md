@@ -170,6 +170,8 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 132 [What a few thousand seeds found](132-what-a-few-thousand-seeds-found.md)
 - 210 [The graph overrules the clocks](210-the-graph-overrules-the-clocks.md)
 - 211 [A join that outlives its resident, or its answer](211-a-join-that-outlives-its-resident.md)
+- 245 [Coming back, five ways](245-coming-back.md)
+- 246 [Repair is no extension](246-repair-is-no-extension.md)
 
 ## The figures
 
