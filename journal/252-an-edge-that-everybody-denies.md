@@ -16,6 +16,8 @@ alone would be a vote, and honest servers deny what is older than their own join
 **Our users' events are withdrawn** if the resident built on the edge ([226](226-building-on-the-residents-word.md)). Waiting for
 the children would keep the room partial, and nobody may tell those either. So the review gives such an event the state of all that it has
 settled so far, as if a peer had told it. Like any told state it gives way when the parents are placed.
+The random joins, now with denials, found on 2 seeds in 300 that a parent then stayed a head: it has a row from before it was set
+aside and one from after, and a review counted the first.
 
 Backfill had the same blind spot: it asked for the state at a forged change of history visibility, was refused, and ended there.
 What hindsight hides is now passed without asking.

@@ -157,8 +157,12 @@ impl Engine {
         if self.is_guessed(row.event) {
             self.close_edge(row.event, event.id());
         }
-        let counts = judgement.verdict == Verdict::Accepted
-            && !self.ledger.standing(row.event)?.presumed_past;
+        let standing = self.ledger.standing(row.event)?;
+        // It was set aside, and counts from the row at which it came back.
+        if standing.place > Some(row.place) {
+            return Ok(());
+        }
+        let counts = judgement.verdict == Verdict::Accepted && !standing.presumed_past;
         if counts || review.behind.contains(&event.hash()) {
             if counts
                 && self.claims_power_to_redact(&event)?

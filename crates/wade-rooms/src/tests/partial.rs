@@ -19,7 +19,22 @@ const ADA: &str = "@ada:newcomer";
 
 #[test]
 fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
-    for_seeds(1500, |case| {
+    join_late(1500, 80, Peers::Tell);
+}
+
+#[test]
+fn so_they_do_if_some_states_are_denied_for_a_while() {
+    join_late(300, 240, Peers::TellOrDeny);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Peers {
+    Tell,
+    TellOrDeny,
+}
+
+fn join_late(seeds: u64, steps: u32, peers: Peers) {
+    for_seeds(seeds, |case| {
         let (store, rng) = (&case.store, &mut case.rng());
         let mut model = random::room(case);
         let Some(join) = ragged_join(&mut model, rng) else { return };
@@ -28,7 +43,7 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
 
         server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
         let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
-        for (step, mut rng) in case.steps(80).enumerate() {
+        for (step, mut rng) in case.steps(steps).enumerate() {
             let rng = &mut rng;
             let status = server.engine.status();
             match rng.random_range(0..12) {
@@ -39,8 +54,14 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
                 }
                 8 => server.fetch_all(&model),
                 9 => own.extend(server.send(&mut model, message(ADA, &step.to_string())).ok()),
-                10 if step > 30 && !status.edges.is_empty() => {
-                    server.tell(&model, Vec::from_iter(status.edges.keys()).choose(rng).unwrap());
+                10 if step > steps as usize * 3 / 8 && !status.edges.is_empty() => {
+                    let edge = *Vec::from_iter(status.edges.keys()).choose(rng).unwrap();
+                    if peers == Peers::TellOrDeny && rng.random_bool(0.5) {
+                        server.engine.set_aside(edge).unwrap();
+                        server.run();
+                    } else {
+                        server.tell(&model, edge);
+                    }
                 }
                 11 if rng.random_bool(0.3) => server.restart(),
                 _ => {}
@@ -53,6 +74,13 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
         }
         in_flight.iter().for_each(|id| server.push(&model, id));
         // Something must cite the heads from before the join, or we would never hear of them.
+        while model.heads().len() > 20 {
+            let merge = model.add_after(message(FOUNDER, "all at once"), &model.heads()[..20], &[]);
+            server.push(&model, &merge);
+            if !model[&merge].accepted {
+                return;
+            }
+        }
         let last = model.add(message(FOUNDER, "the end"));
         server.push(&model, &last);
         server.resync(&model);
@@ -65,7 +93,10 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
         assert_eq!(shown.len(), HashSet::<_>::from_iter(&shown).len(), "an event is shown twice");
         assert!(shown.iter().all(|id| model[id].accepted));
         let withdrawn = server.view().withdrawn(StreamPosition(0), store.position()).unwrap();
-        assert!(synced.iter().all(|id| shown.contains(id) != withdrawn.contains(id)));
+        assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
+        // What was set aside comes back, but our own never goes.
+        let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
+        assert!(back.all(|id| peers == Peers::TellOrDeny && !own.contains(id)));
         // Nobody bans Ada, so nothing that she was told is saved may be lost.
         assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
     });
