@@ -1,7 +1,7 @@
 # The search for stripped content outlives a restart, and its author
 
 [202](202-a-message-without-its-words.md) asked an event's own server for its content, for an hour, from memory. Going
-through every way by which a copy comes in, I found five in which it stayed stripped:
+through every way by which a copy comes in, I found six in which it stayed stripped:
 
 | | now |
 |---|---|
@@ -9,6 +9,7 @@ through every way by which a copy comes in, I found five in which it stayed stri
 | the author is gone | each time that it fails, one other server is asked, by lot |
 | the copy had waited for a key | it goes the way of any pushed copy |
 | a plain resident's backfill beside the join had it | it is left to the usual search |
+| a Wade resident's feed had it | it is taken, and sought like any other |
 | the resident stripped a topic or an ACL in its answer | the state other than members is looked over after the join |
 
 The last is the worst, since the state's digest covers only IDs and so nothing else would ever notice.

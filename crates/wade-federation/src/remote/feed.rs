@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, future::join_all, stream};
 use ruma::OwnedServerName;
 use serde_json::value::RawValue;
 use tokio::{
@@ -61,7 +61,7 @@ impl Feed {
             };
             if let Ok(room) = room
                 && let Err(error) =
-                    pour(stream::iter(early).chain(pages), &room, &join.server).await
+                    pour(stream::iter(early).chain(pages), &retrieval, &room, &join.server).await
             {
                 tracing::debug!(room = %room.id(), "the feed has broken off: {error}");
             }
@@ -107,13 +107,17 @@ async fn check(retrieval: Retrieval, join: Signed, witnesses: Witnesses, page: P
 
 async fn pour(
     mut pages: impl Stream<Item = Checked> + Unpin,
+    retrieval: &Retrieval,
     room: &Room,
     resident: &OwnedServerName,
 ) -> wade_rooms::Result<()> {
     let (stay, mut events) = (room.status().log_end.stay(), 0);
+    let source = retrieval.source(room, resident.clone());
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
+        // Where history is not shared they are all stripped, and the join must not wait for authors.
+        join_all(news.iter().map(|copy| source.mend_later(copy))).await;
         room.hold(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {

@@ -95,7 +95,7 @@ impl Source {
     }
 
     /// `copy` is what this server gave us, and the room is yet to take it.
-    pub(super) async fn mend_later(&self, copy: &Verified) {
+    pub(crate) async fn mend_later(&self, copy: &Verified) {
         if self.better_source(copy).is_some() {
             self.note_stripped(copy.hash()).await;
         }

@@ -4,7 +4,7 @@ use serde_json::json;
 use wade_federation::feed;
 
 use super::{converge, public_room};
-use crate::harness::{Gate, Puppet, Speaks, User, World, texts};
+use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually, texts};
 
 /// Ada speaks after the hub has made its offer, so that the join does not cite her message, and
 /// nobody pushes it to Bob.
@@ -145,4 +145,32 @@ async fn a_page_of_the_feed_is_small_however_heavy_the_members_that_it_rests_on(
     let page = member.ask(hub.name(), feed::Request::new(join.room_id, join.event_id, 0)).await;
 
     assert!(page.ok().to_string().len() < 3 << 20);
+}
+
+#[tokio::test]
+async fn a_message_that_the_feed_strips_gets_its_words_from_its_own_server() {
+    let world = World::new();
+    let ((hub, gate), author, newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), author.user("cleo"), newcomer.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    gate.falsify(".feed/", |page| {
+        let news = page["news"].as_array_mut().unwrap();
+        news.iter_mut().for_each(|event| event["content"] = json!({}));
+    });
+    gate.hold("/send_join/");
+
+    let speak = async {
+        newcomer.logs("sending the join").await;
+        let beside = cleo.say(&room, "Beside").await;
+        ada.sees(&room, &beside).await;
+        gate.stop_holding("/send_join/");
+        beside
+    };
+    let (_, beside) = tokio::join!(bob.join(&room, hub.name()), speak);
+
+    let body = async || bob.event(&room, &escape(&beside)).await.body["content"]["body"].take();
+    eventually("the words are there", async || (body().await == "Beside").then_some(())).await;
 }

@@ -142,3 +142,34 @@ async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_stripp
     bob.sees(&room, &words).await;
     assert_eq!(bob.event(&room, &escape(&words)).await.ok()["content"]["body"], "Mark my words");
 }
+
+#[tokio::test]
+async fn a_stripped_copy_that_has_waited_for_its_key_is_not_the_one_that_stays() {
+    let world = World::new();
+    let ((hub, gate), (mut author, authors_gate), censor) = tokio::join!(
+        world.gated(Speaks::PlainMatrix),
+        world.gated(Speaks::PlainMatrix),
+        Puppet::new(&world)
+    );
+    let ((ada, room), cleo) = tokio::join!(public_room(&hub), author.user("cleo"));
+    cleo.join(&room, hub.name()).await;
+    censor.join(&room, hub.name()).await;
+    converge(&cleo, &ada, &room).await;
+    // The hub has the author's old key, and cannot get its new one.
+    author.stop().await;
+    std::fs::remove_file(author.data_dir().join("signing.key")).unwrap();
+    authors_gate.hold("/key/");
+    gate.shut_out(author.name());
+    author.start().await;
+    let words = cleo.say(&room, "Mark my words").await;
+    let is_it = |event: &Value| event["content"]["body"] == "Mark my words";
+    let mut copy = censor.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
+    copy["content"] = json!({});
+
+    push(&censor, &hub, &[copy]).await.ok();
+    authors_gate.release();
+
+    let body = async || ada.event(&room, &escape(&words)).await.body["content"]["body"].take();
+    eventually("the words are there", async || (body().await == "Mark my words").then_some(()))
+        .await;
+}
