@@ -124,6 +124,7 @@ impl Engine {
     /// Starts a stretch of the log whose first event is `first`, and forgets the old heads.
     pub(super) fn begin_stay(&mut self, first: &Event, state: State) -> Result<()> {
         let stay = self.progress.log_end.stay() + 1;
+        self.carry_speakers_into(stay)?;
         self.progress.log_end = LogIndex::start_of(stay);
         self.progress.horizon = Horizon::at(first);
         self.progress.floor = self.progress.log_end;
@@ -138,7 +139,6 @@ impl Engine {
         self.pending.clear();
         self.bridges.clear();
         self.suspects.clear();
-        (*self.leaps, self.speakers) = (None, None);
         self.signed.clear();
         if !first.prev_events().is_empty() {
             self.note_leap(first);

@@ -129,10 +129,11 @@ impl Engine {
             return Ok(Display::Hidden);
         }
         let is_history = self.progress.horizon.is_after(event) && arrival == Arrival::Fetched;
+        // Our join is news even if the resident put it behind the user's last words.
         let is_late = is_history
             || self.behind.contains(&event.hash())
             || self.is_lost_and_overtaken(event)
-            || self.is_overtaken(event)?;
+            || self.progress.log_end > self.progress.floor && self.is_overtaken(event)?;
         Ok(if is_late { Display::Quiet } else { Display::Live })
     }
 

@@ -103,6 +103,18 @@ impl Engine {
         *self.leaps = Some(Leaps { filed_until: end, ..leaps });
     }
 
+    /// A client that was there for an earlier stay has been shown its events too. They are filed
+    /// now, since a restart reads only one stay's rows, and kept in memory until then.
+    pub(super) fn carry_speakers_into(&mut self, stay: u32) -> Result<()> {
+        let Some(leaps) = *self.leaps else { return Ok(()) };
+        let (room, start) = (self.archive().number, LogIndex::start_of(stay));
+        for (speaker, shown) in self.unfiled(leaps)?.clone() {
+            self.ledger.batch.set_utterance_unless_past(room, speaker, shown, (start, 0));
+        }
+        *self.leaps = Some(Leaps { filed_until: start, ..leaps });
+        Ok(())
+    }
+
     fn unfiled(&mut self, leaps: Leaps) -> Result<&mut Speakers> {
         let speakers = self.speakers.take().map_or_else(|| self.read_unfiled(leaps), Ok)?;
         Ok(self.speakers.insert(speakers))

@@ -3,7 +3,7 @@
 use ruma::OwnedEventId;
 
 use super::{
-    latecomers::{ada_joins, chatter, follow, room},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, member, message},
     server::Server,
 };
@@ -144,6 +144,29 @@ fn words_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
     let third = server.send(&mut model, message(ADA, "Hello?"));
 
     assert!(matches!(third, Err(Error::Unauthorized(_))), "{third:?}");
+}
+
+/// With the join dated so early, nothing seems to be from before it.
+#[test]
+fn old_words_are_not_shown_after_later_ones_from_an_earlier_stay() {
+    let mut model = room();
+    let first = model.add(message(MALLORY, "first"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let second = model.add(message(MALLORY, "second"));
+    server.push(&model, &second);
+    let heard = [leaves(&mut server, &mut model, ADA)];
+    server.restart();
+    model.clock = 0;
+    returns(&mut server, &mut model, &heard);
+    server.restart();
+
+    server.push(&model, &first);
+    server.resync(&model);
+
+    assert!(server.shown(Display::Quiet).contains(&first));
+    assert!(!server.shown(Display::Live).contains(&first));
 }
 
 #[test]
