@@ -11,6 +11,7 @@ them could have had each server place a different state of its choosing, for goo
 a second of a join for one that anybody can have at will, and ruling 9 forbids it.
 
 So this is open. The cure is for the joiner to notice that nobody places its join, and to join again through another resident.
+[240](240-a-join-that-nobody-can-place.md) has since done that.
 
 **The answer to `send_join` is lost.** The user was told that the join had failed, while the room counted them in, and
 their server dropped all that it was sent. In 2,000 seeds a failed join left 67 users so, and the simulator only counted them. A crash at

@@ -170,6 +170,9 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 132 [What a few thousand seeds found](132-what-a-few-thousand-seeds-found.md)
 - 210 [The graph overrules the clocks](210-the-graph-overrules-the-clocks.md)
 - 211 [A join that outlives its resident, or its answer](211-a-join-that-outlives-its-resident.md)
+- 240 [A join that nobody can place is made again](240-a-join-that-nobody-can-place.md)
+- 241 [A server that does not know that it is in](241-a-server-that-does-not-know-it-is-in.md)
+- 242 [A witness may speak for its own edge](242-a-witness-may-speak-for-its-own-edge.md)
 - 245 [Coming back, five ways](245-coming-back.md)
 - 246 [Repair is no extension](246-repair-is-no-extension.md)
 

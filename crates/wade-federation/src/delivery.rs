@@ -33,7 +33,7 @@ use tokio::{
     time,
 };
 use wade_net::Transport;
-use wade_rooms::Rooms;
+use wade_rooms::{Rooms, Status};
 use wade_store::{Batch, Store};
 
 use self::{
@@ -112,7 +112,8 @@ async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Se
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
             let (route, carriage) = (relay.route(&room), carriers.carriage(&room, &status));
-            let news = News { end: status.outbox_end, audience: status.audience, route, carriage };
+            let Status { outbox_end: end, repeated, audience, .. } = status;
+            let news = News { end, repeated, audience, route, carriage };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }

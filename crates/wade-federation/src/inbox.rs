@@ -5,6 +5,7 @@
 
 mod admission;
 mod parking;
+mod reminders;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,6 +22,7 @@ use wade_http::MatrixError;
 use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::Store;
 
+pub(crate) use self::reminders::{Reminder, Reminders};
 use self::{
     admission::Admission,
     parking::{Full, Parking},
@@ -53,6 +55,7 @@ pub(crate) struct Inbox {
     rooms: Rooms,
     retrieval: Retrieval,
     joins: Joins,
+    reminders: Reminders,
     parking: Parking,
     admission: Admission,
 }
@@ -98,9 +101,18 @@ impl Inbox {
         rooms: Rooms,
         retrieval: Retrieval,
         joins: Joins,
+        reminders: Reminders,
     ) -> wade_store::Result<Self> {
         let parking = Parking::open(store.clone(), rooms.clone(), retrieval.clone()).await?;
-        Ok(Self { store, rooms, retrieval, joins, parking, admission: Admission::default() })
+        Ok(Self {
+            store,
+            rooms,
+            retrieval,
+            joins,
+            reminders,
+            parking,
+            admission: Admission::default(),
+        })
     }
 
     /// Takes events of one room that `origin` has pushed, or given as if it had.
@@ -116,6 +128,13 @@ impl Inbox {
         if live().is_none() {
             // The room starts sending when the resident has taken our join, before we have.
             time::timeout(JOIN_PATIENCE, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
+        }
+        let room = self.rooms.get(&id);
+        if room.as_ref().is_none_or(|room| room.watch().borrow().local_members == 0)
+            && !self.reminders.find_in(&pdus, &id, origin)
+            && let Some(room) = room.filter(|room| room.status().audience.contains(origin))
+        {
+            self.reminders.infer(&room, origin).await?;
         }
         if let Some(room) = live() {
             return self.take_inside(&room, pdus, origin).await;

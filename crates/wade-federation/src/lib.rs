@@ -48,7 +48,7 @@ use self::{
     delivery::Delivery,
     digests::Digests,
     examine::Examiner,
-    inbox::Inbox,
+    inbox::{Inbox, Reminders},
     peer::Peer,
     relay::Relay,
     remote::Joins,
@@ -79,6 +79,8 @@ pub struct Settings {
     pub repair: bool,
     /// A state with more members than this is given to Wade servers in chunks.
     pub chunks_above: u32,
+    /// For how long the room's servers must have denied a join before it is made again.
+    pub rejoin_after: Duration,
     /// In a room with more other servers than this, Wade servers pass events on for each other.
     pub relay_above: usize,
 }
@@ -101,7 +103,15 @@ impl Federation {
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
-        let Settings { notaries, well_known, dialect, catch_up_wait, relay_above, .. } = settings;
+        let Settings {
+            notaries,
+            well_known,
+            dialect,
+            catch_up_wait,
+            rejoin_after,
+            relay_above,
+            ..
+        } = settings;
         let keys =
             KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
                 .await?;
@@ -116,8 +126,10 @@ impl Federation {
             spool_folder,
         );
         retrieval.resume_mending(&rooms).await?;
+        let (reminders, reminded) = Reminders::new(identity.server_name.clone());
         let inbox =
-            Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone()).await?;
+            Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone(), reminders)
+                .await?;
         tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
@@ -139,9 +151,18 @@ impl Federation {
         if dialect == Dialect::Extended {
             tokio::spawn(relay.clone().supervise());
         }
-        let remote = Remote::new(identity.clone(), store.clone(), rooms.clone(), retrieval, joins);
+        let remote = Remote::new(
+            identity.clone(),
+            store.clone(),
+            rooms.clone(),
+            retrieval,
+            joins,
+            rejoin_after,
+        );
         remote.resume_joins().await?;
         tokio::spawn(remote.clone().tie_loose_ends());
+        tokio::spawn(remote.clone().watch_receptions());
+        tokio::spawn(remote.clone().heed(reminded));
         let means = delivery::Means {
             us,
             store: store.clone(),

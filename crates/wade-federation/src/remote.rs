@@ -9,17 +9,20 @@ mod join;
 mod knock;
 mod leave;
 mod loose_ends;
+mod reception;
+mod regard;
 mod resume;
+mod strays;
 mod sweep;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use ruma::{
-    RoomAliasId, UserId,
+    CanonicalJsonObject, RoomAliasId, UserId,
     api::federation::query::{get_profile_information, get_room_information},
     profile::ProfileFieldName,
 };
-use wade_graph::Identity;
+use wade_graph::{Identity, Pdu};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -39,6 +42,7 @@ pub struct Remote {
     retrieval: Retrieval,
     joins: Joins,
     backfills: Turns,
+    rejoin_after: Duration,
 }
 
 impl Remote {
@@ -48,8 +52,14 @@ impl Remote {
         rooms: Rooms,
         retrieval: Retrieval,
         joins: Joins,
+        rejoin_after: Duration,
     ) -> Self {
-        Self { identity, store, rooms, retrieval, joins, backfills: Turns::default() }
+        Self { identity, store, rooms, retrieval, joins, backfills: Turns::default(), rejoin_after }
+    }
+
+    /// Before the first question on who is in a room. By default it is that of ruling 10.
+    fn first_pause(&self) -> Duration {
+        self.rejoin_after / 8
     }
 
     /// The room that another server's alias names, and servers to join it through.
@@ -77,4 +87,9 @@ impl Remote {
         let answer = self.retrieval.transport.send(user.server_name(), request).await;
         Ok(answer.map_err(Failure::at(user.server_name()))?)
     }
+}
+
+/// For a join that repeats `join`.
+fn content_of(join: &Pdu) -> CanonicalJsonObject {
+    join.content_as().unwrap_or_default()
 }

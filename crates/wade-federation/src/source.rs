@@ -21,7 +21,7 @@ use wade_store::Store;
 
 use self::backlogs::Backlogs;
 pub(crate) use self::{
-    heads::MAX_HEADS,
+    heads::{MAX_HEADS, TEMPLATE_LIMITS},
     ids::Accounts,
     question::{Answer, Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL},
     sighting::Sighting,

@@ -22,6 +22,7 @@ pub(crate) struct News {
     pub(crate) checks: Attention,
     pub(crate) audiences: Attention,
     pub(crate) backfills: Attention,
+    pub(crate) receptions: Attention,
 }
 
 impl News {
@@ -49,6 +50,9 @@ impl News {
         }
         if now.is_due_for_backfill() && !before.is_some_and(Status::is_due_for_backfill) {
             self.backfills.draw(room);
+        }
+        if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
+            self.receptions.draw(room);
         }
         let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
         if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {

@@ -352,6 +352,20 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&edge)).await
     }
 
+    /// Takes peers' word that they have placed the [unconfirmed](Status::unconfirmed) `event`.
+    pub async fn confirm_reception(&self, event: EventIndex) -> Result<()> {
+        let confirm = move |engine: &mut Engine| {
+            engine.confirm_reception(event);
+            Ok(())
+        };
+        self.writer.call(confirm).await
+    }
+
+    /// Takes their word that they cannot. The next [join](Self::join) then begins a new stay.
+    pub async fn deny_reception(&self, event: EventIndex) -> Result<()> {
+        self.writer.call(move |engine| engine.deny_reception(event)).await
+    }
+
     /// Takes peers' word that an event which was presumed past has no descendants.
     pub async fn affirm_head(&self, event: EventIndex) -> Result<()> {
         self.writer.call(move |engine| engine.affirm_head(event)).await

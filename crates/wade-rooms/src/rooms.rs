@@ -210,6 +210,11 @@ impl Rooms {
         self.attend(&self.0.news.backfills).await
     }
 
+    /// Waits for rooms with a new [unconfirmed](crate::Status::unconfirmed) join. For one caller only.
+    pub async fn awaiting_reception(&self) -> Vec<Room> {
+        self.attend(&self.0.news.receptions).await
+    }
+
     async fn attend(&self, attention: &Attention) -> Vec<Room> {
         attention.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

@@ -1,6 +1,6 @@
 //! What a room's last commit left, for everyone who waits on the room.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_graph::{EventIndex, RoomState, ServerAcl, Slot, State};
@@ -29,8 +29,14 @@ pub struct Status {
     pub horizon: Horizon,
     /// The resident of this stay, and then the other servers that its first user named.
     pub via: Arc<[OwnedServerName]>,
+    /// Our join, until others have [shown](crate::Room::confirm_reception) that they can place it.
+    pub unconfirmed: Option<EventIndex>,
+    /// The end of the stay before this one, if our users never left it: its join was denied.
+    pub forsaken: Option<Mark>,
 
     pub outbox_end: OutboxIndex,
+    /// A stretch of the outbox that others cannot place, and so will not pass on.
+    pub repeated: Range<OutboxIndex>,
     pub audience: Audience,
     /// That of `state`.
     pub acl: Arc<ServerAcl>,

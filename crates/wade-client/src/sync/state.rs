@@ -32,13 +32,18 @@ impl StateUpdate {
             false => start.is_some_and(|start| !start.state.is_partial()),
         };
         let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
-        plan.add_changes(if is_comparable { Prefix::ALL } else { scope })?;
+        plan.add_changes(plan.base, if is_comparable { Prefix::ALL } else { scope })?;
         if ask.full_state {
             plan.add_all(scope)?;
         }
         if ask.is_lazy() {
             if let Some(start) = start.filter(|start| start.state.is_partial() && !is_comparable) {
                 plan.correct_members(start)?;
+                if let Some(forsaken) =
+                    plan.view.status().forsaken.filter(|_| !end.state.is_partial())
+                {
+                    plan.correct_members(forsaken)?;
+                }
             }
             let mut wanted = Vec::from_iter(heroes);
             if same_stay.is_none() || ask.full_state {
@@ -88,8 +93,8 @@ impl<'w> Plan<'w> {
         })
     }
 
-    fn add_changes(&mut self, scope: Prefix) -> Result<()> {
-        self.base.visit_diff(self.view, self.end.known(), scope, &mut |change: Change| {
+    fn add_changes(&mut self, base: State, scope: Prefix) -> Result<()> {
+        base.visit_diff(self.view, self.end.known(), scope, &mut |change: Change| {
             self.replace(change.slot, change.old.map(|old| old.event), change.new);
         })
     }
@@ -118,15 +123,19 @@ impl<'w> Plan<'w> {
     /// During partial state the client was given members of that state, and members that senders
     /// cited. Both are few beside the full state, which is never walked.
     fn correct_members(&mut self, start: Mark) -> Result<()> {
+        let base = start.state.known();
+        if !start.state.is_partial() {
+            return self.add_changes(base, Prefix::MEMBERS);
+        }
         let stay = LogIndex::start_of(start.log_end.stay())..start.log_end;
         let mut suspects = Vec::new();
         for (slot, event) in self.view.cited_members(stay)? {
             // Where the partial state had an entry, the client was given that one.
-            if self.base.get(self.view, slot)?.is_none() {
+            if base.get(self.view, slot)?.is_none() {
                 suspects.push((slot, event));
             }
         }
-        for entry in self.base.entries(self.view, Prefix::MEMBERS) {
+        for entry in base.entries(self.view, Prefix::MEMBERS) {
             suspects.push(entry.map(|entry| (entry.slot, entry.event))?);
         }
         for (slot, event) in suspects {

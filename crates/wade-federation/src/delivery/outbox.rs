@@ -21,6 +21,8 @@ const SMALL_ROOM: usize = 32;
 #[derive(Default)]
 pub(super) struct News {
     pub(super) end: OutboxIndex,
+    /// Neither the relay nor a carrier would pass this on.
+    pub(super) repeated: Range<OutboxIndex>,
     pub(super) audience: Audience,
     pub(super) route: Route,
     pub(super) carriage: Carriage,
@@ -104,18 +106,22 @@ impl Outbox {
     /// Gives the peers that the news concerns.
     pub(super) fn hear(&mut self, news: News) -> Vec<OwnedServerName> {
         let old = mem::replace(&mut self.news, news);
-        let News { end, audience, route, .. } = &self.news;
+        let News { end, repeated, audience, route, .. } = &self.news;
         self.is_small = audience.servers().nth(SMALL_ROOM).is_none();
         let mut concerned = Vec::from_iter(audience.changed_since(&old.audience).cloned());
         if *end != old.end {
             concerned.extend(self.caught_up.drain());
         }
         concerned.extend(removed(&old.route.presumed, &route.presumed).cloned());
+        if *repeated != old.repeated {
+            concerned.extend(route.relayed.iter().cloned());
+        }
         // Those that the relay no longer serves are sent the rest from where it left off.
         let dropped = removed(&old.route.relayed, &route.relayed);
         let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
         for name in Vec::from_iter(dropped.chain(entries).cloned()) {
-            self.advance(&name, self.cursor(&self.us));
+            let unsent = self.repeated_for(&name).map_or(self.news.end, |unsent| unsent.start);
+            self.advance(&name, self.cursor(&self.us).min(unsent));
             concerned.push(name);
         }
         concerned
@@ -163,7 +169,9 @@ impl Outbox {
 
     /// `peer` has told us that it took `range`. That moves nothing if there is a hole before it.
     pub(super) fn was_taken(&mut self, peer: &OwnedServerName, range: Range<OutboxIndex>) {
-        if self.news.audience.owed(peer, self.cursor(peer)..range.start).is_none() {
+        let is_relayed =
+            self.news.route.relayed.contains(peer) && self.news.repeated.contains(&range.start);
+        if is_relayed || self.news.audience.owed(peer, self.cursor(peer)..range.start).is_none() {
             self.advance(peer, range.end);
         }
         if self.recalled.get(peer).is_some_and(|&until| until <= self.cursor(peer)) {
@@ -233,13 +241,22 @@ impl Outbox {
 
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
+        if self.news.route.relayed.contains(peer) {
+            return self.repeated_for(peer);
+        }
         let is_ours_to_send = !self.news.route.reaches(peer);
         self.news.audience.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
+    }
+
+    fn repeated_for(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        let Range { start, end } = self.news.repeated;
+        self.news.audience.owed(peer, start.max(self.cursor(peer))..end)
     }
 
     /// Carriers take only what is new. A backlog, and a farewell, are ours to deliver.
     fn suits_carriers(&self, peer: &OwnedServerName, unsent: &Range<OutboxIndex>) -> bool {
         matches!(&self.news.carriage, Carriage::ForAllBut(wade) if !wade.contains(peer))
+            && unsent.start >= self.news.repeated.end
             && unsent.end == self.news.end
             && unsent.end.0 - unsent.start.0 <= MAX_PDUS
             && self.news.audience.contains(peer)

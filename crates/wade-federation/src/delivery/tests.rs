@@ -30,6 +30,7 @@ struct Story {
     machine: Machine,
     now: Instant,
     saved: Vec<(OwnedRoomId, Cursors)>,
+    repeated: Range<OutboxIndex>,
     route: Route,
     carriage: Carriage,
     /// The effects that have to do with carriers.
@@ -57,6 +58,7 @@ impl Story {
             machine: Machine::new(name("us"), saved.clone(), intervals, now),
             now,
             saved,
+            repeated: Range::default(),
             route: Route::default(),
             carriage: Carriage::ForNobody,
             others: Vec::new(),
@@ -71,6 +73,7 @@ impl Story {
         let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
         let news = News {
             end,
+            repeated: self.repeated.clone(),
             audience: audience.collect(),
             route: self.route.clone(),
             carriage: self.carriage.clone(),
@@ -289,4 +292,21 @@ fn when_the_relay_ends_everybody_is_sent_the_rest_even_after_a_restart() {
     assert_eq!(story.outbox(3, &peers), sent("a", 2..3));
     story.route = Route::default();
     assert_eq!(story.outbox(3, &peers), sent("b", 2..3));
+}
+
+#[test]
+fn what_the_relay_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
+    let (mut story, peers) = (Story::new(), ["a", "b"]);
+    story.route = route(&["a"], &["b"]);
+    story.outbox(2, &peers);
+    story.answer("a", Taken);
+    story.wait(10 * SECOND);
+
+    let mut story = Story::restarted(story.saved);
+    (story.route, story.repeated) = (route(&["a"], &["b"]), OutboxIndex(2)..OutboxIndex(4));
+    let mut first = story.outbox(5, &peers);
+    first.extend(story.wait(SECOND));
+    first.sort_by_key(|(peer, _)| peer.clone());
+    assert_eq!(first, [sent("a", 2..5), sent("b", 2..4)].concat());
+    assert_eq!(story.answer("b", Taken), []);
 }

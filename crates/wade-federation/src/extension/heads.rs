@@ -30,4 +30,7 @@ impl Request {
 #[response]
 pub struct Response {
     pub heads: Vec<OwnedEventId>,
+    /// The server believes that it has no member in the room.
+    #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
+    pub is_out: bool,
 }

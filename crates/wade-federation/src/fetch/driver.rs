@@ -111,7 +111,14 @@ impl Driver {
             tokio::select! {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
-                    Ok(done) => self.conclude(done),
+                    Ok(done) => {
+                        if matches!(done, Done::Inquired(_, edges::Outcome::Denied))
+                            && let Ok(witnesses) = Witnesses::of(&self.room).await
+                        {
+                            self.sources.set_witnesses(witnesses.all());
+                        }
+                        self.conclude(done);
+                    }
                     Err(error) if error.is_cancelled() => {}
                     // The machines would wait for it for ever. A new driver starts afresh.
                     Err(_) => return time::sleep(LINGER).await,

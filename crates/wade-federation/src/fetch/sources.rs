@@ -12,6 +12,7 @@ pub(crate) struct Sources {
     members: Vec<OwnedServerName>,
     cursor: usize,
     via: Vec<OwnedServerName>,
+    witnesses: Vec<OwnedServerName>,
     /// Taken to be members, whatever the room's list says.
     presumed: Vec<OwnedServerName>,
 }
@@ -26,8 +27,14 @@ impl Sources {
 
     pub(super) fn starting_at(cursor: u16, via: Vec<OwnedServerName>) -> Self {
         let (favourites, members, presumed) = (Vec::new(), Vec::new(), via.clone());
-        let mut sources =
-            Self { favourites, members, cursor: cursor.into(), via: via.clone(), presumed };
+        let mut sources = Self {
+            favourites,
+            members,
+            cursor: cursor.into(),
+            via: via.clone(),
+            witnesses: Vec::new(),
+            presumed,
+        };
         via.iter().for_each(|server| sources.answered(server));
         sources
     }
@@ -51,6 +58,14 @@ impl Sources {
 
     pub(super) fn is_via(&self, server: &OwnedServerName) -> bool {
         self.via.contains(server)
+    }
+
+    pub(super) fn set_witnesses<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.witnesses = servers.cloned().collect();
+    }
+
+    pub(super) fn is_witness(&self, server: &OwnedServerName) -> bool {
+        self.witnesses.contains(server)
     }
 
     pub(super) fn favourites(&self) -> &[OwnedServerName] {

@@ -36,13 +36,15 @@ impl Remote {
         });
     }
 
-    async fn resume(&self, join: &BegunJoin, began: StreamPosition) -> Result<()> {
+    pub(super) async fn resume(&self, join: &BegunJoin, began: StreamPosition) -> Result<()> {
         let mut pauses = (1..ATTEMPTS).map(|n| FIRST_PAUSE * 2u32.pow(n - 1));
         loop {
             let turn = self.joins.turns.take(&join.room).await;
             let (user, room) = (join.user.clone(), join.room.clone());
             let record = self.store.read(move |store| store.membership(&user, &room)).await?;
-            let is_overtaken = record.is_some_and(|record| record.position > began);
+            // A state that merely lacks the user is nobody's word that they are to stay out.
+            let is_overtaken =
+                record.is_some_and(|it| it.position > began && it.event_id.is_some());
             let outcome = if is_overtaken { Ok(()) } else { self.shake_hands(join, || ()).await };
             match pauses.next().filter(|_| outcome.as_ref().is_err_and(may_pass)) {
                 Some(pause) => {

@@ -34,6 +34,8 @@ const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
 const MAX_FETCHED_HEADS: usize = 8;
 const MAX_VOUCHERS: usize = 3;
+/// Once one of its users is back, the state brings the others.
+const MAX_REMINDED: usize = 4;
 
 /// A plain peer takes one transaction of ours at a time, and delivery may have one under way.
 const PUSH_ATTEMPTS: u32 = 4;
@@ -61,7 +63,7 @@ impl Visit {
             Errand::Follow(heads) => heads.clone(),
             Errand::Compare | Errand::Tutor(_) => {
                 let _turn = self.means.asking.acquire().await;
-                self.heads().await?
+                self.heads_or_remind().await?
             }
         };
         let mut difference = self.difference(&heads).await?;
@@ -84,7 +86,24 @@ impl Visit {
     }
 
     pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {
-        self.source(&self.peer).heads(&self.means.us).await
+        Ok(self.source(&self.peer).heads(&self.means.us).await?.heads)
+    }
+
+    /// A peer that does not know that it is in the room is shown its users' joins (journal/241).
+    async fn heads_or_remind(&self) -> Result<Vec<OwnedEventId>> {
+        let answer = self.source(&self.peer).heads(&self.means.us).await;
+        let is_out = match &answer {
+            Ok(answer) => answer.is_out,
+            Err(failure) => matches!(failure.status().map(u16::from), Some(403 | 404)),
+        };
+        if is_out {
+            let peer = self.peer.clone();
+            let joins = self.room.read(move |view| view.members_on(&peer, MAX_REMINDED)).await?;
+            if !joins.is_empty() {
+                self.send(&joins).await.ok();
+            }
+        }
+        Ok(answer?.heads)
     }
 
     /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
@@ -207,9 +226,9 @@ impl Visit {
             if is_answered && *voucher == own {
                 break;
             }
-            let Ok(heads) = self.source(voucher).heads(us).await else { continue };
+            let Ok(answer) = self.source(voucher).heads(us).await else { continue };
             is_answered = true;
-            let Difference { presumed_past, .. } = self.difference(&heads).await?;
+            let Difference { presumed_past, .. } = self.difference(&answer.heads).await?;
             if presumed_past.iter().any(|head| head.index == event.index) {
                 return Ok(self.room.affirm_head(event.index).await?);
             }
@@ -244,7 +263,7 @@ impl Visit {
 
     async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
-        tracing::debug!(%room, %peer, count, "pushing events that a plain peer has missed");
+        tracing::debug!(%room, %peer, count, "pushing events that a peer has missed");
         let pdus = events.iter().map(|event| event.json());
         let (transaction, mut attempts) = (Transaction::new(&self.means.us, pdus), 1..);
         loop {

@@ -34,7 +34,9 @@ pub(crate) async fn heads(
         Some(farewell) => Ok(vec![farewell.event]),
         None => Ok(view.head_ids(MAX_HEADS)?),
     };
-    Ok(heads::Response { heads: read_up_to_farewell(&rooms, &room_id, &origin, list).await? })
+    let heads = read_up_to_farewell(&rooms, &room_id, &origin, list).await?;
+    let is_out = rooms.get(&room_id).is_none_or(|room| room.status().local_members == 0);
+    Ok(heads::Response { heads, is_out })
 }
 
 /// A server's heads, if we lack any. Even an outsider's count, since they may lead to its join.

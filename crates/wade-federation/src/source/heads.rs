@@ -20,22 +20,23 @@ use crate::{
 /// The most heads that are named or believed at once.
 pub(crate) const MAX_HEADS: usize = 100;
 
-const LIMITS: Limits =
+/// For an answer that has one event at most.
+pub(crate) const TEMPLATE_LIMITS: Limits =
     Limits { timeout: Duration::from_secs(10), max_bytes: 2 * MAX_PDU_BYTES as u64 };
 
 impl Source {
     /// What the server says its heads are. A Wade server hears ours in exchange. A plain one shows
     /// about ten at most, as the parents that it would give to a join by one of our members.
-    pub(crate) async fn heads(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
-        let mut heads = if self.means.keys.shares(&self.server, Extension::Heads) {
+    pub(crate) async fn heads(&self, us: &ServerName) -> Result<heads::Response> {
+        let mut answer = if self.means.keys.shares(&self.server, Extension::Heads) {
             let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
             let request = heads::Request::new(self.room.id().to_owned(), ours);
-            self.send_within(request, LIMITS).await?.heads
+            self.send_within(request, TEMPLATE_LIMITS).await?
         } else {
-            self.parents_of_a_join(us).await?
+            heads::Response { heads: self.parents_of_a_join(us).await?, is_out: false }
         };
-        heads.truncate(MAX_HEADS);
-        Ok(heads)
+        answer.heads.truncate(MAX_HEADS);
+        Ok(answer)
     }
 
     async fn parents_of_a_join(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
@@ -48,7 +49,8 @@ impl Source {
         let member = member.ok_or(Failure::NoServers)?;
         let mut request = make_join::Request::new(self.room.id().to_owned(), member);
         request.ver = vec![self.room.version().id()];
-        let template = serde_json::from_str(self.send_within(request, LIMITS).await?.event.get());
+        let template =
+            serde_json::from_str(self.send_within(request, TEMPLATE_LIMITS).await?.event.get());
         let Template { prev_events } =
             template.map_err(|flaw| Failure::bad_answer(&self.server, flaw))?;
         Ok(prev_events)

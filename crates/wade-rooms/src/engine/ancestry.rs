@@ -46,6 +46,10 @@ impl Ancestry {
         self.to_reach = Some(event.depth());
     }
 
+    pub(super) fn reach_all(&mut self) {
+        self.to_reach = Some(0);
+    }
+
     /// Whether an edge's branch has yet to meet the join's, or news may yet prove an ancestor.
     pub(super) fn leaves_doubt(&self, frontier: &[OwnedEventId]) -> bool {
         frontier.iter().any(|id| match self.next.get(id) {

@@ -92,6 +92,12 @@ impl Engine {
         Ok(())
     }
 
+    /// Has history fetched back to the last stay, or as far as any is fetched unasked.
+    pub(super) fn want_recent_history(&mut self) -> Result<()> {
+        self.gap(self.progress.log_end.stay())?.0.ancestry.reach_all();
+        Ok(())
+    }
+
     pub(super) fn has_loose_ends(&self) -> bool {
         let stay = self.progress.log_end.stay();
         self.gaps.get(&stay).is_some_and(|(gap, _)| {

@@ -59,7 +59,7 @@ impl Engine {
         state: State,
         members: Members,
     ) -> Result<()> {
-        if self.local_members > 0 || self.resumes_stay(&join)? {
+        if !self.reception.is_denied && (self.local_members > 0 || self.resumes_stay(&join)?) {
             return self.receive(vec![join], &resident, Arrival::Pushed);
         }
         let auth = self.held_authorizers(&join)?;
@@ -73,6 +73,7 @@ impl Engine {
         }
 
         self.note_partings()?;
+        let last_stay = self.fate_of_last_stay(state)?;
         self.begin_stay(&join, state)?;
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();
@@ -103,6 +104,7 @@ impl Engine {
         self.replace_audience(listed.into_iter().chain([resident.clone()]).collect(), |_| {
             outbox_start
         });
+        self.begin_reception(join.index, last_stay)?;
         self.review_from(self.progress.floor);
         self.resume_resync()?;
         self.guess_at_partings(state, &resident)?;

@@ -29,6 +29,7 @@ mod old_heads;
 mod orphans;
 mod pending;
 mod place;
+mod reception;
 mod redaction;
 mod rejoin;
 mod review;
@@ -61,6 +62,7 @@ use self::{
     note::Note,
     orphans::Adopted,
     pending::Pending,
+    reception::Reception,
     redaction::LevelsInForce,
     rejoin::Partings,
     review::Review,
@@ -103,6 +105,7 @@ pub(crate) struct Engine {
     unchecked: Note<Unchecked>,
     forgeries: Note<BTreeSet<EventIndex>>,
     suspects: Note<Suspects>,
+    reception: Note<Reception>,
     via: Note<Arc<[OwnedServerName]>>,
     gaps: HashMap<u32, (Note<Gap>, Note<LevelsInForce>)>,
     audience: Audience,
@@ -172,6 +175,7 @@ impl Engine {
             unchecked: Note::load(&archive, "unchecked anchors")?,
             forgeries: Note::load(&archive, "forgeries")?,
             suspects: Note::load(&archive, "suspects")?,
+            reception: Note::load(&archive, "reception")?,
             via: Note::load(&archive, "via")?,
             gaps: HashMap::new(),
             audience: store.audience(room)?.into_iter().collect(),
@@ -249,6 +253,7 @@ impl Engine {
         self.unchecked.save(archive, batch);
         self.forgeries.save(archive, batch);
         self.suspects.save(archive, batch);
+        self.reception.save(archive, batch);
         self.via.save(archive, batch);
         for (gap, levels) in self.gaps.values_mut() {
             gap.save(archive, batch);
@@ -275,6 +280,9 @@ impl Engine {
             horizon: self.progress.horizon,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
+            repeated: self.reception.repeated.clone(),
+            forsaken: self.reception.forsaken,
+            unconfirmed: self.reception.unconfirmed,
             audience: self.audience.clone(),
             acl: self.acl.parsed.clone(),
             mark: self.marked.1,

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use ruma::{OwnedServerName, api::Direction};
-use wade_graph::{AuthEvents, Event, Graph, HistoryVisibility, Membership};
+use wade_graph::{AuthEvents, Event, Graph, Membership};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::{Engine, heads::Author};
@@ -39,11 +39,7 @@ impl Engine {
             if event.sender().server_name() != server {
                 continue;
             }
-            // The audience is that of now, and may have servers that were not there for the event.
-            let then = self.ledger.standing(row.event)?.state_before().unwrap_or(row.state);
-            if HistoryVisibility::in_state(&self.ledger, then)? >= HistoryVisibility::Shared {
-                self.push_out(&event)?;
-            }
+            self.push_out_if_shared(&event, row.state)?;
         }
         Ok(())
     }

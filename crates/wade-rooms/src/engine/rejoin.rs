@@ -30,6 +30,11 @@ pub(super) struct Parting {
 impl Engine {
     /// Before a new stay begins. Only the disk is consulted, so a restart changes nothing.
     pub(super) fn note_partings(&mut self) -> Result<()> {
+        // Whatever cited them could not be placed either.
+        if self.reception.is_denied {
+            self.partings.clear();
+            return Ok(());
+        }
         for (user, parting) in self.partings.clone() {
             if self.is_heard(parting, self.progress.state)? {
                 self.partings.remove(&user);
@@ -124,6 +129,7 @@ impl Engine {
         let words = self.ledger.event(parting.last_words)?;
         if event.prev_events().iter().any(|id| id == words.id()) {
             parting.cited_by = Some(event.index);
+            self.await_reception(event.index);
             self.partings.insert(event.sender().to_owned(), parting);
         }
         // The review may yet reject what has cited them.

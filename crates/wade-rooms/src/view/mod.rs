@@ -163,6 +163,16 @@ impl View {
         let indexes = self.archive.store.outbox(self.archive.number, range)?;
         indexes.into_iter().map(|index| self.event(index)).collect()
     }
+
+    /// The held event among `ids` that fills `slot`.
+    pub fn find_in_slot(&self, ids: &[OwnedEventId], slot: Slot) -> Result<Option<Arc<Event>>> {
+        for id in ids {
+            if let Some(event) = self.find(id)?.filter(|event| event.slot() == Some(slot)) {
+                return Ok(Some(event));
+            }
+        }
+        Ok(None)
+    }
 }
 
 impl Graph for View {

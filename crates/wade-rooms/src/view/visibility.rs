@@ -7,7 +7,7 @@ use ruma::{
     api::Direction::Forward,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
+use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
 use wade_store::rooms::{Display, LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View};
@@ -83,13 +83,15 @@ impl View {
 
     /// One of the users of `server` who are known to be joined.
     pub fn a_member_on(&self, server: &ServerName) -> Result<Option<OwnedUserId>> {
-        for entry in self.status.state.known().entries(self, Prefix::server(server)) {
-            let entry = entry?;
-            if entry.membership == Some(Membership::Join) {
-                return Ok(self.event(entry.event)?.target().map(ToOwned::to_owned));
-            }
-        }
-        Ok(None)
+        Ok(self.members_on(server, 1)?.pop().map(|join| join.sender().to_owned()))
+    }
+
+    /// The joins of up to `limit` members on `server`.
+    pub fn members_on(&self, server: &ServerName, limit: usize) -> Result<Vec<Arc<Event>>> {
+        let entries = self.status.state.known().entries(self, Prefix::server(server));
+        let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
+        let joined = entries.filter(|entry| entry.as_ref().map_or(true, is_joined)).take(limit);
+        joined.map(|entry| self.event(entry?.event)).collect()
     }
 
     /// Whether a server in the room may have the event's content, or only its redacted form.

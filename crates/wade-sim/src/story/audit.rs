@@ -4,9 +4,15 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
+use ruma::{
+    ServerName,
+    api::federation::{
+        event::get_event::v1 as get_event, membership::prepare_join_event::v1 as make_join,
+    },
+};
 use serde_json::json;
 use tokio::time::sleep;
+use wade_graph::RoomVersion;
 use wade_net::Transport;
 
 use super::{
@@ -70,23 +76,37 @@ async fn state_for(world: &World, client: &Client) -> Result<State> {
 async fn is_known_member(world: &World, person: &Person, is_member: bool) -> Result<bool> {
     let (client, id) = (&person.client, &person.client.id);
     let is_at_home = match client.get("/joined_rooms").await {
-        Err(failure) if failure.is("M_UNKNOWN_TOKEN") => false,
+        Err(failure) if failure.is("M_UNKNOWN_TOKEN") => {
+            let is_owed = is_member && !is_resident(world, client.host).await?;
+            ensure!(!is_owed, "saved: the room counts {id} in, and their server is not in it");
+            return Ok(false);
+        }
         rooms => !items(&rooms?["joined_rooms"]).is_empty(),
     };
-    let home = world.home_of(person);
-    match (is_member, is_at_home) {
-        (true, true) => return Ok(true),
-        _ if person.settled_since(world).is_some() => {
-            bail!("saved: {id} joined, and is in: {is_member} by the room, {is_at_home} at home")
-        }
-        (false, false) => {}
+    if is_member && is_at_home {
+        return Ok(true);
+    }
+    ensure!(!is_member, "saved: the room counts {id} in, and their own server does not");
+    ensure!(person.settled_since(world).is_none(), "saved: {id} joined, and is not in the room");
+    if is_at_home {
         // Nothing is promised to a server outside the room: see docs/simulator.md.
-        _ if !home.losses.borrow().is_empty() => world.count("strays: forgotten with a disk"),
-        (true, false) if person.has_failed_to_join.get() => world.count("strays: by a failed join"),
-        (true, false) => world.count("strays: unaware that their removal was undone"),
-        (false, true) => world.count("strays: unaware of their removal"),
+        world.count("users unaware of their removal");
     }
     Ok(false)
+}
+
+/// For a server on which nobody can log in: whether it would let the creator join through it.
+async fn is_resident(world: &World, host: Host) -> Result<bool> {
+    let (room, creator) = (world.room.parse()?, world.people[0].client.id.parse()?);
+    let mut request = make_join::Request::new(room, creator);
+    request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+    Ok(as_peer(world, FOUNDER)?.send(&ServerName::parse(name_of(host))?, request).await.is_ok())
+}
+
+fn as_peer(world: &World, host: Host) -> Result<Transport> {
+    let network = Some(world.network.access(None, Process::new("auditor")));
+    let identity = Arc::new(world.servers[host].identity()?);
+    Ok(Transport::new(identity, wade_net::Settings { network, ..Default::default() })?)
 }
 
 async fn converges(world: &World, person: &Person, expected: &State) -> Result<()> {
@@ -119,6 +139,7 @@ async fn all_is_saved(world: &World, members: &[&Person]) -> Result<()> {
     };
     let asker = |host| if host == FOUNDER { other.client.host } else { FOUNDER };
     let founder = Holdings::of(world, &world.people[0].client, asker(FOUNDER)).await?;
+    let is_any_disk_lost = world.servers.iter().any(|server| !server.losses.borrow().is_empty());
     let mut gone = BTreeSet::new();
     for Receipt { event, origin, asked, answered } in &receipts {
         if world.servers[*origin].has_lost(*asked, *answered) && !founder.has(event).await? {
@@ -132,12 +153,29 @@ async fn all_is_saved(world: &World, members: &[&Person]) -> Result<()> {
         let holdings = Holdings::of(world, &person.client, asker(host)).await?;
         for Receipt { event, origin, asked, .. } in &receipts {
             if *asked >= since && !gone.contains(event) {
-                ensure!(holdings.has(event).await?, "saved: s{host} lacks {event} of s{origin}");
-                world.count("events found where they are owed");
+                if holdings.has(event).await? {
+                    world.count("events found where they are owed");
+                    continue;
+                }
+                let is_held =
+                    is_any_disk_lost && holds_unplaced(world, host, event, *origin).await?;
+                ensure!(is_held, "saved: s{host} lacks {event} of s{origin}");
+                world.count("events held where they are owed, without their lost ancestors");
             }
         }
     }
     Ok(())
+}
+
+/// A server shows an event that it cannot place only to the event's `origin`. If that has left the
+/// room, it refuses what it holds, and denies what it does not.
+async fn holds_unplaced(world: &World, host: Host, event: &str, origin: Host) -> Result<bool> {
+    let (server, request) =
+        (ServerName::parse(name_of(host))?, get_event::Request::new(event.try_into()?));
+    Ok(match as_peer(world, origin)?.send(&server, request).await {
+        Ok(_) => true,
+        Err(error) => error.refusal().is_some_and(|refusal| refusal.status == 403),
+    })
 }
 
 /// The events on one server. Those that it hides from clients, it still shows to a peer.
@@ -152,10 +190,7 @@ impl Holdings {
         // Forwards, since going back would make the server fetch what it lacks.
         let page = client.get(&world.path("messages?dir=f&limit=1000")).await?;
         let shown = items(&page["chunk"]).iter().map(|event| text(&event["event_id"])).collect();
-        let network = Some(world.network.access(None, Process::new("auditor")));
-        let identity = Arc::new(world.servers[asker].identity()?);
-        let settings = wade_net::Settings { network, ..Default::default() };
-        Ok(Self { host: client.host, shown, as_peer: Transport::new(identity, settings)? })
+        Ok(Self { host: client.host, shown, as_peer: as_peer(world, asker)? })
     }
 
     async fn has(&self, event: &str) -> Result<bool> {

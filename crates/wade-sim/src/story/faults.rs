@@ -48,9 +48,11 @@ enum Fault {
     PowerCut,
     OldDisk,
     EmptyDisk,
+    /// Only newcomers reach the server for a while, and then its disk goes.
+    LossAfterIsolation,
 }
 
-const FAULTS: [Fault; 14] = {
+const FAULTS: [Fault; 15] = {
     use Fault::*;
     [
         Partition,
@@ -67,6 +69,7 @@ const FAULTS: [Fault; 14] = {
         PowerCut,
         OldDisk,
         EmptyDisk,
+        LossAfterIsolation,
     ]
 };
 
@@ -119,7 +122,8 @@ impl Strike<'_> {
         // The room would be lost with it, or plain peers that it forgot would never remind it.
         let has_plain = world.servers.iter().any(|server| server.manner != Manner::Wade);
         let is_spared = server.host == FOUNDER
-            && (fault == Fault::EmptyDisk || fault == Fault::OldDisk && has_plain);
+            && (fault == Fault::EmptyDisk
+                || matches!(fault, Fault::OldDisk | Fault::LossAfterIsolation) && has_plain);
         let fault = if is_spared { Fault::Crash } else { fault };
         tracing::info!("{fault:?} at {} for {length:.1?}", server.name);
         world.count(&format!("faults: {fault:?}"));
@@ -166,6 +170,18 @@ impl Strike<'_> {
                 return self.reboot(Some(copied)).await;
             }
             Fault::EmptyDisk => return self.reboot(Some(Duration::ZERO)).await,
+            Fault::LossAfterIsolation => {
+                let members = world.people.iter().filter(|it| !it.joins.borrow().is_empty());
+                let members = members.map(|member| member.client.host);
+                let others = Vec::from_iter(members.filter(|&host| host != server.host));
+                let cut = now();
+                self.length = length.max(STORM / 2);
+                self.afflict_both_ways(&[server.host], &others, Trouble::Blocked);
+                sleep((STORM / 2).mul_f64(self.rng.random())).await;
+                self.length = length;
+                let is_emptied = server.host != FOUNDER && self.rng.random();
+                return self.reboot(Some(if is_emptied { Duration::ZERO } else { cut })).await;
+            }
         }
         sleep(length).await;
         Ok(())

@@ -61,6 +61,7 @@ async fn plot(world: &World, sabotage: Option<Sabotage>, mut rng: StdRng) -> Res
 
     sleep(RESYNC).await;
     audit::rooms_are_full(world)?;
+    people::regain_accounts(world).await?;
     sleep(SILENCE - RESYNC).await;
     tracing::info!("the audit begins");
     audit::all(world).await

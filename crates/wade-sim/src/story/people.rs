@@ -40,16 +40,14 @@ pub(super) struct Person {
     pub joins: RefCell<Vec<Duration>>,
     /// Whether they, or anyone, ever tried to get them out of the room.
     pub was_unsettled: Cell<bool>,
-    /// A resident may have taken the join all the same.
-    pub has_failed_to_join: Cell<bool>,
     pub picture: RefCell<Picture>,
 }
 
 impl Person {
     pub(super) fn new(client: Client, role: Role) -> Self {
         let joins = Vec::from_iter((role == Role::Creator).then(now)).into();
-        let (was_unsettled, has_failed_to_join, picture) = Default::default();
-        Self { client, role, joins, was_unsettled, has_failed_to_join, picture }
+        let (was_unsettled, picture) = Default::default();
+        Self { client, role, joins, was_unsettled, picture }
     }
 
     /// The time since which they have been in the room beyond doubt, and their server has known it.
@@ -111,6 +109,17 @@ pub(super) async fn live(world: &World, me: &Person, pace: Duration, rng: StdRng
             }
             (Deed::Say, Err(failure)) if failure.is_final() => is_inside = false,
             _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Whoever lost their account with a disk takes the name again, and with it the memberships.
+pub(super) async fn regain_accounts(world: &World) -> Result<()> {
+    for Person { client, .. } in &world.people {
+        if client.get("/account/whoami").await.is_err_and(|why| why.is("M_UNKNOWN_TOKEN")) {
+            // If the answer to an earlier attempt was lost, they are locked out for good.
+            client.register().await.ok();
         }
     }
     Ok(())
@@ -208,10 +217,7 @@ impl<'a> Life<'a> {
         let via = Vec::from_iter(via.into_iter().map(|host| format!("via={}", name_of(host))));
         tracing::info!("{} wants to join {via:?}", client.id);
         let path = format!("/join/{}?{}", world.room, via.join("&"));
-        let answer = client.post(&path, json!({})).await;
-        let answer = answer.inspect_err(|failure| {
-            self.me.has_failed_to_join.update(|before| before || !failure.is_final());
-        })?;
+        let answer = client.post(&path, json!({})).await?;
         self.me.joins.borrow_mut().push(now());
         world.count("joins");
         Ok(answer)

@@ -7,6 +7,7 @@ mod tests;
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroU16,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -128,12 +129,14 @@ impl Federation {
             network: None,
         };
         let wait_ms: u32 = source.take("federation.catch_up_wait_ms")?.unwrap_or(1500);
+        let rejoin_after_s: Option<NonZeroU16> = source.take("federation.rejoin_after_s")?;
         let conduct = wade_federation::Settings {
             notaries: source.take("federation.notaries")?.unwrap_or_default(),
             well_known: source.take("federation.well_known")?,
             catch_up_wait: Duration::from_millis(wait_ms.into()),
             repair: source.take("federation.repair")?.unwrap_or(true),
             chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
+            rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),
             relay_above: source.take("federation.relay_above")?.unwrap_or(32),
             dialect: match source.take("federation.extensions")? {
                 Some(false) => wade_federation::Dialect::Plain,

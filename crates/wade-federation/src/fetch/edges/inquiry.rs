@@ -61,7 +61,7 @@ impl Inquiry {
 
     /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
     /// word is taken only when nobody else can be asked, and never against a denial (ruling 9).
-    /// One that our user named is excepted: it may be the only one old enough to know.
+    /// A witness is excepted: it may be the only one old enough to know (journal/242).
     fn choose(
         &mut self,
         resident: Option<&OwnedServerName>,
@@ -69,7 +69,8 @@ impl Inquiry {
     ) -> Option<OwnedServerName> {
         let is_alone = sources.members().iter().all(|server| *server == self.origin);
         let is_last_resort = is_alone
-            || self.failures >= ROUND && self.deniers.is_empty()
+            || self.failures >= ROUND
+                && (self.deniers.is_empty() || sources.is_witness(&self.origin))
             || self.failures > 0 && sources.is_via(&self.origin);
         // A resident that has failed waits for the next round, or each of a wide graph's edges
         // would sit out the same time-out in turn.

@@ -163,6 +163,18 @@ fn an_edge_whose_parents_arrive_is_no_longer_asked_about() {
 }
 
 #[test]
+fn a_witness_is_asked_about_its_own_edge_once_the_others_have_denied_it() {
+    let mut story = Story::with_the_first_state();
+    story.sources.set_witnesses([server("origin")].iter());
+    story.edge("old", "origin");
+
+    let effects = story.frustrate(DENYING, Outcome::Denied);
+
+    let turn_of = |server| effects.iter().position(|effect| *effect == ask("old", server)).unwrap();
+    assert!(["resident", "via", "a", "b"].iter().all(|other| turn_of(other) < turn_of("origin")));
+}
+
+#[test]
 fn an_edge_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
     let mut story = Story::with_the_first_state();
     story.edge("forged", "origin");

@@ -1,19 +1,10 @@
-use std::fs;
-
 use serde_json::json;
 
+use super::keep_only_the_key;
 use crate::{
-    harness::{Puppet, Server, World, eventually},
+    harness::{Puppet, World, eventually},
     joining::converge,
 };
-
-async fn keep_only_the_key(server: &mut Server) {
-    server.kill();
-    let key = server.data_dir().join("signing.key");
-    let files = fs::read_dir(server.data_dir()).unwrap().map(|file| file.unwrap().path());
-    files.filter(|file| *file != key).for_each(|file| fs::remove_file(file).unwrap());
-    server.start().await;
-}
 
 #[tokio::test]
 async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() {
@@ -27,7 +18,8 @@ async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() 
         ada.sees(&room, &user.say(&room, "Hello").await).await;
     }
 
-    keep_only_the_key(home.set("rooms.partial_state_wait_s", 0)).await;
+    home.set("rooms.partial_state_wait_s", 0).set("federation.rejoin_after_s", u16::MAX);
+    keep_only_the_key(&mut home).await;
     let (bob, cleo) = (home.user("bob").await, home.user("cleo").await);
     let stranger = home.user("sam").await;
     gate.hold("/state");

@@ -32,6 +32,18 @@ async fn go_back_to(copy: &Path, server: &mut Server) {
     server.start().await;
 }
 
+pub(crate) async fn keep_only_the_key(server: &mut Server) {
+    server.kill();
+    start_with_only_the_key(server).await;
+}
+
+pub(crate) async fn start_with_only_the_key(server: &mut Server) {
+    let key = server.data_dir().join("signing.key");
+    let files = fs::read_dir(server.data_dir()).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| *file != key).for_each(|file| fs::remove_file(file).unwrap());
+    server.start().await;
+}
+
 /// The last words with which a command fails.
 fn complaint(command: &mut Command) -> String {
     let output = command.env("WADE_LOG", "error").output().unwrap();

@@ -7,6 +7,7 @@ mod absence;
 mod gaps;
 mod limits;
 mod outsiders;
+mod strays;
 
 use serde_json::json;
 
