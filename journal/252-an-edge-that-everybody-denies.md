@@ -17,7 +17,8 @@ alone would be a vote, and honest servers deny what is older than their own join
 the children would keep the room partial, and nobody may tell those either. So the review gives such an event the state of all that it has
 settled so far, as if a peer had told it. Like any told state it gives way when the parents are placed.
 The random joins, now with denials, found on 2 seeds in 300 that a parent then stayed a head: it has a row from before it was set
-aside and one from after, and a review counted the first.
+aside and one from after, and a review counted the first. On 3 in 800 more, our user's own join lost among the settled branches
+alone, so it is now put back unless something newer has its slot.
 
 Backfill had the same blind spot: it asked for the state at a forged change of history visibility, was refused, and ended there.
 What hindsight hides is now passed without asking.

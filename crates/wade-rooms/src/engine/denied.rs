@@ -4,7 +4,7 @@
 //! rejected, and no server does at one whose child it was told the state at.
 
 use ruma::EventId;
-use wade_graph::{Event, Graph, State};
+use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
 use super::Engine;
 use crate::Result;
@@ -34,7 +34,15 @@ impl Engine {
 
     /// Our user's `event` follows an edge that is set aside, and must not wait with it (ruling 5).
     /// `state` is that of all that is settled before it, and gives way once its parents are.
-    pub(super) fn shore_up(&mut self, event: &Event, state: State) -> Result<()> {
+    pub(super) fn shore_up(&mut self, event: &Event, mut state: State) -> Result<()> {
+        // The sender's join may lose among only some of the branches. A later ban is another matter.
+        let slot = Slot::member(event.sender());
+        if let Some(cited) = AuthEvents::load(&self.ledger, &event.auth)?.in_slot(slot)
+            && let Some(membership) = cited.entry()
+            && state.get(&self.ledger, slot)?.is_none_or(|entry| entry.event < cited.index)
+        {
+            state = state.with(&mut self.ledger, membership)?;
+        }
         self.ledger.amend(event.index, |standing| standing.told = Some(state))?;
         self.anchors.insert(event.index);
         self.bridge(event);
