@@ -111,7 +111,9 @@ impl Judge<'_> {
         if join.outcome.as_ref().is_err_and(forbidden) {
             return self.findings.excused(Promise::Join, "joins by banned users");
         }
-        if !case.has_resident(join, join.due, join.due + AT_ONCE) {
+        // An outage excuses a delay, and not a join that has failed though the outage ended.
+        let has_failed = join.outcome.is_err() && case.has_resident(join, case.end, case.end);
+        if !case.has_resident(join, join.due, join.due + AT_ONCE) && !has_failed {
             return self
                 .findings
                 .excused(Promise::Join, "joins without a resident up and connected");

@@ -51,7 +51,8 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     speech::judge(case, &sightings, &arrivals, &mut findings);
     partial::judge(case, &streams, &mut findings)?;
     converge::judge(case, &streams, &mut findings)?;
-    order::judge_descent(case, &mut findings);
+    order::judge_descent(case, &sightings, &mut findings);
+    order::judge_retries(case, &mut findings);
     let service = service::judge(case, &sightings, &mut findings);
     let overturned = upsets::overturned(case, &streams, &sightings, &mut findings);
     let fork = upsets::fork(case, &streams, &sightings, &mut findings);

@@ -4,13 +4,14 @@
 //! Its limit: among one sender's events it holds whenever the later descends from the earlier, which
 //! a server must ensure for its own users.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use roaring::RoaringBitmap;
 
 use super::{
     case::Case,
-    findings::{Findings, Promise::Order},
+    findings::{Findings, Promise::Order, some_of},
+    sightings::Sightings,
 };
 use crate::{
     history::{Client, Failure, Id, Sent, Synced, Time},
@@ -123,7 +124,7 @@ impl Timeline {
 }
 
 /// An event sent after the answer to the same user's last one must descend from it.
-pub(super) fn judge_descent(case: &Case, findings: &mut Findings) {
+pub(super) fn judge_descent(case: &Case, sightings: &Sightings, findings: &mut Findings) {
     let oracle = case.oracle;
     let mut earlier: HashMap<&str, Vec<(&Sent, Ix)>> = HashMap::new();
     // A retry may return an event that an earlier attempt made, so the first attempt's time counts.
@@ -141,8 +142,10 @@ pub(super) fn judge_descent(case: &Case, findings: &mut Findings) {
         }
         if let Some(&(last, last_ix)) = earlier.iter().rfind(|(last, _)| last.done < began) {
             let lost = case.outages.disk_destroyed(&last.server, last.sent, last.done);
-            if lost.is_some_and(|at| at < send.done) {
-                findings.excused(Order, "events whose predecessor was on a destroyed disk");
+            let is_gone =
+                |at| at < send.done && !could_be_had_back(case, sightings, last_ix, at, send);
+            if lost.is_some_and(is_gone) {
+                findings.excused(Order, "events whose predecessor was lost with a disk");
             } else {
                 findings.judged(Order, 1, "pairs of one user's events");
                 if !oracle.descends(ix, last_ix) {
@@ -155,5 +158,56 @@ pub(super) fn judge_descent(case: &Case, findings: &mut Findings) {
             }
         }
         earlier.push((send, ix));
+    }
+}
+
+/// Whether most of those whom a server would turn to had an event when it `lost` it, and were in reach.
+fn could_be_had_back(
+    case: &Case,
+    sightings: &Sightings,
+    event: Ix,
+    lost: Time,
+    next: &Sent,
+) -> bool {
+    let rejoin = case.stay_at(&next.server, next.done).and_then(|stay| stay.join);
+    let peers: Vec<&str> = match rejoin.filter(|join| join.due >= lost) {
+        Some(join) => join.via.iter().map(String::as_str).collect(),
+        None => case.stays.keys().copied().filter(|&peer| peer != next.server).collect(),
+    };
+    let has_it = |peer: &&&str| {
+        sightings.first(peer, event).is_some_and(|at| at < lost)
+            && !case.outages.is_link_poor(&next.server, peer, lost, next.done)
+    };
+    2 * peers.iter().filter(has_it).count() > peers.len()
+}
+
+/// A message that is sent again under its transaction ID must not become a second event.
+pub(super) fn judge_retries(case: &Case, findings: &mut Findings) {
+    let mut attempts: BTreeMap<&str, BTreeMap<Time, Vec<&Sent>>> = BTreeMap::new();
+    for send in &case.history.sends {
+        attempts.entry(&send.user).or_default().entry(send.due).or_default().push(send);
+    }
+    let (graph, returned) = (&case.oracle.graph, case.made.iter().filter_map(|made| made.ix));
+    let (returned, mut unreturned) =
+        (HashSet::<Ix>::from_iter(returned), HashMap::<_, Vec<_>>::new());
+    for ix in graph.live().filter(|ix| graph[*ix].key.is_none() && !returned.contains(ix)) {
+        unreturned.entry(graph[ix].event.pdu.sender.as_str()).or_default().push(ix);
+    }
+    // Transaction IDs are lost with a disk, and a last attempt may have worked without saying so.
+    let is_forgotten = |it: &Sent| {
+        it.outcome.is_err() && case.outages.disk_destroyed(&it.server, it.sent, it.done).is_some()
+    };
+    let may_be_unreturned = |tries: &Vec<&Sent>| {
+        tries.iter().any(|it| is_forgotten(it)) || tries.iter().all(|it| it.outcome.is_err())
+    };
+    for (user, sends) in attempts {
+        let retried = sends.values().filter(|tries| tries.len() > 1).count();
+        findings.judged(Order, retried, "retried sends");
+        let surplus = unreturned.remove(user).unwrap_or_default();
+        if retried > 0 && surplus.len() > sends.values().filter(|it| may_be_unreturned(it)).count()
+        {
+            let events = some_of(&surplus, |&ix| graph.describe(ix));
+            findings.violation(Order, format!("a retry by {user} made a second event: {events}"));
+        }
     }
 }

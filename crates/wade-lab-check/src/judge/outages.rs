@@ -37,6 +37,17 @@ impl Outages {
         self.between(one, other).all(|(start, end)| until < start || end <= from)
     }
 
+    /// Whether the link between two servers was cut or slowed at some time in `from..until`.
+    pub(super) fn is_link_poor(&self, one: &str, other: &str, from: Time, until: Time) -> bool {
+        [(one, other), (other, one)].into_iter().any(|(near, far)| {
+            let during = |it: &&Fault| it.from < until && it.until.is_none_or(|end| from < end);
+            self.of(near).filter(during).any(|fault| match &fault.kind {
+                FaultKind::Partition { others } => others.iter().any(|it| it == far),
+                kind => matches!(kind, FaultKind::Slow { .. }),
+            })
+        })
+    }
+
     /// For how much of `from..until` a server was connected to at least one of `peers`.
     pub(crate) fn connectivity(
         &self,

@@ -54,6 +54,14 @@ fn a_join_that_fails_is_caught() {
 }
 
 #[test]
+fn a_join_that_fails_for_good_is_not_excused_by_a_passing_outage() {
+    let mut story = Story::honest();
+    story.fault(FaultKind::Pause, "hub", 1900, 2100);
+    story.joins[0].outcome = Err(refusal(502, "M_UNKNOWN"));
+    story.assert_breaks(Promise::Join, "never got in: 502");
+}
+
+#[test]
 fn a_slow_join_is_excused_while_its_only_resident_is_down_or_cut_off() {
     for kind in [FaultKind::Pause, FaultKind::Partition { others: vec!["newcomer".into()] }] {
         let mut story = slow_join();

@@ -62,6 +62,39 @@ fn a_users_event_that_does_not_descend_from_their_last_is_caught() {
 }
 
 #[test]
+fn an_old_disk_excuses_that_only_if_the_last_event_could_not_be_had_back() {
+    let cut_off = FaultKind::Partition { others: vec!["far".into(), "newcomer".into()] };
+    let everywhere = &[FAR, NEWCOMER][..];
+    for (shown_on, cut, violations) in
+        [(everywhere, None, 1), (everywhere, Some(cut_off), 0), (&[], None, 0)]
+    {
+        let mut story = Story::honest();
+        let before = story.room.clone();
+        story.say("one", HUB, 10_000, shown_on);
+        story.fault(FaultKind::OldDisk { copied: ms(9900) }, "hub", 10_500, 10_600);
+        cut.into_iter().for_each(|cut| story.fault(cut, "hub", 10_400, 12_000));
+        story.room = before;
+        story.say("two", HUB, 11_000, &[]);
+        assert_eq!(story.judge().findings.promises[&Order].violations, violations);
+    }
+}
+
+#[test]
+fn a_retry_may_make_a_second_event_only_if_the_disk_was_lost_in_between() {
+    for (fault, violations) in
+        [(FaultKind::PowerLoss, 1), (FaultKind::OldDisk { copied: ms(9900) }, 0)]
+    {
+        let mut story = Story::honest();
+        story.say("once", HUB, 10_000, &[HUB, FAR, NEWCOMER]);
+        story.sends.last_mut().unwrap().outcome = Err(Failure::NoAnswer("reset".into()));
+        story.fault(fault, "hub", 10_005, 10_600);
+        story.say("twice", HUB, 11_000, &[HUB, FAR, NEWCOMER]);
+        story.sends.last_mut().unwrap().due = ms(10_000);
+        assert_eq!(story.judge().findings.promises[&Order].violations, violations);
+    }
+}
+
+#[test]
 fn a_stream_that_returns_to_an_old_token_is_caught() {
     let mut story = Story::honest();
     story.more.push(Synced { next: "s1".into(), ..next_sync(&story) }.into());
