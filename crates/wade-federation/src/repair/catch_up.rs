@@ -8,9 +8,10 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use ruma::OwnedEventId;
 use tokio::{sync::Semaphore, time};
-use wade_rooms::{Result, Room};
+use wade_rooms::{Error, Result, Room};
 
 use super::{Means, driver::peers_of, machine::Peers, visit::Visit};
+use crate::failure::Failure;
 
 /// Our last events may have reached some peers and not others, and some peers are dead.
 const ASKED: usize = 6;
@@ -21,6 +22,7 @@ const ROOMS_AT_ONCE: usize = 64;
 
 /// Any member could name heads that it never serves, so the wait for them must end.
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// Holds back each of `rooms`. Peers have `patience` to name their heads.
 pub(super) fn start(rooms: Vec<Room>, means: &Arc<Means>, patience: Duration) {
@@ -59,16 +61,7 @@ async fn catch_up(
     let answers = ask(visits, patience).await;
     drop(turn);
 
-    let fetch = async {
-        let mut is_level = false;
-        for (visit, heads) in &answers {
-            match visit.draw_level(heads, patience).await {
-                Ok(level) => is_level |= level,
-                Err(failure) => tracing::debug!(room = %room.id(), "catching up: {failure}"),
-            }
-        }
-        is_level
-    };
+    let fetch = draw_level(&answers, patience);
     let is_level = time::timeout(FETCH_PATIENCE.max(patience), fetch).await == Ok(true);
     let (room, answers, took) = (room.id(), answers.len(), began.elapsed());
     if is_level {
@@ -77,6 +70,25 @@ async fn catch_up(
         tracing::warn!(%room, answers, ?took, "no peer confirmed our heads; going on as we are");
     }
     Ok(())
+}
+
+/// Says whether we have the heads of some peer.
+async fn draw_level(answers: &[(Visit, Vec<OwnedEventId>)], patience: Duration) -> bool {
+    let mut is_level = false;
+    for (visit, heads) in answers {
+        is_level |= loop {
+            match visit.draw_level(heads, patience).await {
+                Ok(level) => break level,
+                // A disk that is full may be old too, and we would sign as soon as it had room.
+                Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
+                Err(failure) => {
+                    tracing::debug!(room = %visit.room.id(), "catching up: {failure}");
+                    break false;
+                }
+            }
+        };
+    }
+    is_level
 }
 
 async fn ask(

@@ -1,15 +1,14 @@
 #![cfg(target_os = "linux")]
 
+use std::{fs, path::Path};
+
 use serde_json::json;
 use wade_lab_faults::{Machine, ServerSpec};
 
 use crate::harness::{Server, World, eventually, texts};
 
-#[tokio::test]
-async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() {
-    let world = World::new();
-    let (hub, home) = (world.wade().await, Server::new(&world));
-    let (command, lab) = (home.command("serve"), world.folder("lab"));
+async fn start_under_the_lab(lab: &Path, home: &Server) -> wade_lab_faults::Server {
+    let command = home.command("serve");
     let spec = ServerSpec {
         program: command.get_program().into(),
         args: command.get_args().map(Into::into).collect(),
@@ -17,9 +16,17 @@ async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() 
         log: lab.join("wade.log"),
         ..ServerSpec::default()
     };
-    let mut process = wade_lab_faults::Server::new(&Machine::new(&lab).unwrap(), spec).unwrap();
+    let mut process = wade_lab_faults::Server::new(&Machine::new(lab).unwrap(), spec).unwrap();
     process.start().unwrap();
     eventually("it is ready", async || home.client().is_ready().await.then_some(())).await;
+    process
+}
+
+#[tokio::test]
+async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() {
+    let world = World::new();
+    let (hub, home) = (world.wade().await, Server::new(&world));
+    let process = start_under_the_lab(&world.folder("lab"), &home).await;
     let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
     let room = ada.create_public_room().await;
     bob.join(&room, hub.name()).await;
@@ -39,4 +46,34 @@ async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() 
     ada.sees(&room, &send().await.text("event_id")).await;
     bob.sees(&room, &theirs).await;
     assert_eq!(bob.history(&room).await.len(), 2);
+}
+
+#[tokio::test]
+async fn a_disk_that_is_old_and_full_catches_up_before_it_signs() {
+    let world = World::new();
+    let (hub, mut home) = (world.wade().await, Server::new(&world));
+    home.set("federation.catch_up_wait_ms", 600_000);
+    let lab = world.folder("lab");
+    let mut process = start_under_the_lab(&lab, &home).await;
+    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let room = ada.create_public_room().await;
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+    let copy = process.copy_disk().await.unwrap();
+    ada.sees(&room, &bob.say(&room, "One").await).await;
+    process.kill().await.unwrap();
+    process.restore_disk(&copy).await.unwrap();
+    process.start().unwrap();
+    eventually("it is ready", async || home.client().is_ready().await.then_some(())).await;
+
+    process.fill_disk();
+    let log = || fs::read_to_string(lab.join("wade.log")).unwrap();
+    let make_room = async {
+        eventually("a write fails", async || log().contains("disk is full").then_some(())).await;
+        process.free_disk();
+    };
+    tokio::join!(bob.state(&room), make_room);
+    bob.say(&room, "Two").await;
+
+    assert_eq!(bob.history(&room).await, ["One", "Two"]);
 }
