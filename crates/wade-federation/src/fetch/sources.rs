@@ -8,7 +8,8 @@ const MAX_FAVOURITES: usize = 4;
 pub(crate) struct Sources {
     /// The resident and the join's `via` at first, and later whoever has been answering.
     favourites: Vec<OwnedServerName>,
-    /// Every server in the room. They take turns, so that dead ones are soon passed.
+    /// Every server in the room. They take turns, so that dead ones are soon passed. A turn lasts
+    /// until some search is done with that server, since each new one costs both sides a connection.
     members: Vec<OwnedServerName>,
     cursor: usize,
     via: Vec<OwnedServerName>,
@@ -86,7 +87,7 @@ impl Sources {
         let count = self.members.len();
         let mut turns = (self.cursor..self.cursor + count).map(|turn| turn % count);
         let found = turns.find(|&turn| will_do(&self.members[turn]))?;
-        self.cursor = found + 1;
+        self.cursor = found;
         Some(self.members[found].clone())
     }
 

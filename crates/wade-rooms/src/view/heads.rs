@@ -53,13 +53,16 @@ struct Trace {
     theirs: HashSet<EventIndex>,
     frontier: BTreeMap<LogIndex, Arc<Event>>,
     reached: Vec<OwnedEventId>,
+    /// In a wide graph each event is reached many times.
+    looked_up: HashSet<OwnedEventId>,
 }
 
 impl Trace {
     fn go_back(&mut self, view: &View, steps: usize) -> Result<()> {
         for _ in 0..steps {
-            for id in self.reached.drain(..) {
-                if let Some(event) = view.find(&id)?.filter(|it| self.theirs.insert(it.index)) {
+            for id in self.reached.drain(..).filter(|id| self.looked_up.insert(id.clone())) {
+                if let Some(event) = view.find(&id)? {
+                    self.theirs.insert(event.index);
                     let place = view.place_in_this_stay(event.index)?;
                     self.frontier.extend(place.map(|place| (place, event)));
                 }

@@ -199,6 +199,26 @@ fn a_child_whose_parent_everyone_denies_is_stranded_after_a_while() {
 }
 
 #[test]
+fn many_searches_at_once_turn_to_the_same_few_strangers() {
+    let members = Vec::from_iter((0..300).map(|n| format!("server{n}")));
+    let mut story = Story::new(sources(&[], &Vec::from_iter(members.iter().map(String::as_str))));
+    for n in 0..20 {
+        story.want(&format!("parent{n}"), Need::Parent, &format!("child{n}"));
+    }
+
+    let done = story.frustrate(Duration::from_secs(3), || Outcome::Refused);
+
+    let asked = done.iter().filter_map(|it| if let Effect::Ask(it) = it { Some(it) } else { None });
+    let servers = std::collections::HashSet::<_>::from_iter(asked.map(|it| &it.server));
+    assert!(
+        done.len() > 3 * servers.len(),
+        "{} requests went to {} servers",
+        done.len(),
+        servers.len()
+    );
+}
+
+#[test]
 fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
     let mut story = Story::new(sources(&[], &["origin"]));
     let flood = (0..1000).flat_map(|n| story.want(&n.to_string(), Need::Auth, "message"));
