@@ -37,3 +37,7 @@ and takes its disk. Of 800 seeds that were made to have little else, nine failed
   the new resident's state lacks an unconfirmed join.
 - The audit took "held, and shown only to its sender" for "lacking". After a lost disk it now asks as the sender too.
 - Some were another fault altogether ([242](242-a-witness-may-speak-for-its-own-edge.md)).
+
+**Left open.** Two later seeds of that kind broke `saved`. In one, a server on an old disk was denied a parent for a minute and was told
+the state after it. Only that state named the member who had the parent, and by then it was no longer wanted. In the other, an emptied server's event
+survived elsewhere without its ancestors, and only its origin would have pushed it again.
