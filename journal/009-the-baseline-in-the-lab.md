@@ -51,8 +51,20 @@ joiner now asks the moderators' servers too.
 ([058](058-the-first-runs.md)). With 150 servers at half the rate on 8 cores, for a minute and on a later build,
 the machine was 95% busy, a delivery cost 2.4 ms, a third of that in the kernel, and the profile was flat.
 It broke `join` only. At `5c9d73b`, with all 32 cores to itself, `peak-300` had taken 70 GiB of memory and 59 GB of
-disk when we stopped it after nine minutes of load, and none of its ten newcomers had full state. For `peak-1000` the lab estimates 460 cores, 650 GiB and the disks of 22 such
-machines. We had 16, and it refused to start.
+disk when we stopped it after nine minutes of load, and none of its ten newcomers had full state.
+
+`peak-1000` ran on 14 machines of 8 cores, on seed 9501, under the lab of `24a2a79`. That is a quarter of the 460 cores that it was
+thought to need, so it shows how the baseline fails when it cannot keep up. We stopped it after 228 of its 300 seconds, when the
+first disk was nearly full. The figures are from what had been recorded by then.
+
+| | |
+|---|---|
+| deliveries that a sync had shown | 2.3 million of 25 million |
+| send | 12 s median, 80 s at p99 |
+| joins that had returned | 3 of 10, after 32, 42 and 54 s. None had full state |
+| CPU for each delivery shown | 6.1 ms |
+| a server's memory | 247 MiB median, 482 at worst |
+| a server's disk | 340 MB |
 
 ## Where the speed work starts
 
