@@ -50,6 +50,11 @@ impl Event {
         self.part.get_or_init(|| part().map(Box::new)).as_deref()
     }
 
+    /// Roughly the memory that the event takes, for caches.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + self.pdu.weight()
+    }
+
     /// The event as a part of some state, if it is a state event.
     pub fn entry(&self) -> Option<Entry> {
         let (hash, membership) = (self.hash(), self.membership());

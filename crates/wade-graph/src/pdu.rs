@@ -1,6 +1,6 @@
 //! An event as servers exchange it.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use ruma::{
     CanonicalJsonObject, EventId, Int, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
@@ -18,9 +18,12 @@ use crate::{
 
 /// A well-formed event whose signatures were checked, or that this server signed or vouches for.
 ///
-/// It says nothing about whether the event is authorized.
+/// It says nothing about whether the event is authorized. Cloning it costs nothing.
 #[derive(Clone, Debug)]
-pub struct Pdu {
+pub struct Pdu(Arc<Parsed>);
+
+#[derive(Debug)]
+struct Parsed {
     id: OwnedEventId,
     hash: EventHash,
     room_id: OwnedRoomId,
@@ -31,7 +34,7 @@ pub struct Pdu {
     levels: OnceLock<Option<Box<Levels>>>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Debug, Deserialize)]
 struct Fields {
     room_id: Option<OwnedRoomId>,
     sender: Sender,
@@ -46,7 +49,7 @@ struct Fields {
 }
 
 /// Synapse takes any name that has a server after its first colon (ruling 2).
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Debug, Deserialize)]
 #[serde(try_from = "String")]
 struct Sender {
     id: OwnedUserId,
@@ -79,7 +82,7 @@ impl Pdu {
             Some(room_id) => room_id.clone(),
             None => id.as_str().replacen('$', "!", 1).try_into().map_err(Malformed::because)?,
         };
-        Ok(Self {
+        Ok(Self(Arc::new(Parsed {
             id,
             hash,
             room_id,
@@ -88,28 +91,28 @@ impl Pdu {
             fields,
             restated: OnceLock::new(),
             levels: OnceLock::new(),
-        })
+        })))
     }
 
     pub fn id(&self) -> &EventId {
-        &self.id
+        &self.0.id
     }
 
     pub fn hash(&self) -> EventHash {
-        self.hash
+        self.0.hash
     }
 
     pub fn room_id(&self) -> &RoomId {
-        &self.room_id
+        &self.0.room_id
     }
 
     /// For a name that is no user ID, a stand-in on the same server.
     pub fn sender(&self) -> &UserId {
-        &self.fields.sender.id
+        &self.0.fields.sender.id
     }
 
     pub(crate) fn stated_sender(&self) -> &str {
-        self.fields.sender.stated.as_deref().unwrap_or(self.sender().as_str())
+        self.0.fields.sender.stated.as_deref().unwrap_or(self.sender().as_str())
     }
 
     /// The fields whose length is limited.
@@ -118,33 +121,33 @@ impl Pdu {
     }
 
     pub fn kind(&self) -> &TimelineEventType {
-        &self.kind
+        &self.0.kind
     }
 
     /// The `type` as it was sent. [`Self::kind`] reads some unstable names as their stable ones.
     pub fn type_name(&self) -> &str {
-        &self.fields.type_name
+        &self.0.fields.type_name
     }
 
     pub fn state_key(&self) -> Option<&str> {
-        self.fields.state_key.as_deref()
+        self.0.fields.state_key.as_deref()
     }
 
     pub fn content(&self) -> &RawValue {
-        &self.fields.content
+        &self.0.fields.content
     }
 
     pub fn prev_events(&self) -> &[OwnedEventId] {
-        &self.fields.prev_events
+        &self.0.fields.prev_events
     }
 
     pub fn auth_events(&self) -> &[OwnedEventId] {
-        &self.fields.auth_events
+        &self.0.fields.auth_events
     }
 
     /// The sender's claim: good for ordering work, never for a verdict.
     pub fn depth(&self) -> u64 {
-        self.fields.depth.into()
+        self.0.fields.depth.into()
     }
 
     /// A time before 1970 counts as its start.
@@ -154,16 +157,16 @@ impl Pdu {
 
     /// What resolution orders by. Synapse lets it be negative (ruling 2).
     pub(crate) fn stated_time(&self) -> Int {
-        self.fields.origin_server_ts
+        self.0.fields.origin_server_ts
     }
 
     /// Canonical JSON with signatures and without `unsigned`, ready for a peer.
     pub fn json(&self) -> &RawValue {
-        &self.json
+        &self.0.json
     }
 
     pub fn to_object(&self) -> CanonicalJsonObject {
-        let object = Object::parse(self.json.get()).and_then(|object| object.to_tree());
+        let object = Object::parse(self.0.json.get()).and_then(|object| object.to_tree());
         object.expect("it was canonical when it was checked")
     }
 
@@ -211,7 +214,7 @@ impl Pdu {
     pub fn authorizers(&self, version: RoomVersion) -> Vec<OwnedEventId> {
         let implied = version.rules().authorization.room_create_event_id_as_room_id
             && *self.kind() != TimelineEventType::RoomCreate;
-        let create = implied.then(|| self.room_id.as_str().replacen('!', "$", 1).try_into().ok());
+        let create = implied.then(|| self.0.room_id.as_str().replacen('!', "$", 1).try_into().ok());
         self.auth_events().iter().cloned().chain(create.flatten()).collect()
     }
 
@@ -242,28 +245,33 @@ impl Pdu {
         let mut object = self.to_object();
         assert!(edit(&mut object), "a checked event has the fields that ruma asks for");
         let json = to_raw_value(&object).expect("an object is JSON");
-        Self::new(self.hash, json).expect("the edit keeps the required fields")
+        Self::new(self.0.hash, json).expect("the edit keeps the required fields")
     }
 
     /// The `room_id` field, which a version 12 create event must not have.
     pub(crate) fn stated_room_id(&self) -> Option<&RoomId> {
-        self.fields.room_id.as_deref()
+        self.0.fields.room_id.as_deref()
     }
 
     pub(crate) fn restated(&self) -> Option<&Restated> {
         let restate = || {
             Restated::new(self.type_name(), self.stated_sender(), self.state_key(), self.content())
         };
-        self.restated.get_or_init(|| restate().map(Box::new)).as_deref()
+        self.0.restated.get_or_init(|| restate().map(Box::new)).as_deref()
     }
 
     /// The content of a power-level event, as the rules are to read it.
     pub(crate) fn levels(&self) -> Option<&Levels> {
         let content = self.restated().and_then(Restated::content).unwrap_or(self.content());
-        self.levels.get_or_init(|| Levels::parse(content).map(Box::new)).as_deref()
+        self.0.levels.get_or_init(|| Levels::parse(content).map(Box::new)).as_deref()
+    }
+
+    pub(crate) fn weight(&self) -> usize {
+        // The parsed fields repeat most of the JSON.
+        size_of::<Parsed>() + 2 * self.json().get().len()
     }
 
     pub(crate) fn owned_id(&self) -> &OwnedEventId {
-        &self.id
+        &self.0.id
     }
 }

@@ -74,8 +74,7 @@ struct BySize;
 
 impl<K> Weighter<K, Arc<Event>> for BySize {
     fn weight(&self, _: &K, event: &Arc<Event>) -> u64 {
-        // The parsed fields repeat most of the JSON.
-        (OVERHEAD + size_of::<Event>() + 2 * event.json().get().len()) as u64
+        (OVERHEAD + event.weight()) as u64
     }
 }
 
@@ -113,6 +112,10 @@ impl Archive {
         let events = self.store.events(self.number, &self.id, &absent)?;
         events.into_iter().for_each(|event| self.remember_event(event.into()));
         Ok(())
+    }
+
+    pub(crate) fn at_hand(&self, index: EventIndex) -> Option<Arc<Event>> {
+        self.caches.events.peek(&(self.number, index))
     }
 
     /// Only for what has been committed: after a failed commit the numbers are given out again.

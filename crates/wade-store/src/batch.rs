@@ -1,5 +1,7 @@
 //! Writes that succeed or fail together.
 
+use wade_graph::EventHash;
+
 use crate::{
     Error, Result, StreamPosition, Transaction, Value,
     rooms::RoomNumber,
@@ -13,6 +15,8 @@ pub struct Batch {
     pub(crate) changes: Changes,
     /// Their number on the shelf is the batch's position.
     pub(crate) marks: Vec<(RoomNumber, Vec<u8>)>,
+    /// What the redactions among the statements name.
+    pub(crate) targets: Vec<EventHash>,
 }
 
 #[derive(Debug)]
@@ -43,7 +47,7 @@ impl Batch {
         to: &mut dyn Transaction,
         position: StreamPosition,
     ) -> Result<Changes> {
-        let Self { statements, mut changes, marks } = self;
+        let Self { statements, mut changes, marks, .. } = self;
         marks
             .into_iter()
             .for_each(|(room, mark)| changes.put(Shelf::Marks, room, position.0, mark));

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Batch, Database, Error, Limits, Result,
+    rooms::Targets,
     runs::{Run, last_position},
     shelves::{Changes, Memory},
     value::column_type,
@@ -39,6 +40,7 @@ pub(crate) struct Committer {
     memory: RwLock<Option<Memory>>,
     /// Everything up to here is on disk.
     durable: AtomicU64,
+    pub(crate) targets: Targets,
 }
 
 struct Turn {
@@ -53,6 +55,7 @@ impl Committer {
     pub(crate) fn new(database: Arc<dyn Database>, last: StreamPosition, run: Run) -> Result<Self> {
         Ok(Self {
             memory: RwLock::new(Some(Memory::load(&*database)?)),
+            targets: Targets::load(&*database)?,
             database,
             waiting: Mutex::default(),
             turn: Mutex::new(Turn { given: last, unrecorded: Some(run), doubted: None }),
@@ -66,6 +69,7 @@ impl Committer {
 
     /// Also says whether it is the first in the queue, whose sender must see to a [`Self::flush`].
     pub(crate) fn enqueue(&self, batch: Batch) -> (oneshot::Receiver<Outcome>, bool) {
+        batch.targets.iter().for_each(|&target| self.targets.add(target));
         let ((reply, outcome), mut waiting) = (oneshot::channel(), self.waiting.lock());
         waiting.push((batch, reply));
         (outcome, waiting.len() == 1)

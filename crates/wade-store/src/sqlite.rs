@@ -121,8 +121,10 @@ impl Database for Sqlite {
     }
 
     fn query_each(&self, sql: &'static str, each: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
-        if let [params] = each {
-            return self.query(sql, params);
+        match each {
+            [] => return Ok(Vec::new()),
+            [params] => return self.query(sql, params),
+            _ => {}
         }
         self.with_reader(|reader| {
             // Otherwise each query takes and gives back a lock on the file.

@@ -20,6 +20,11 @@ impl Viewer {
         Ok(Self { joined_until: view.joined_until(&session.user_id)?, view: view.clone(), session })
     }
 
+    /// For a user who is known to be joined.
+    pub(crate) fn joined(view: &View, session: Session) -> Self {
+        Self { joined_until: LogIndex::MAX, view: view.clone(), session }
+    }
+
     /// How far the user may read: to the present, to where they left, or not at all.
     pub(crate) fn reach(&self) -> Result<Option<Mark>> {
         // A sync may have shown what is on disk before the view's status had it.

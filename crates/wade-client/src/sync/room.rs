@@ -81,7 +81,7 @@ pub(super) fn joined(
         return Ok(None);
     }
     let start = Start::of(view, ask, record, at_since)?;
-    let window = Window { ask, viewer: Viewer::new(view, ask.session.clone())?, start, end };
+    let window = Window { ask, viewer: Viewer::joined(view, ask.session.clone()), start, end };
 
     let timeline = Timeline::of(&window)?;
     let summary = Summary::of(&window)?;

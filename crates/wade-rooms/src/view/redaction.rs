@@ -41,7 +41,13 @@ impl View {
     ) -> Result<(), E> {
         let mut indexes = indexes.into_iter().peekable();
         while indexes.peek().is_some() {
-            let some: Vec<_> = indexes.by_ref().take(BULK).collect();
+            let mut some = Vec::new();
+            for index in indexes.by_ref().take(BULK) {
+                match self.archive.at_hand(index) {
+                    Some(event) => visit(self.shown(event)?)?,
+                    None => some.push(index),
+                }
+            }
             let records =
                 self.archive.store.event_records(self.archive.number, &self.archive.id, &some);
             for record in records.map_err(crate::Error::from)? {

@@ -71,7 +71,8 @@ impl Store {
         indexes: &[EventIndex],
     ) -> Result<Vec<EventRecord>> {
         let events = self.events(room, id, indexes)?;
-        let each = Vec::from_iter(events.iter().map(|event| params![event.hash()]));
+        let suspects = events.iter().filter(|event| self.may_be_targeted(event.hash()));
+        let each = Vec::from_iter(suspects.map(|event| params![event.hash()]));
         let rows = self
             .database
             .query_each("SELECT target FROM redactions WHERE target = ?1 LIMIT 1", &each)?;
@@ -187,8 +188,15 @@ impl Store {
         Ok(found)
     }
 
+    fn may_be_targeted(&self, event: EventHash) -> bool {
+        self.committer.targets.may_include(event)
+    }
+
     /// The redactions that name `target`, valid or not.
     pub fn redactions(&self, room: RoomNumber, target: EventHash) -> Result<Vec<EventIndex>> {
+        if !self.may_be_targeted(target) {
+            return Ok(Vec::new());
+        }
         let sql =
             "SELECT key FROM redactions WHERE target = ?1 AND key >= ?2 AND key < ?3 ORDER BY key";
         let keys = self.values(sql, params![target, room.keys().start, room.keys().end])?;
@@ -242,6 +250,7 @@ impl Batch {
     pub fn add_redaction(&mut self, room: RoomNumber, target: EventHash, redaction: EventIndex) {
         let sql = "INSERT INTO redactions VALUES (?1, ?2) ON CONFLICT DO NOTHING";
         self.push(sql, params![target, room.key(redaction.0)]);
+        self.targets.push(target);
     }
 
     pub fn add_state_node(&mut self, room: RoomNumber, id: NodeId, node: &Node) {

@@ -8,6 +8,7 @@ mod pending;
 mod record;
 mod speakers;
 mod standings;
+mod targets;
 mod transactions;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
+pub(crate) use self::targets::Targets;
 pub use self::{
     events::{EventRecord, Found},
     log::{Display, LogIndex, LogRow, Mark},

@@ -1,0 +1,44 @@
+//! Which events no redaction names. Every event that leaves the server is looked up, and nearly
+//! none is redacted, so this spares nearly all of those queries.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use wade_graph::EventHash;
+
+use crate::{Database, Result, value::Row};
+
+/// With 50,000 redactions, one query in ten is still made for nothing.
+const WORDS: usize = 8192;
+
+/// One bit for each target, which many share. It is set before the redaction is written.
+pub(crate) struct Targets(Box<[AtomicU64]>);
+
+impl Targets {
+    pub(crate) fn load(database: &dyn Database) -> Result<Self> {
+        let targets = Self((0..WORDS).map(|_| AtomicU64::new(0)).collect());
+        let sql = "SELECT target FROM redactions WHERE target > ?1 ORDER BY target LIMIT 4096";
+        let mut after = Some(Vec::<u8>::new());
+        while let Some(last) = after.take() {
+            for row in database.query(sql, &[last.into()])? {
+                let (target,): (EventHash,) = Row::read(row)?;
+                targets.add(target);
+                after = Some(target.0.into());
+            }
+        }
+        Ok(targets)
+    }
+
+    pub(crate) fn add(&self, target: EventHash) {
+        let (word, bit) = self.place_of(target);
+        word.fetch_or(bit, Ordering::Release);
+    }
+
+    pub(crate) fn may_include(&self, event: EventHash) -> bool {
+        let (word, bit) = self.place_of(event);
+        word.load(Ordering::Acquire) & bit != 0
+    }
+
+    fn place_of(&self, EventHash([a, b, c, ..]): EventHash) -> (&AtomicU64, u64) {
+        (&self.0[usize::from(u16::from_le_bytes([a, b])) % WORDS], 1 << (c % 64))
+    }
+}
