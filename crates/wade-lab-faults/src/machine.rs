@@ -25,6 +25,10 @@ use crate::{Process, shim};
 /// is sent SIGHUP, which must not end the watch first.
 const WATCHDOG: &str = "trap '' HUP INT TERM; echo; read -r _; kill -s KILL 0";
 
+/// Of a server with a share of the cores. The lab and its relays stand for clients and wires, which
+/// a busy server does not slow down.
+const NICENESS: i32 = 5;
+
 /// Starts processes that end when the last clone of this is dropped, or when the lab dies.
 #[derive(Clone, Debug)]
 pub struct Machine(Arc<Inner>);
@@ -80,9 +84,10 @@ impl Machine {
 
     /// Starts a process that may run only on `cores`, from its first instruction.
     pub(crate) fn spawn_on(&self, cores: &CpuSet, command: &mut Command) -> io::Result<Process> {
-        // A child inherits the cores of the thread that starts it.
+        // A child inherits the cores and the priority of the thread that starts it.
         let pinned = || {
             sched_setaffinity(None, cores)?;
+            rustix::process::nice(NICENESS)?;
             self.spawn(command)
         };
         thread::scope(|scope| scope.spawn(pinned).join())

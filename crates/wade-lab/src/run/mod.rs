@@ -113,7 +113,12 @@ impl Lab {
         }
     }
 
+    /// A timer takes a turn of the scheduler even for a time that has passed, and on a busy machine
+    /// a schedule that had fallen behind would then never catch up.
     async fn sleep_until(&self, time: Time) {
-        tokio::time::sleep(time.since(self.recorder.now())).await;
+        let wait = time.since(self.recorder.now());
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
     }
 }
