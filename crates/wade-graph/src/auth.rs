@@ -19,6 +19,7 @@ use ruma::{
     },
 };
 use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
 
 use self::subject::Subject;
 pub(crate) use self::{
@@ -132,7 +133,28 @@ impl FromIterator<Arc<Event>> for AuthEvents {
     }
 }
 
+/// Equal for messages that check 4 cannot tell apart, as most of one sender's are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Standpoint([u8; 32]);
+
 impl Pdu {
+    /// `None` unless it is a message, of whose content the rules read nothing.
+    pub fn standpoint(&self) -> Option<Standpoint> {
+        use TimelineEventType::{Reaction, RoomEncrypted, RoomMessage};
+        if self.state_key().is_some()
+            || !matches!(self.kind(), Reaction | RoomEncrypted | RoomMessage)
+        {
+            return None;
+        }
+        let cited = self.auth_events().iter().map(|id| id.as_str());
+        let mut hasher = Sha256::new();
+        for name in self.names().chain([self.room_id().as_str()]).chain(cited) {
+            hasher.update(name.len().to_le_bytes());
+            hasher.update(name);
+        }
+        Some(Standpoint(hasher.finalize().into()))
+    }
+
     /// The parts of the state that decide whether this event is allowed.
     pub fn auth_slots(&self, version: RoomVersion) -> Result<Vec<Slot>, Unauthorized> {
         let mut slots =

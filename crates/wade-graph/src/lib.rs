@@ -26,7 +26,7 @@ mod version;
 
 pub use self::{
     access::{HistoryVisibility, ServerAcl},
-    auth::{AuthEvents, Unauthorized},
+    auth::{AuthEvents, Standpoint, Unauthorized},
     draft::{Citations, Draft},
     ed25519::VerifyKey,
     graph::{Event, EventIndex, Graph, GraphMut, NodeId},

@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use ruma::room_id;
-use wade_graph::RoomVersion;
+use wade_graph::{EventHash, EventIndex, RoomVersion};
 use wade_store::{Batch, Database, Error, Sqlite, Store, rooms::RoomNumber};
 
 fn adding(number: u32, note: u32) -> Batch {
@@ -60,4 +60,19 @@ fn a_file_that_is_no_database_is_named_as_damaged() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("wade.sqlite"), [7; 8192]).unwrap();
     assert!(matches!(Store::open_in(folder.path()), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn every_redaction_is_found_before_and_after_a_restart() {
+    let (folder, room) = (tempfile::tempdir().unwrap(), RoomNumber(1));
+    let target = |n: u32| EventHash(std::array::from_fn(|at| n.to_le_bytes()[at % 4]));
+    let finds_all = |store: Store| {
+        (0..5000).all(|n| store.redactions(room, target(n)).unwrap() == [EventIndex(n)])
+    };
+    let (store, mut batch) = (Store::open_in(folder.path()).unwrap(), Batch::default());
+    (0..5000).for_each(|n| batch.add_redaction(room, target(n), EventIndex(n)));
+    store.commit_blocking(batch).unwrap();
+
+    assert!(finds_all(store));
+    assert!(finds_all(Store::open_in(folder.path()).unwrap()));
 }

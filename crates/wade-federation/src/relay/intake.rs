@@ -24,7 +24,12 @@ use crate::{
 
 /// What comes sooner after the last commit waits, and shares the next. So do the frames and the
 /// syncs that follow from it (journal/142).
-const TICK: Duration = Duration::from_millis(100);
+const SHORTEST_TICK: Duration = Duration::from_millis(100);
+
+/// A server that is slow to take a tick's events, for whatever reason, takes more at a time. That
+/// costs it less for each (journal/261).
+const TICK_TO_WORK: u32 = 12;
+const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 /// Streams are not read while this much waits.
 const MAX_WAITING_BYTES: u32 = 1 << 20;
@@ -104,7 +109,7 @@ impl Worker {
     async fn run(self, mut queue: mpsc::UnboundedReceiver<Run>) {
         let mut runs = Vec::new();
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
-            let (next, runs) = (Instant::now() + TICK, std::mem::take(&mut runs));
+            let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
             let keys = self.means.retrieval.keys.clone();
             let events = runs.iter().flat_map(|run| &run.events);
             let bytes = events.map(|(_, event)| event.json().get().len()).sum();
@@ -112,7 +117,8 @@ impl Worker {
             let checked = self.means.retrieval.examiner.check(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
-            time::sleep_until(next).await;
+            let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
+            time::sleep_until(began + tick).await;
         }
     }
 

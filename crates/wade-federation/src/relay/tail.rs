@@ -16,7 +16,8 @@ use super::{
 use crate::{KeyRing, extension::Extension, source::MAX_HEADS};
 
 /// More than this at once is a backlog. Streamed, it would reach each server from every neighbour.
-const MAX_ROWS: u64 = 200;
+/// It is less than a page that is pulled, and more than a second of the peak.
+const MAX_ROWS: u64 = 400;
 const MAX_BYTES: usize = 512 * 1024;
 
 /// A reader that falls this far behind, beyond what the sockets hold, is left to pull.

@@ -47,20 +47,23 @@ impl Predecessors {
         place: LogIndex,
     ) -> Result<Self> {
         let mut found = Self::default();
-        let (mut unvisited, mut seen) = (event.prev_events().to_vec(), HashSet::new());
-        while let Some(id) = unvisited.pop() {
-            let held = ledger.find_standing(&id)?;
+        let parents = |event: &Event| {
+            Vec::from_iter(event.prev_events().iter().filter_map(|id| EventHash::of(id)))
+        };
+        let (mut unvisited, mut seen) = (parents(event), BTreeSet::new());
+        while let Some(hash) = unvisited.pop() {
+            let held = ledger.find_standing_of(hash)?;
             match held.filter(|(_, standing)| {
                 world.judgement(standing).is_some() && standing.place.is_some_and(|its| its < place)
             }) {
                 Some((index, standing)) if seen.insert(index) => {
                     found.placed.push(index);
                     if world.rejects(&standing) || standing.presumed_past {
-                        unvisited.extend_from_slice(ledger.event(index)?.prev_events());
+                        unvisited.extend(parents(&*ledger.event(index)?));
                     }
                 }
                 Some(_) => {}
-                None => found.unplaced.extend(EventHash::of(&id)),
+                None => found.unplaced.push(hash),
             }
         }
         Ok(found)

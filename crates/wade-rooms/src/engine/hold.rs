@@ -113,7 +113,13 @@ impl Engine {
         if *pdu.kind() == TimelineEventType::RoomCreate && !self.is_our_create(pdu)? {
             return Ok(Err(Unauthorized("it is not this room's create event".to_owned())));
         }
-        Ok(AuthEvents::load(&self.ledger, auth)?.check_cited(self.version, pdu))
+        let standpoint = pdu.standpoint();
+        if standpoint.is_some_and(|it| self.ledger.allowed.get(&it).is_some()) {
+            return Ok(Ok(()));
+        }
+        let verdict = AuthEvents::load(&self.ledger, auth)?.check_cited(self.version, pdu);
+        standpoint.filter(|_| verdict.is_ok()).inspect(|&it| self.ledger.allowed.insert(it, ()));
+        Ok(verdict)
     }
 
     fn is_our_create(&self, pdu: &Pdu) -> Result<bool> {

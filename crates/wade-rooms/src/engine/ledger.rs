@@ -9,7 +9,9 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::EventId;
 use serde::{Deserialize, Serialize};
-use wade_graph::{Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu};
+use wade_graph::{
+    Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu, Standpoint,
+};
 use wade_store::{
     Batch, StreamPosition,
     rooms::{LogIndex, LogRow, Standing},
@@ -20,12 +22,15 @@ use crate::{Error, Result, archive::Archive};
 
 /// A waiting event is compared with the held copy each time that it is looked at.
 const RECENT_BODIES: usize = 1024;
+const RECENT_SPEAKERS: usize = 4096;
 const RECENT_NODES: usize = 8192;
 
 pub(super) struct Ledger {
     pub(super) archive: Archive,
     /// Writes that nothing reads back before the commit.
     pub(super) batch: Batch,
+    /// Spares a sender's next message the rules, and the loading of the sender's member event.
+    pub(super) allowed: Cache<Standpoint, ()>,
     counters: Note<Counters>,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
@@ -67,6 +72,7 @@ impl Ledger {
             counters: Note::load(&archive, "counters")?,
             archive,
             batch: Batch::default(),
+            allowed: Cache::new(RECENT_SPEAKERS),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
             recent_bodies: Cache::new(RECENT_BODIES),
@@ -109,7 +115,14 @@ impl Ledger {
 
     /// The event's number and standing, if it is held.
     pub(super) fn find_standing(&mut self, id: &EventId) -> Result<Option<(EventIndex, Standing)>> {
-        self.find(id)?.map(|index| Ok((index, self.standing(index)?))).transpose()
+        EventHash::of(id).map_or(Ok(None), |hash| self.find_standing_of(hash))
+    }
+
+    pub(super) fn find_standing_of(
+        &mut self,
+        hash: EventHash,
+    ) -> Result<Option<(EventIndex, Standing)>> {
+        self.find_hash(hash)?.map(|index| Ok((index, self.standing(index)?))).transpose()
     }
 
     pub(super) fn standing(&mut self, index: EventIndex) -> Result<Standing> {
@@ -168,6 +181,8 @@ impl Ledger {
     /// Swaps a stripped copy for the intact `pdu`.
     pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
         let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
+        // The rules may read what was stripped.
+        self.allowed.clear();
         self.batch.restore_event(self.archive.number, &event);
         if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
         {

@@ -161,3 +161,17 @@ fn a_join_that_chooses_costly_parents_has_them_merged_away_from_the_writer() {
 
     assert_eq!(room.status().heads, [admitted.index]);
 }
+
+#[test]
+fn a_message_that_was_allowed_lets_in_no_other_senders_on_the_same_auth_events() {
+    let (mut server, mut model, _folder) = room();
+    let allowed = model.add(message(FOUNDER, "hello"));
+    server.push(&model, &allowed);
+
+    let copy = reissued(VERSION, &model[&allowed].event, "sender", json!(MALLORY));
+    let copy = model.adopt(copy);
+    server.push(&model, &copy);
+
+    let view = server.view();
+    assert!(view.standing(view.find(&copy).unwrap().unwrap().index).unwrap().unsound);
+}
