@@ -19,7 +19,7 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -106,6 +106,8 @@ struct Shared {
     ring: Arc<Ring>,
     owners: Owners,
     queries: Queries,
+    /// How long owners have lately taken to answer.
+    usual_wait: Mutex<Duration>,
     fruitless: Mutex<Cache<Search, Instant>>,
 }
 
@@ -125,8 +127,17 @@ impl KeyRing {
         ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
         let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
         let (extensions, queries) = (dialect.extensions(), Queries::new(transport.clone()));
-        let shared =
-            Shared { identity, transport, notaries, extensions, ring, owners, queries, fruitless };
+        let shared = Shared {
+            identity,
+            transport,
+            notaries,
+            extensions,
+            ring,
+            owners,
+            queries,
+            usual_wait: Mutex::default(),
+            fruitless,
+        };
         Ok(Self(Arc::new(shared)))
     }
 

@@ -34,6 +34,7 @@ use crate::witnesses::Witnesses;
 
 /// Three round trips of 80 ms for a cold HTTPS request, and a little over.
 pub(super) const GRACE: Duration = Duration::from_millis(300);
+const LONGEST_GRACE: Duration = Duration::from_secs(2);
 
 /// Owners within their grace at once. Silent ones leave when it ends, so they cost no more.
 const OWNERS_AT_ONCE: usize = 128;
@@ -93,9 +94,13 @@ impl KeyRing {
         let first = Vec::from_iter(first.cloned());
         let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first, pace);
 
+        let is_routine = matches!(pace, Pace::Thrifty) && owners.len() < fewest_owners;
         let early = (fewest_owners..=SERVERS_PER_QUERY).contains(&owners.len());
         let early_answers = early.then(|| query(&needs));
         let questions = self.ask_owners(owners).await;
+        if is_routine {
+            self.allow_for_lateness(&questions).await;
+        }
 
         needs.retain(is_unmet);
         let answers = early_answers.unwrap_or_else(|| query(&needs));
@@ -108,6 +113,21 @@ impl KeyRing {
                 fruitless.insert(search, Instant::now());
             }
         }
+    }
+
+    /// While all owners answer late, one that is late is not likely to be dead. Somebody is busy,
+    /// and to ask the witnesses too would only add to that (journal/260).
+    async fn allow_for_lateness(&self, questions: &[Question]) {
+        let usual = *self.0.usual_wait.lock();
+        for question in questions.iter().filter(|_| usual > GRACE) {
+            let patience = LONGEST_GRACE.min(3 * usual);
+            time::timeout_at(question.asked + patience, question.clone().ended()).await.ok();
+        }
+    }
+
+    fn note_answer_after(&self, wait: Duration) {
+        let mut usual = self.0.usual_wait.lock();
+        *usual = (7 * *usual + wait.min(LONGEST_GRACE)) / 8;
     }
 
     /// The key to authenticate a request with, after asking its owner again and any notaries.
@@ -208,10 +228,11 @@ impl KeyRing {
         }
         let (ring, server) = (self.clone(), owner.to_owned());
         self.0.owners.ask(owner, longest_rest, async move {
-            let request = get_server_keys::v2::Request::new();
+            let (request, asked) = (get_server_keys::v2::Request::new(), Instant::now());
             let answer = transport.send_within(&server, request, OWNER_LIMITS).await;
             match answer.map(|answer| Document::check(answer.server_key.json(), Timestamp::now())) {
                 Ok(Some(document)) if document.server == server => {
+                    ring.note_answer_after(asked.elapsed());
                     ring.0.ring.update(&server, |held| held.learn_from_owner(document));
                 }
                 Ok(_) => tracing::warn!(%server, "its key document is invalid"),

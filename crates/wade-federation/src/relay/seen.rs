@@ -47,7 +47,7 @@ impl Seen {
         self.senders(event).is_some_and(|senders| senders.contains(&Print::of_server(neighbour)))
     }
 
-    /// Notes an event that is in our log.
+    /// Notes an event that is in our log, and gives the neighbours that have sent it.
     pub(super) fn note(&mut self, event: Print) -> &mut Vec<Print> {
         if self.recent.len() >= GENERATION {
             self.older = mem::take(&mut self.recent);

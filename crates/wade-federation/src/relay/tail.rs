@@ -15,13 +15,16 @@ use super::{
 };
 use crate::{KeyRing, extension::Extension, source::MAX_HEADS};
 
-/// More than this at once is a backlog. Streamed, it would reach each server from every neighbour.
-/// It is less than a page that is pulled, and more than a second of the peak.
-const MAX_ROWS: u64 = 400;
-const MAX_BYTES: usize = 512 * 1024;
+/// More than this at once, of others' events that came by no stream, is a backlog. Streamed, it
+/// would reach each server from every neighbour.
+const MAX_FROM_ELSEWHERE: usize = 200;
+
+/// A burst that the streams did bring is passed on, since to pull it takes over a second a hop.
+const MAX_ROWS: u64 = 1500;
+const MAX_BYTES: usize = 1536 * 1024;
 
 /// A reader that falls this far behind, beyond what the sockets hold, is left to pull.
-const MAX_UNSENT_FRAMES: usize = 16;
+const MAX_UNSENT_FRAMES: usize = 8;
 
 pub(super) struct Tail {
     room: Room,
@@ -152,14 +155,15 @@ fn news(
             || keys.shares(origin, Extension::Relay)
             || seen.lock().contains(Print::of(event.json().get()))
     };
-    let mut items = Vec::new();
+    let (mut items, mut from_elsewhere) = (Vec::new(), 0);
     for (event, is_for_all) in view.to_pass_on(range, is_relayed)? {
         let print = Print::of(event.json().get());
-        seen.lock().note(print);
+        let is_ours = event.sender().server_name() == view.status().us;
+        from_elsewhere += usize::from(seen.lock().note(print).is_empty() && !is_ours);
         items.push(Item { print, event, is_for_all });
     }
     let size: usize = items.iter().map(|item| item.event.json().get().len()).sum();
-    Ok(Some(items).filter(|_| size <= MAX_BYTES))
+    Ok(Some(items).filter(|_| size <= MAX_BYTES && from_elsewhere <= MAX_FROM_ELSEWHERE))
 }
 
 /// A server that has been put out of the room hears of that, and of nothing later. If the first
