@@ -32,3 +32,6 @@ The price is paid by a plain server among Wade ones, in the first seconds after 
 comes: within 12 s among 300. As soon as one plain server is known the survey goes eight times as fast.
 
 The 90,000 handshakes for keys remain. Ruling 9 wants them, and they cost this machine about 12 s.
+
+Later runs still had one witness 20 s behind, with two queries from everybody always waiting for it. So while owners usually take longer than their
+300 ms, a search for a few keys gives them three times the usual, up to 2 s, before it turns to witnesses.

@@ -145,6 +145,27 @@ async fn a_backlog_comes_once_however_many_neighbours_have_it() {
     assert_eq!(absent.user.history(room).await, speaker.user.history(room).await);
 }
 
+#[tokio::test]
+async fn a_burst_that_came_by_a_stream_goes_on_by_streams() {
+    let scene = Scene::new(2, &[]).await;
+    let (speaker, room) = (scene.puppet().await, &scene.room);
+    let [relay, reader] = &scene.members[..] else { unreachable!() };
+    scene.hold(PUSHES);
+    scene.hold(".missed/");
+    let mut last = relay.user.say(room, "The streams are open").await;
+    reader.user.sees(room, &last).await;
+
+    let pen = Pen::of(&speaker, &relay.server, &relay.user, room).await;
+    let burst = Vec::from_iter((0..600).map(|number| {
+        let event = pen.event("m.room.message", None, json!({ "body": number }), &last);
+        last = event.id().to_string();
+        pdu(&event)
+    }));
+    let _stream = speaker.visit(relay.name(), room, &burst).await;
+
+    reader.gets(room, &last).await;
+}
+
 /// A relay is often quicker than the event's own server, and clients are shown an event only once.
 #[tokio::test]
 async fn a_member_that_is_first_with_a_copy_cannot_leave_out_the_words() {
