@@ -7,9 +7,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use tokio::{sync::Mutex, time::sleep};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 use wade_lab_check::history::{Fault, FaultKind, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
@@ -211,8 +214,13 @@ async fn suffer(
         }
         Mishap::FullDisk => {
             process().await.fill_disk();
-            sleep(lasting).await;
-            fault.evidence = counted(process().await.free_disk(), "writes refused");
+            // A server that is cut off meanwhile may have nothing else to write.
+            let name = format!("latecomer{}", fault.from.0);
+            let (account, ()) =
+                tokio::join!(timeout(lasting, node.register(&name, None)), sleep(lasting));
+            let refused = process().await.free_disk();
+            ensure!(!matches!(account, Ok(Ok(_))), "it made an account without writing");
+            fault.evidence = counted(refused, "writes refused");
         }
         Mishap::OldDisk => {
             let copy = process().await.copy_disk().await?;
