@@ -30,11 +30,6 @@ impl Ancestry {
             .is_none_or(|at| self.words.get(at).is_some_and(|word| word & bit != 0))
     }
 
-    /// It has every position before this one.
-    pub(crate) fn first_lacking(&self) -> Position {
-        Position(64 * self.full_words as u32 + self.words.first().map_or(0, |w| w.trailing_ones()))
-    }
-
     pub(crate) fn insert(&mut self, position: Position) {
         let (word, bit) = position.word_and_bit();
         self.set(word, bit);

@@ -2,7 +2,7 @@
 
 use std::collections::{BinaryHeap, HashSet};
 
-use super::{Ancestry, Graph, Index, StateKey};
+use super::{Ancestry, Graph, Index};
 use crate::pdu::Id;
 
 impl Graph {
@@ -12,20 +12,6 @@ impl Graph {
         let mut state: Vec<_> = versions.flatten().collect();
         state.sort_unstable();
         state
-    }
-
-    /// The pieces of state that have a version among some of these ancestries, and not all.
-    pub(crate) fn changed_between<'a>(
-        &self,
-        ancestries: impl Iterator<Item = &'a Ancestry> + Clone,
-    ) -> impl Iterator<Item = &StateKey> {
-        let common = ancestries.clone().map(Ancestry::first_lacking).min().unwrap_or_default();
-        let recent = self.events.iter().rev().map(|(event, _)| event);
-        recent.take_while(move |event| event.node.position >= common).filter_map(move |event| {
-            let has_it = |ancestry: &Ancestry| ancestry.contains(event.node.position);
-            let is_between = ancestries.clone().any(has_it) && !ancestries.clone().all(has_it);
-            event.key.as_ref().filter(|_| is_between)
-        })
     }
 
     /// Everything that the events cite as auth events, directly or not, oldest first.

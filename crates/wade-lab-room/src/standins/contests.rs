@@ -31,7 +31,12 @@ pub(super) struct Contests {
     keys: Vec<StateKey>,
     numbers: HashMap<StateKey, usize>,
     before: HashMap<Index, Arc<[Option<Index>]>>,
+    /// After a partition, hundreds of merges have the same few.
+    outcomes: HashMap<Dispute, Option<Index>>,
 }
+
+/// For each side of a merge, its version of one piece of state and of those that authorize it.
+type Dispute = BTreeSet<Vec<Option<Index>>>;
 
 impl Contests {
     /// Notes the state before an event that has just been kept.
@@ -91,18 +96,17 @@ impl Contests {
         parents.iter().for_each(|parent| merged.ancestry.merge(&parent.ancestry));
         let Some(first) = parents.first() else { return merged };
 
-        let mut resolved = HashMap::new();
-        if self.keys.iter().any(|key| self.is_conflicted(graph, parents, key)) {
-            resolved = self.resolve(graph, parents, read);
-            for (key, &version) in &resolved {
-                if version != graph.lookup(key, &merged.ancestry) {
-                    self.contest(key);
-                }
-            }
+        let mut versions = Vec::new();
+        for key in &self.keys {
+            versions.push(if self.is_conflicted(graph, parents, key) {
+                let dispute = self.dispute(graph, parents, key);
+                let known = self.outcomes.get(&dispute).copied();
+                let outcome = known.unwrap_or_else(|| self.resolve(graph, parents, key, &read));
+                *self.outcomes.entry(dispute).or_insert(outcome)
+            } else {
+                self.lookup(graph, first, key)
+            });
         }
-        let version =
-            |key| resolved.get(key).copied().unwrap_or_else(|| self.lookup(graph, first, key));
-        let versions = Vec::from_iter(self.keys.iter().map(version));
         merged.versions =
             if *first.versions == *versions { first.versions.clone() } else { versions.into() };
         merged
@@ -120,16 +124,35 @@ impl Contests {
         versions.next().is_some_and(|first| versions.any(|version| version != first))
     }
 
-    /// What becomes of the conflicted keys. ruma is given only the part of each state that it reads.
+    /// `key`, and then the keys that its versions rest on. No other has a say in the lab's rooms.
+    fn related<'g>(
+        &self,
+        graph: &'g Graph,
+        states: &[Past],
+        key: &'g StateKey,
+    ) -> Vec<&'g StateKey> {
+        let versions = states.iter().filter_map(|state| self.lookup(graph, state, key));
+        let cited = versions.flat_map(|version| &graph[version].auth_events);
+        let others = BTreeSet::from_iter(cited.filter_map(|&cited| graph[cited].key.as_ref()));
+        [key].into_iter().chain(others.into_iter().filter(|&other| other != key)).collect()
+    }
+
+    fn dispute(&self, graph: &Graph, states: &[Past], key: &StateKey) -> Dispute {
+        let keys = self.related(graph, states, key);
+        let side = |state| keys.iter().map(|key| self.lookup(graph, state, key)).collect();
+        states.iter().map(side).collect()
+    }
+
+    /// What becomes of a conflicted key. ruma is given only the part of each state that it reads.
     fn resolve(
         &self,
         graph: &Graph,
         states: &[Past],
+        key: &StateKey,
         read: impl Fn(Index) -> Received,
-    ) -> HashMap<StateKey, Option<Index>> {
-        let in_flight = graph.changed_between(states.iter().map(|state| &state.ancestry));
-        let mut conflicts = BTreeSet::from_iter(in_flight.chain(&self.keys));
-        conflicts.retain(|key| self.is_conflicted(graph, states, key));
+    ) -> Option<Index> {
+        let (conflicts, agreed): (Vec<_>, Vec<_>) = (self.related(graph, states, key).into_iter())
+            .partition(|key| self.is_conflicted(graph, states, key));
         let conflicted = |state| conflicts.iter().filter_map(move |k| self.lookup(graph, state, k));
 
         let with_chain = |mut events: Vec<Index>| {
@@ -142,9 +165,8 @@ impl Contests {
         let mut difference = all.clone();
         difference.retain(|index| !chains.iter().all(|chain| chain.contains(index)));
         let mut subgraph = BTreeSet::from_iter(states.iter().flat_map(conflicted));
-        let mut unconflicted = self.state(graph, &states[0]);
-        unconflicted.retain(|index| !subgraph.contains(index));
-        with_chain(unconflicted).iter().for_each(|index| _ = difference.remove(index));
+        let unconflicted = agreed.iter().filter_map(|key| self.lookup(graph, &states[0], key));
+        with_chain(unconflicted.collect()).iter().for_each(|index| _ = difference.remove(index));
         for index in all {
             if graph[index].auth_events.iter().any(|cited| subgraph.contains(cited)) {
                 subgraph.insert(index);
@@ -177,7 +199,6 @@ impl Contests {
             |_| Some(subgraph.iter().map(id).collect()),
         )
         .expect("every auth event of a kept event is kept");
-        let outcome = |key: &StateKey| (key.clone(), resolved.get(key).and_then(|id| find(id)));
-        conflicts.into_iter().map(outcome).collect()
+        find(resolved.get(key)?)
     }
 }
