@@ -52,4 +52,7 @@ pub struct Page {
     /// Those of `history` that the resident rejects.
     pub rejected: Vec<OwnedEventId>,
     pub next: usize,
+    /// Few servers have built on the join, so an empty page need not mean that the rest know of it.
+    #[serde(default)]
+    pub is_little_known: bool,
 }

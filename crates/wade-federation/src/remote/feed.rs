@@ -27,6 +27,8 @@ const LIMITS: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 8 <
 /// The room has heard of the join once this many pages in a row bring nothing.
 const EMPTY_PAGES: u32 = 3;
 const PAUSE_WHEN_EMPTY: Duration = Duration::from_millis(100);
+/// Unless the resident doubts it. After a partition, each side must first take in the other's backlog.
+const EMPTY_PAGES_IN_DOUBT: u32 = 20;
 const LONGEST: Duration = Duration::from_secs(15);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
@@ -79,12 +81,14 @@ fn pages<'a>(retrieval: &'a Retrieval, join: &'a Signed) -> impl Stream<Item = P
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
     let next = move |mut from| async move {
-        for _ in (0..EMPTY_PAGES).take_while(|_| Instant::now() < end) {
+        for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
             let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
             let page = usable(retrieval.transport.send_within(server, request, LIMITS).await)?.page;
             from = page.next;
             if !page.news.is_empty() || !page.support.is_empty() {
                 return Some((page, from));
+            } else if empty >= EMPTY_PAGES && !page.is_little_known {
+                break;
             }
             time::sleep(PAUSE_WHEN_EMPTY).await;
         }

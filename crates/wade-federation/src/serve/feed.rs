@@ -32,6 +32,8 @@ const MAX_ROWS: usize = 3000;
 const FIRST_NEWS: usize = 8;
 const NEWS: usize = 200;
 const SCREEN: u32 = 20;
+/// More servers than the newcomer and a couple of residents, which may have been cut off together.
+const WELL_KNOWN: usize = 5;
 
 /// The newcomer fetches what these limits leave out, like any event that it lacks.
 const MAX_SUPPORT_FOR_ONE: usize = 100;
@@ -73,6 +75,7 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
     let rows = start(view, &join, place)?..view.status().log_end;
     let most = if from == 0 { FIRST_NEWS } else { NEWS };
     let mut after_join = HashSet::from([join.id().to_owned()]);
+    let mut builders = HashSet::new();
     for entry in view.log(rows, Direction::Forward, Display::Hidden, MAX_ROWS)? {
         let event = entry.event;
         if walk.page.news.len() == most || walk.bytes > MAX_PAGE_BYTES {
@@ -82,11 +85,12 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         walk.page.next += 1;
         if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
             after_join.insert(event.id().to_owned());
+            builders.insert(event.sender().server_name().to_owned());
         } else if !walk.is_edge(&event) && !view.standing(event.index)?.is_rejected() {
             walk.news(event)?;
         }
     }
-    Ok(walk.page)
+    Ok(Page { is_little_known: builders.len() < WELL_KNOWN, ..walk.page })
 }
 
 /// Just past the join's last parent: nothing from there on can be an ancestor of the join.

@@ -1,5 +1,7 @@
 //! The short cuts of a join between Wade servers, and what strangers and liars get out of them.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use serde_json::json;
 use wade_federation::feed;
 
@@ -40,6 +42,26 @@ async fn a_newcomer_is_fed_what_was_said_beside_its_join_and_just_before() {
     let page = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=5")).await.ok();
     let screen = ["Beside", "Earlier 29", "Earlier 28", "Earlier 27"];
     assert_eq!(texts(&page["chunk"], "/content/body"), screen);
+}
+
+#[tokio::test]
+async fn a_feed_outlasts_a_lull_while_few_servers_know_of_the_join() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
+    for other_way in ["/event", "/get_missing_events/", "/backfill/", "/state", ".heads/"] {
+        gate.hold(other_way);
+    }
+    let pages = AtomicU32::new(0);
+    gate.falsify(".feed/", move |page| {
+        if pages.fetch_add(1, Relaxed) < 5 {
+            (page["news"], page["support"], page["next"]) = (json!([]), json!([]), json!(0));
+        }
+    });
+
+    let beside = a_message_beside_the_join(&gate, &ada, &bob, &room).await;
+
+    bob.sees(&room, &beside).await;
 }
 
 #[tokio::test]
