@@ -14,6 +14,7 @@ use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpSocket,
+    runtime::Handle,
 };
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -21,6 +22,9 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 pub trait Sockets: Send + Sync {
+    /// Where the server at `address` is to do its work.
+    fn runtime(&self, address: SocketAddr) -> io::Result<Handle>;
+
     fn listen(&self, address: SocketAddr) -> io::Result<BoxStream<'static, Box<dyn Socket>>>;
 
     /// Links tell callers apart by their address, if they have one.
@@ -35,6 +39,10 @@ pub trait Sockets: Send + Sync {
 pub struct Tcp;
 
 impl Sockets for Tcp {
+    fn runtime(&self, _: SocketAddr) -> io::Result<Handle> {
+        Ok(Handle::current())
+    }
+
     fn listen(&self, address: SocketAddr) -> io::Result<BoxStream<'static, Box<dyn Socket>>> {
         let socket = socket(address)?;
         socket.set_reuseaddr(true)?;

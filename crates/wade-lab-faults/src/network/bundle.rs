@@ -1,36 +1,38 @@
-//! Any number of connections over one Unix socket, between the lab and a relay.
+//! Any number of connections over one socket: between the lab and a relay, or between two machines' relays.
 //!
 //! A storm's stand-ins hold over 100,000 connections, and their process may have 20,000 files.
-//! So the relays hold the sockets, and the lab has a [`Channel`] for each.
+//! So the relays hold the sockets, and the lab has a [`Channel`] for each. Between machines a
+//! bundle spares the real network a handshake for each connection, and most of its packets.
 
 mod channel;
 
 use std::{
     collections::HashMap,
     io, mem,
-    os::unix::net,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
-    net::UnixStream,
     sync::Notify,
+    time::sleep,
 };
 
 pub use self::channel::Channel;
 use self::channel::State;
+use super::HostId;
 
 /// How much of one channel may be unread. One that stalls so holds up no other.
 const WINDOW: usize = 256 << 10;
 
 /// A frame is a channel's number, one of these, and a value.
 mod kind {
-    /// The value is for whoever accepts the channel.
+    /// The value is the [`Parties`](super::Parties).
     pub(super) const OPEN: u8 = 0;
     /// So many follow.
     pub(super) const BYTES: u8 = 1;
@@ -41,11 +43,32 @@ mod kind {
     pub(super) const RESET: u8 = 5;
 }
 
-/// Each numbers the channels that it opens, evenly or oddly.
+/// How each numbers the channels that it opens.
 #[derive(Clone, Copy)]
 pub(super) enum Side {
-    Lab,
-    Relay,
+    Even,
+    Odd,
+}
+
+/// Who calls whom.
+#[derive(Clone, Copy)]
+pub(super) struct Parties {
+    /// `None` for a caller that is no host.
+    pub(super) from: Option<HostId>,
+    pub(super) to: HostId,
+}
+
+impl From<Parties> for u64 {
+    fn from(Parties { from, to }: Parties) -> Self {
+        from.map_or(0, |from| from.0 as u64 + 1) << 32 | to.0 as u64
+    }
+}
+
+impl From<u64> for Parties {
+    fn from(value: u64) -> Self {
+        let from = ((value >> 32) as usize).checked_sub(1);
+        Self { from: from.map(HostId), to: HostId(value as u32 as usize) }
+    }
 }
 
 pub(super) struct Bundle {
@@ -62,21 +85,21 @@ impl Bundle {
         Arc::new(Self { channels, next_number: (side as u32).into(), outgoing, has_outgoing })
     }
 
-    pub(super) fn open(self: &Arc<Self>, value: u64) -> Channel {
+    pub(super) fn open(self: &Arc<Self>, parties: Parties) -> Channel {
         let channel = self.channel(self.next_number.fetch_add(2, Ordering::Relaxed));
-        self.send(channel.number, kind::OPEN, value, &[]);
+        self.send(channel.number, kind::OPEN, parties.into(), &[]);
         channel
     }
 
     /// Carries the channels until the other side is gone, and gives `accept` those that it opens.
+    /// After each write it lets the next gather for `pause`.
     pub(super) async fn run(
         self: Arc<Self>,
-        socket: net::UnixStream,
-        accept: impl Fn(Channel, u64),
+        (from, to): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
+        pause: Duration,
+        accept: impl Fn(Channel, Parties),
     ) -> io::Result<()> {
-        socket.set_nonblocking(true)?;
-        let (from, to) = UnixStream::from_std(socket)?.into_split();
-        let ended = tokio::try_join!(self.receive(from, accept), self.write_out(to));
+        let ended = tokio::try_join!(self.receive(from, accept), self.write_out(to, pause));
         self.channels.lock().values().for_each(|state| state.lock().end(kind::RESET));
         ended.map(drop)
     }
@@ -84,7 +107,7 @@ impl Bundle {
     async fn receive(
         self: &Arc<Self>,
         from: impl AsyncRead + Unpin,
-        accept: impl Fn(Channel, u64),
+        accept: impl Fn(Channel, Parties),
     ) -> io::Result<()> {
         let (mut from, mut bytes) = (BufReader::with_capacity(WINDOW, from), Vec::new());
         loop {
@@ -94,7 +117,7 @@ impl Bundle {
             from.read_exact(&mut bytes).await?;
             let state = self.channels.lock().get(&number).cloned();
             match (kind, state) {
-                (kind::OPEN, _) => accept(self.channel(number), value),
+                (kind::OPEN, _) => accept(self.channel(number), value.into()),
                 (_, None) => {}
                 (kind::BYTES, Some(state)) => state.lock().take_in(&bytes),
                 (kind::CREDIT, Some(state)) => state.lock().credit(value as usize),
@@ -103,13 +126,16 @@ impl Bundle {
         }
     }
 
-    async fn write_out(&self, mut to: impl AsyncWrite + Unpin) -> io::Result<()> {
+    async fn write_out(&self, mut to: impl AsyncWrite + Unpin, pause: Duration) -> io::Result<()> {
         let mut frames = Vec::new();
         loop {
             self.has_outgoing.notified().await;
             mem::swap(&mut frames, &mut *self.outgoing.lock());
             to.write_all(&frames).await?;
             frames.clear();
+            if pause > Duration::ZERO {
+                sleep(pause).await;
+            }
         }
     }
 

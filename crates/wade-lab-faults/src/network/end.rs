@@ -12,9 +12,9 @@ use tokio_util::either::Either;
 use super::Channel;
 
 pub(super) enum End {
-    /// To a real server, or to another machine.
+    /// To a real server.
     Socket(TcpStream),
-    /// To one of this machine's stand-ins.
+    /// To one of this machine's stand-ins, or to another machine.
     Channel(Channel),
 }
 

@@ -77,7 +77,7 @@ pub struct Network {
     relays: Mutex<Vec<Process>>,
     /// A socket to each relay, until the switchboard has them.
     bundles: Vec<UnixStream>,
-    hosts: Vec<Host>,
+    plan: Plan,
     links: Arc<Links>,
     /// Held while a partition looks for a free slot and takes it.
     cutting: Mutex<()>,
@@ -130,14 +130,14 @@ impl Network {
 
         let links = Arc::new(Links { table, meters });
         tokio::spawn(read_meters(Arc::downgrade(&links)));
-        let (relays, hosts) = (Mutex::new(relays), orders.plan.hosts);
-        Ok(Self { relays, bundles, hosts, links, cutting: Mutex::new(()), _scratch: scratch })
+        let (relays, plan) = (Mutex::new(relays), orders.plan);
+        Ok(Self { relays, bundles, plan, links, cutting: Mutex::new(()), _scratch: scratch })
     }
 
-    /// Connects this machine's stand-ins, on the current runtime. There is only one to be had.
-    pub fn switchboard(&mut self) -> Switchboard {
+    /// Connects this machine's stand-ins. There is only one to be had.
+    pub fn switchboard(&mut self) -> io::Result<Switchboard> {
         assert!(!self.bundles.is_empty(), "the switchboard was taken before");
-        Switchboard::start(mem::take(&mut self.bundles), &self.hosts, self.links.clone())
+        Switchboard::start(mem::take(&mut self.bundles), self.plan.clone(), self.links.clone())
     }
 
     /// Changes a host's link, for its open connections too.

@@ -72,6 +72,8 @@ const TO_A_REAL_SERVER: usize = 5;
 /// Between a real server and a stand-in there is one each way, and more for a few busy servers.
 const WITH_A_STAND_IN: usize = 2;
 const BUSY_SERVERS: usize = 8;
+/// They share a thread in the lab, and all have a handshake to make when a newcomer speaks.
+const STAND_INS_PER_RELAY: usize = 300;
 
 /// Everybody who falls behind turns to the same few busy servers, whose callers alone would take
 /// all of one relay's files.
@@ -90,18 +92,26 @@ impl Plan {
                 .count()
         };
         let callers = (0..self.machines.len().max(1)).map(real_on).max().unwrap_or(0);
-        // A connection takes two files, or one if a stand-in's end of it is here.
-        let busiest = 2 * callers * real * TO_A_REAL_SERVER
+        // A connection takes a file for each real server at its ends.
+        let files = 2 * callers * real * TO_A_REAL_SERVER
             + (callers + callers.min(BUSY_SERVERS)) * stand_ins * WITH_A_STAND_IN;
-        // Between machines, a connection passes a relay at each end.
-        let files = if self.machines.len() > 1 { 3 * busiest } else { busiest };
-        files.div_ceil(FILES_PER_RELAY).max(1)
+        let for_threads = stand_ins.div_ceil(self.machines.len().max(1) * STAND_INS_PER_RELAY);
+        files.div_ceil(FILES_PER_RELAY).max(for_threads).max(1)
+    }
+
+    /// The one relay that a stand-in's connections all pass, on any machine.
+    pub(super) fn relay_of(&self, stand_in: HostId, relays: usize) -> usize {
+        // Hosts are dealt to machines in turn.
+        stand_in.0 / self.machines.len().max(1) % relays
     }
 
     /// The hosts that one of `relays` listens for. The kernel spreads a host's callers over its relays.
     pub(super) fn share(&self, relay: usize, relays: usize) -> impl Iterator<Item = HostId> {
-        let serves = move |host: &usize| {
-            (0..RELAYS_PER_HOST).any(|nth| (host * RELAYS_PER_HOST + nth) % relays == relay)
+        let serves = move |&host: &usize| match self.hosts[host].kind {
+            HostKind::StandIn => self.relay_of(HostId(host), relays) == relay,
+            HostKind::Real => {
+                (0..RELAYS_PER_HOST).any(|nth| (host * RELAYS_PER_HOST + nth) % relays == relay)
+            }
         };
         (0..self.hosts.len()).filter(serves).map(HostId)
     }

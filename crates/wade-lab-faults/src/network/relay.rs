@@ -7,7 +7,7 @@ use std::{
     collections::HashMap,
     fs, io,
     net::{IpAddr, SocketAddr},
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::net},
     path::PathBuf,
     pin::pin,
     sync::Arc,
@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream, UnixStream},
     sync::Notify,
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -28,10 +28,9 @@ use tokio::{
 
 use super::{
     HostId, HostKind, Plan,
-    bundle::{Bundle, Side},
+    bundle::{Bundle, Channel, Parties, Side},
     end::End,
     pipe::{Pipe, wait_until},
-    switchboard::parties,
     table::{Flow, Global, Table},
 };
 
@@ -42,6 +41,7 @@ pub(super) const NUMBER: &str = "LAB_RELAY_NUMBER";
 pub(super) const LISTENING: &str = "the relay is listening";
 
 const HEAL_CHECK: Duration = Duration::from_millis(10);
+const RECALL: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Orders {
@@ -56,6 +56,8 @@ pub fn run_relay() -> io::Result<()> {
         |name| std::env::var(name).map_err(|_| io::Error::other("only the lab starts a relay"));
     let orders: Orders = serde_json::from_slice(&fs::read(variable(ORDERS)?)?)?;
     let number = variable(NUMBER)?.parse().map_err(io::Error::other)?;
+    let side = |other| if other < orders.machine { Side::Even } else { Side::Odd };
+    let trunks = (0..orders.plan.machines.len()).map(|other| Bundle::new(side(other))).collect();
     let relay = Arc::new(Relay {
         table: Table::open(&orders.table)?,
         callers: (0..)
@@ -65,7 +67,8 @@ pub fn run_relay() -> io::Result<()> {
         plan: orders.plan,
         machine: orders.machine,
         number,
-        stand_ins: Bundle::new(Side::Relay),
+        stand_ins: Bundle::new(Side::Odd),
+        trunks,
         held: Notify::new(),
         healed: Notify::new(),
     });
@@ -84,43 +87,38 @@ pub(super) struct Relay {
     number: u16,
     /// It runs over the standard input, which is a socket.
     stand_ins: Arc<Bundle>,
+    /// To this relay's counterpart on each machine.
+    trunks: Vec<Arc<Bundle>>,
     /// A flow has begun to wait for `healed`. Until one does, the relay need not wake to look.
     held: Notify,
     healed: Notify,
-}
-
-/// What a listener is for.
-#[derive(Clone, Copy)]
-enum Door {
-    Host(HostId),
-    Trunk,
 }
 
 /// How long a callee may go on after its caller has hung up. A silent one never closes, and every
 /// attempt to reach it would otherwise cost two files for the rest of the run.
 const LINGER: Duration = Duration::from_secs(20);
 
-/// Stands for a caller that is no host, in a trunk's header.
-const NOBODY: u32 = u32::MAX;
+/// A packet between machines costs far more than its bytes, so a trunk sends one this often at most.
+const TRUNK_PAUSE: Duration = Duration::from_millis(1);
 
 impl Relay {
     async fn run(self: Arc<Self>) -> io::Result<()> {
         let hosts = self.plan.share(self.number.into(), self.plan.relays());
-        let doors = hosts.map(|id| (self.plan.hosts[id.0].dial.into(), Door::Host(id)));
         let mut listeners = JoinSet::new();
-        for (address, door) in
-            doors.chain(self.trunk(self.machine).map(|address| (address, Door::Trunk)))
-        {
-            let listener = listen(address).map_err(|error| {
-                io::Error::new(error.kind(), format!("listening on {address}: {error}"))
-            })?;
-            listeners.spawn(Arc::clone(&self).accept(listener, door));
+        for host in hosts {
+            let listener = listen(self.plan.hosts[host.0].dial.into())?;
+            listeners.spawn(Arc::clone(&self).accept(listener, host));
         }
-        let (relay, lab) = (Arc::clone(&self), io::stdin().as_fd().try_clone_to_owned()?);
-        tokio::spawn(Arc::clone(&self.stand_ins).run(lab.into(), move |caller, value| {
-            let (from, to) = parties(value);
-            tokio::spawn(Arc::clone(&relay).serve(End::Channel(caller), Some(from), to));
-        }));
+        if let Some(address) = self.trunk(self.machine) {
+            listeners.spawn(Arc::clone(&self).accept_trunks(listen(address)?));
+        }
+        for machine in 0..self.machine {
+            tokio::spawn(Arc::clone(&self).lay_trunk(machine));
+        }
+        let lab = net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        lab.set_nonblocking(true)?;
+        let lab = UnixStream::from_std(lab)?.into_split();
+        tokio::spawn(Arc::clone(&self.stand_ins).run(lab, Duration::ZERO, self.answerer()));
         println!("\n{LISTENING}");
 
         let mut heals = 0;
@@ -134,11 +132,12 @@ impl Relay {
         }
     }
 
-    async fn accept(self: Arc<Self>, listener: TcpListener, door: Door) {
+    async fn accept(self: Arc<Self>, listener: TcpListener, to: HostId) {
         loop {
             match listener.accept().await {
-                Ok((caller, from)) => {
-                    drop(tokio::spawn(Arc::clone(&self).answer(caller, from.ip(), door)))
+                Ok((caller, address)) => {
+                    let parties = Parties { from: self.callers.get(&address.ip()).copied(), to };
+                    tokio::spawn(Arc::clone(&self).serve(End::Socket(caller), parties));
                 }
                 Err(error) => {
                     self.note(&error);
@@ -148,34 +147,52 @@ impl Relay {
         }
     }
 
-    async fn answer(self: Arc<Self>, mut caller: TcpStream, from: IpAddr, door: Door) {
-        let parties = match door {
-            Door::Host(to) => Some((self.callers.get(&from).copied(), to)),
-            Door::Trunk => self.read_parties(&mut caller).await,
-        };
-        if let Some((from, to)) = parties {
-            self.serve(End::Socket(caller), from, to).await;
+    /// Of two machines the later one calls, until the earlier is there.
+    async fn lay_trunk(self: Arc<Self>, machine: usize) -> io::Result<()> {
+        let address = self.trunk(machine).ok_or(io::ErrorKind::InvalidInput)?;
+        loop {
+            if let Ok(mut socket) = TcpStream::connect(address).await {
+                socket.set_nodelay(true)?;
+                socket.write_u32(self.machine as u32).await?;
+                return self.run_trunk(machine, socket).await;
+            }
+            sleep(RECALL).await;
         }
     }
 
-    async fn read_parties(&self, trunk: &mut TcpStream) -> Option<(Option<HostId>, HostId)> {
-        let host = |id| Some(HostId(id as usize)).filter(|id| id.0 < self.plan.hosts.len());
-        let (from, to) = (host(trunk.read_u32().await.ok()?), host(trunk.read_u32().await.ok()?));
-        Some((from, to.filter(|&to| self.is_here(to))?))
+    async fn accept_trunks(self: Arc<Self>, listener: TcpListener) {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let relay = Arc::clone(&self);
+            tokio::spawn(async move {
+                relay.run_trunk(socket.read_u32().await? as usize, socket).await
+            });
+        }
     }
 
-    async fn serve(self: Arc<Self>, mut caller: End, from: Option<HostId>, to: HostId) {
-        if let Err(error) = self.carry(&mut caller, from, to).await {
+    async fn run_trunk(self: Arc<Self>, machine: usize, socket: TcpStream) -> io::Result<()> {
+        let trunk = self.trunks.get(machine).ok_or(io::ErrorKind::InvalidData)?;
+        Arc::clone(trunk).run(socket.into_split(), TRUNK_PAUSE, self.answerer()).await
+    }
+
+    fn answerer(self: &Arc<Self>) -> impl Fn(Channel, Parties) + use<> {
+        let relay = Arc::clone(self);
+        move |caller, parties| {
+            tokio::spawn(Arc::clone(&relay).serve(End::Channel(caller), parties));
+        }
+    }
+
+    async fn serve(self: Arc<Self>, mut caller: End, parties: Parties) {
+        if let Err(error) = self.carry(&mut caller, parties).await {
             self.note(&error);
             caller.abort();
         }
     }
 
-    async fn carry(&self, caller: &mut End, from: Option<HostId>, to: HostId) -> io::Result<()> {
-        let Some(from) = from else {
+    async fn carry(&self, caller: &mut End, parties: Parties) -> io::Result<()> {
+        let Parties { from: Some(from), to } = parties else {
             self.table.count(Global::UnknownCallers);
             return Box::pin(async {
-                let mut callee = self.dial(None, to).await?;
+                let mut callee = self.dial(parties).await?;
                 copy_bidirectional(&mut caller.stream(), &mut callee.stream()).await.map(drop)
             })
             .await;
@@ -185,7 +202,7 @@ impl Relay {
         // Boxed, so that its state is freed before the connection's long idle life.
         let mut callee = Box::pin(async {
             self.shake_hands(caller, flow).await?;
-            self.dial(Some(from), to).await
+            self.dial(parties).await
         })
         .await?;
         let (there, back) = (Pipe::new(self, flow), Pipe::new(self, flow.reversed()));
@@ -219,28 +236,23 @@ impl Relay {
         Ok(())
     }
 
-    async fn dial(&self, from: Option<HostId>, to: HostId) -> io::Result<End> {
-        let host = &self.plan.hosts[to.0];
-        if host.kind == HostKind::StandIn && self.is_here(to) {
-            let open = || End::Channel(self.stand_ins.open(to.0 as u64));
+    async fn dial(&self, parties: Parties) -> io::Result<End> {
+        let host = &self.plan.hosts[parties.to.0];
+        if host.machine != self.machine {
+            return Ok(End::Channel(self.trunks[host.machine].open(parties)));
+        } else if host.kind == HostKind::StandIn {
+            let open = || End::Channel(self.stand_ins.open(parties));
             let refused = io::ErrorKind::ConnectionRefused.into();
-            return self.table.is_listening(to).then(open).ok_or(refused);
+            return self.table.is_listening(parties.to).then(open).ok_or(refused);
         }
-        let Some(trunk) = self.trunk(host.machine).filter(|_| !self.is_here(to)) else {
-            let socket = TcpSocket::new_v4()?;
-            socket.set_nodelay(true)?;
-            if let Some(from) = from {
-                // Left to `bind`, the search for a free port took a third of a storm's processors.
-                setsockopt(&socket, IpBindAddressNoPort, &true)?;
-                socket.bind((*self.plan.hosts[from.0].dial.ip(), 0).into())?;
-            }
-            return socket.connect(host.listen.into()).await.map(End::Socket);
-        };
-        let mut stream = TcpStream::connect(trunk).await?;
-        stream.set_nodelay(true)?;
-        let header = [from.map_or(NOBODY, |from| from.0 as u32), to.0 as u32].map(u32::to_be_bytes);
-        stream.write_all(header.as_flattened()).await?;
-        Ok(End::Socket(stream))
+        let socket = TcpSocket::new_v4()?;
+        socket.set_nodelay(true)?;
+        if let Some(from) = parties.from {
+            // Left to `bind`, the search for a free port took a third of a storm's processors.
+            setsockopt(&socket, IpBindAddressNoPort, &true)?;
+            socket.bind((*self.plan.hosts[from.0].dial.ip(), 0).into())?;
+        }
+        socket.connect(host.listen.into()).await.map(End::Socket)
     }
 
     /// Where this relay's counterpart listens on a machine.
@@ -293,6 +305,8 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseport(true)?;
     // Its connections inherit this.
     socket.set_nodelay(true)?;
-    socket.bind(address)?;
+    socket.bind(address).map_err(|error| {
+        io::Error::new(error.kind(), format!("listening on {address}: {error}"))
+    })?;
     socket.listen(4096)
 }

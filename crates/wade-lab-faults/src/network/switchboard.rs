@@ -4,16 +4,22 @@ use std::{
     collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
-    os::unix::net::UnixStream,
+    os::unix::net,
     sync::Arc,
+    thread,
+    time::Duration,
 };
 
 use parking_lot::RwLock;
-use tokio::sync::mpsc;
+use tokio::{
+    net::UnixStream,
+    runtime::{self, Handle},
+    sync::mpsc,
+};
 
 use super::{
-    Channel, Host, HostId, Links,
-    bundle::{Bundle, Side},
+    Channel, HostId, Links, Plan,
+    bundle::{Bundle, Parties, Side},
 };
 
 /// As a listening socket's.
@@ -22,25 +28,33 @@ const BACKLOG: usize = 1024;
 type Listeners = RwLock<HashMap<HostId, mpsc::Sender<Channel>>>;
 
 /// The sockets of this machine's [stand-ins](super::HostKind::StandIn). They cost no files.
+///
+/// Each relay's stand-ins have a thread to themselves, which ends with the relay. On one runtime,
+/// every packet woke another thread, and all stalled whenever one was kept waiting (journal/280).
 pub struct Switchboard {
-    bundles: Vec<Arc<Bundle>>,
+    lines: Vec<(Arc<Bundle>, Handle)>,
+    plan: Plan,
     hosts: HashMap<IpAddr, HostId>,
     listeners: Arc<Listeners>,
     links: Arc<Links>,
 }
 
 impl Switchboard {
-    pub(super) fn start(relays: Vec<UnixStream>, hosts: &[Host], links: Arc<Links>) -> Self {
+    pub(super) fn start(
+        relays: Vec<net::UnixStream>,
+        plan: Plan,
+        links: Arc<Links>,
+    ) -> io::Result<Self> {
         let listeners = Arc::<Listeners>::default();
-        let bundles = relays.into_iter().map(|socket| {
-            let (bundle, listeners) = (Bundle::new(Side::Lab), listeners.clone());
-            tokio::spawn(bundle.clone().run(socket, move |channel, to| {
-                listeners.read().get(&HostId(to as usize)).map(|host| host.try_send(channel));
-            }));
-            bundle
-        });
-        let hosts = (0..).zip(hosts).map(|(id, host)| ((*host.dial.ip()).into(), HostId(id)));
-        Self { bundles: bundles.collect(), hosts: hosts.collect(), listeners, links }
+        let lines = relays.into_iter().map(|socket| start_line(socket, listeners.clone()));
+        let hosts = (0..).zip(&plan.hosts).map(|(id, host)| ((*host.dial.ip()).into(), HostId(id)));
+        let (lines, hosts) = (lines.collect::<io::Result<_>>()?, hosts.collect());
+        Ok(Self { lines, plan, hosts, listeners, links })
+    }
+
+    /// Where a host's work is best done.
+    pub fn runtime(&self, host: IpAddr) -> io::Result<Handle> {
+        Ok(self.line(self.host(host)?).1.clone())
     }
 
     /// The calls to a host. Until this is asked for, it refuses them.
@@ -53,8 +67,11 @@ impl Switchboard {
 
     pub fn connect(&self, from: IpAddr, to: SocketAddr) -> io::Result<Channel> {
         let (from, to) = (self.host(from)?, self.host(to.ip())?);
-        let bundle = &self.bundles[(from.0 + to.0) % self.bundles.len()];
-        Ok(bundle.open((from.0 as u64) << 32 | to.0 as u64))
+        Ok(self.line(from).0.open(Parties { from: Some(from), to }))
+    }
+
+    fn line(&self, host: HostId) -> &(Arc<Bundle>, Handle) {
+        &self.lines[self.plan.relay_of(host, self.lines.len())]
     }
 
     fn host(&self, address: IpAddr) -> io::Result<HostId> {
@@ -62,7 +79,21 @@ impl Switchboard {
     }
 }
 
-/// Who calls whom, from the value that [`Switchboard::connect`] opens a channel with.
-pub(super) fn parties(value: u64) -> (HostId, HostId) {
-    (HostId((value >> 32) as usize), HostId(value as u32 as usize))
+fn start_line(
+    socket: net::UnixStream,
+    listeners: Arc<Listeners>,
+) -> io::Result<(Arc<Bundle>, Handle)> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let line = (Bundle::new(Side::Even), runtime.handle().clone());
+    let bundle = line.0.clone();
+    let accept = move |channel, Parties { to, .. }| {
+        listeners.read().get(&to).map(|host| host.try_send(channel));
+    };
+    let run = async move {
+        socket.set_nonblocking(true)?;
+        bundle.run(UnixStream::from_std(socket)?.into_split(), Duration::ZERO, accept).await
+    };
+    let run = move || runtime.block_on(runtime.spawn(run));
+    thread::Builder::new().name("stand-ins".into()).spawn(run)?;
+    Ok(line)
 }

@@ -282,7 +282,7 @@ fn stand_in(link: Link) -> Host {
 async fn a_stand_in_calls_and_is_called_over_its_link_and_one_stalled_call_holds_up_no_other() {
     let link = Link { round_trip: Duration::from_millis(40), ..Link::PERFECT };
     let mut world = World::new(&[host(link), stand_in(link)]).await;
-    let (switchboard, own) = (world.networks[0].switchboard(), world.hosts[B.0].dial);
+    let (switchboard, own) = (world.networks[0].switchboard().unwrap(), world.hosts[B.0].dial);
     let mut calls = switchboard.listen((*own.ip()).into()).unwrap();
     let long = Vec::from_iter((0..8u32 << 20).map(|n| (n % 251) as u8));
 

@@ -73,7 +73,7 @@ impl Intake {
             |it: Index| graph[it].prev_events.iter().any(|&id| arrears.lacks(via.to.rank, id));
         events.retain(|&id| graph.find(id).is_none_or(follows_hole));
         if !events.is_empty() {
-            self.tasks.spawn(self.clone().mend(events, via.clone()));
+            via.to.tasks.spawn(self.clone().mend(events, via.clone()));
         }
     }
 

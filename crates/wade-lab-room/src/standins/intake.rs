@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use wade_lab_check::history::{Delivery, Recorder};
 
 use super::{
-    StandIn, Tasks,
+    StandIn,
     arrears::Arrears,
     keyring::Keyring,
     received::Received,
@@ -52,7 +52,6 @@ pub(super) struct Intake {
     pub(super) client: Arc<FederationClient>,
     pub(super) recorder: Recorder,
     pub(super) counter: Counter,
-    pub(super) tasks: Tasks,
 }
 
 /// Who handed an event to whom.
@@ -176,7 +175,7 @@ impl Intake {
         let admission = self.replica.write().admit(Arc::unwrap_or_clone(event), via.to.rank);
         if let Admission::Waiting(missing) = &admission {
             for &id in missing {
-                self.tasks.spawn(self.clone().pursue(id, via.clone(), wait));
+                via.to.tasks.spawn(self.clone().pursue(id, via.clone(), wait));
             }
         }
         admission

@@ -17,34 +17,28 @@ const IDLE: Duration = Duration::from_secs(30);
 
 type Calls = BoxStream<'static, Box<dyn Socket>>;
 
-/// The shard's incoming connections.
-pub(super) struct Doors {
-    pub(super) api: Arc<Api>,
-    pub(super) tasks: Tasks,
+pub(super) fn answer(calls: Calls, tls: ServerConfig, api: &Arc<Api>, at: &Arc<StandIn>) {
+    let (api, at, tls) = (api.clone(), at.clone(), TlsAcceptor::from(Arc::new(tls)));
+    for_each(calls, at.tasks.clone(), move |it| serve(it, tls.clone(), api.clone(), at.clone()));
 }
 
-impl Doors {
-    pub(super) fn open(&self, calls: Calls, tls: ServerConfig, at: &Arc<StandIn>) {
-        let (api, at, tls) = (self.api.clone(), at.clone(), TlsAcceptor::from(Arc::new(tls)));
-        self.for_each(calls, move |socket| serve(socket, tls.clone(), api.clone(), at.clone()));
-    }
+/// Lets every caller wait until it gives up.
+pub(super) fn stay_silent(calls: Calls, tasks: Tasks) {
+    for_each(calls, tasks, async |mut socket| drop(io::copy(&mut socket, &mut io::sink()).await));
+}
 
-    /// Lets every caller wait until it gives up.
-    pub(super) fn stay_silent(&self, calls: Calls) {
-        self.for_each(calls, async |mut socket| drop(io::copy(&mut socket, &mut io::sink()).await));
-    }
-
-    fn for_each<F>(&self, mut calls: Calls, answer: impl Fn(Box<dyn Socket>) -> F + Send + 'static)
-    where
-        F: Future<Output = ()> + Send + 'static,
-    {
-        let tasks = self.tasks.clone();
-        self.tasks.spawn(async move {
-            while let Some(socket) = calls.next().await {
-                tasks.spawn(answer(socket));
-            }
-        });
-    }
+fn for_each<F>(
+    mut calls: Calls,
+    tasks: Tasks,
+    answer: impl Fn(Box<dyn Socket>) -> F + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    tasks.clone().spawn(async move {
+        while let Some(socket) = calls.next().await {
+            tasks.spawn(answer(socket));
+        }
+    });
 }
 
 async fn serve(socket: Box<dyn Socket>, tls: TlsAcceptor, api: Arc<Api>, at: Arc<StandIn>) {

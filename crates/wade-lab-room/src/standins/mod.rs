@@ -32,7 +32,7 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use ruma::{OwnedEventId, OwnedServerName, ServerName, UserId};
-use tokio::sync::watch;
+use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wade_lab_check::history::Recorder;
 
@@ -40,7 +40,6 @@ use self::{
     api::Api,
     intake::Intake,
     keyring::Keyring,
-    listener::Doors,
     misbehaviour::Conduct,
     outbox::Outbox,
     replica::Replica,
@@ -87,16 +86,24 @@ struct StandIn {
     caller: Caller,
     rank: Rank,
     conduct: Conduct,
+    tasks: Tasks,
 }
 
-/// The shard's background work, all of which ends with it.
-#[derive(Clone, Default)]
-struct Tasks(CancellationToken);
+/// Background work on one runtime, all of which ends with the shard.
+#[derive(Clone)]
+struct Tasks {
+    stop: CancellationToken,
+    runtime: Handle,
+}
 
 impl Tasks {
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        // A token of its own, since each poll takes the token's lock.
-        tokio::spawn(self.0.child_token().run_until_cancelled_owned(work));
+        self.runtime.spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    /// With a token of its own, since each poll takes the token's lock.
+    fn on(&self, runtime: Handle) -> Self {
+        Self { stop: self.stop.child_token(), runtime }
     }
 }
 
@@ -112,15 +119,14 @@ impl StandIns {
         recorder: Recorder,
     ) -> Result<Self, StartError> {
         let own = layout.shards.get(shard).ok_or(StartError::NoSuchShard(shard))?;
-        let (tasks, counter) = (Tasks::default(), Counter::default());
-        let stop = tasks.0.clone().drop_guard();
+        let tasks = Tasks { stop: CancellationToken::new(), runtime: Handle::current() };
+        let (stop, counter) = (tasks.stop.clone().drop_guard(), Counter::default());
 
         let addresses = layout.addresses.clone();
         let client = Arc::new(FederationClient::new(authority, addresses, sockets.clone())?);
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
         let keyring = Arc::new(Keyring::new(room, client.clone()));
-        let outbox =
-            Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone(), tasks.clone()));
+        let outbox = Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone()));
         let intake = Arc::new(Intake {
             verified: Cache::new(intake::REMEMBERED),
             arrears: Default::default(),
@@ -130,30 +136,36 @@ impl StandIns {
             client,
             recorder: recorder.clone(),
             counter: counter.clone(),
-            tasks: tasks.clone(),
         });
-        let api = Api {
+        let api = Arc::new(Api {
             replica: replica.clone(),
             keyring,
             intake,
             outbox: outbox.clone(),
             counter: counter.clone(),
-        };
-        let doors = Doors { api: api.into(), tasks: tasks.clone() };
+        });
 
         let ranks: HashMap<_, _> = room.spec().servers.iter().zip((0..).map(Rank)).collect();
         let mut living = HashMap::new();
         for (name, &address) in own {
             let rank = *ranks.get(name).ok_or_else(|| StartError::Stranger(name.clone()))?;
             let server = &room.servers()[rank.0];
-            let listen = || sockets.listen(address).map_err(|why| StartError::Listen(address, why));
+            let failed = |why| StartError::Listen(address, why);
+            let listen = || sockets.listen(address).map_err(failed);
+            let tasks = tasks.on(sockets.runtime(address).map_err(failed)?);
             match server.fate {
                 Fate::Refusing => {}
-                Fate::Silent => doors.stay_silent(listen()?),
+                Fate::Silent => listener::stay_silent(listen()?, tasks),
                 Fate::Alive => {
                     let caller = Caller { name: name.clone(), key: server.key.clone() };
-                    let stand_in = Arc::new(StandIn { caller, rank, conduct: Conduct::default() });
-                    doors.open(listen()?, authority.issue(name)?.server_config()?, &stand_in);
+                    let stand_in =
+                        Arc::new(StandIn { caller, rank, conduct: Conduct::default(), tasks });
+                    listener::answer(
+                        listen()?,
+                        authority.issue(name)?.server_config()?,
+                        &api,
+                        &stand_in,
+                    );
                     living.insert(name.clone(), stand_in);
                 }
             }

@@ -17,7 +17,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::sleep;
 use wade_lab_check::history::{Push, Recorder};
 
-use super::{StandIn, Tasks, audience::Destination, now, short, tally::Counter};
+use super::{StandIn, audience::Destination, now, short, tally::Counter};
 use crate::{Call, FederationClient, pdu::Id, server::Rank};
 
 const MAX_PDUS: usize = 50;
@@ -41,7 +41,6 @@ pub(super) struct Outbox {
     client: Arc<FederationClient>,
     recorder: Recorder,
     counter: Counter,
-    tasks: Tasks,
 }
 
 /// The answer to a transaction.
@@ -57,15 +56,10 @@ struct Verdict {
 }
 
 impl Outbox {
-    pub(super) fn new(
-        client: Arc<FederationClient>,
-        recorder: Recorder,
-        counter: Counter,
-        tasks: Tasks,
-    ) -> Self {
+    pub(super) fn new(client: Arc<FederationClient>, recorder: Recorder, counter: Counter) -> Self {
         let (lanes, backlog) = Default::default();
         let next_transaction = AtomicU64::new(now().as_micros() as u64);
-        Self { lanes, backlog, next_transaction, client, recorder, counter, tasks }
+        Self { lanes, backlog, next_transaction, client, recorder, counter }
     }
 
     pub(super) fn backlog(&self) -> u64 {
@@ -79,12 +73,12 @@ impl Outbox {
         to: Vec<Destination>,
     ) {
         let event = Arc::new(event);
-        let mut lanes = self.lanes.lock();
+        let (mut lanes, mut opened) = (self.lanes.lock(), Vec::new());
         for destination in to {
             let lane = match lanes.entry((from.rank, destination.clone())) {
                 Entry::Occupied(lane) => lane.into_mut(),
                 Entry::Vacant(lane) => {
-                    self.tasks.spawn(self.clone().drain(from.clone(), destination));
+                    opened.push(destination);
                     lane.insert(VecDeque::new())
                 }
             };
@@ -96,6 +90,8 @@ impl Outbox {
                 self.backlog.fetch_add(1, Ordering::Relaxed);
             }
         }
+        drop(lanes);
+        opened.into_iter().for_each(|to| from.tasks.spawn(self.clone().drain(from.clone(), to)));
     }
 
     async fn drain(self: Arc<Self>, from: Arc<StandIn>, to: Destination) {

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{
-    runtime::{Handle, Runtime},
+    runtime::{Builder, Handle, Runtime},
     time::timeout,
 };
 use wade_lab_check::history::{self, Recorder};
@@ -98,7 +98,7 @@ pub(crate) async fn set_up(
     let layout = layout(&plan.cast, &setup.roster);
     let stand_ins = {
         let _threads = stand_ins_runtime()?.enter();
-        let sockets = Arc::new(Switched(network.switchboard()));
+        let sockets = Arc::new(Switched(network.switchboard()?));
         StandIns::start(&plan.room, &authority, &layout, here, sockets, recorder.clone())?
     };
     for_each(&progress, "Starting servers", nodes.values().collect(), async |node| {
@@ -228,5 +228,5 @@ fn layout(cast: &Cast, roster: &Roster) -> Layout {
 /// blocks its thread. On the clients' threads that would count against the servers (journal/228).
 fn stand_ins_runtime() -> Result<&'static Runtime> {
     // It lasts as long as the process, since no runtime may be dropped from within another.
-    Ok(Box::leak(Box::new(Runtime::new()?)))
+    Ok(Box::leak(Box::new(Builder::new_multi_thread().worker_threads(2).enable_all().build()?)))
 }

@@ -10,12 +10,17 @@ use futures_util::{
     future::{self, BoxFuture},
     stream::{self, BoxStream},
 };
+use tokio::runtime::Handle;
 use wade_lab_faults::Switchboard;
 use wade_lab_room::{Socket, Sockets};
 
 pub(super) struct Switched(pub(super) Switchboard);
 
 impl Sockets for Switched {
+    fn runtime(&self, address: SocketAddr) -> io::Result<Handle> {
+        self.0.runtime(address.ip())
+    }
+
     fn listen(&self, address: SocketAddr) -> io::Result<BoxStream<'static, Box<dyn Socket>>> {
         let mut calls = self.0.listen(address.ip())?;
         let calls = stream::poll_fn(move |context| calls.poll_recv(context));
