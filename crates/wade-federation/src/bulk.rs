@@ -25,7 +25,7 @@ pub(crate) use self::{
     scanner::Scanner,
 };
 use crate::{
-    examine::{Examiner, KeySearch, joined, parse, usable},
+    examine::{Awaited, Examiner, KeySearch, joined, parse, usable},
     failure::{Failure, Result},
 };
 
@@ -101,6 +101,7 @@ impl Bulk {
         room: &Room,
         answer: &Spooled,
         search: &KeySearch,
+        awaited: Awaited,
     ) -> Result<Vec<Listed>> {
         self.examiner.find_keys(answer.index.keys(), search).await;
         tracing::debug!("the keys are found");
@@ -114,7 +115,9 @@ impl Bulk {
                 sort_out(&room.view(), places.into_iter().filter_map(read))
             };
             let (examiner, search) = (self.examiner.clone(), search.clone());
-            joined(tokio::spawn(async move { examiner.verify_in_bulk(read, &search).await }))
+            joined(tokio::spawn(
+                async move { examiner.verify_in_bulk(read, &search, awaited).await },
+            ))
         };
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD);

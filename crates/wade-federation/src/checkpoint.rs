@@ -32,7 +32,7 @@ pub(crate) use self::{
     relays::{Relays, Service},
     stock::Stock,
 };
-use crate::failure::Result;
+use crate::{background::Background, failure::Result};
 
 /// In each room. The older ones are for newcomers that are still at work on them.
 const MAX_STOCKS: usize = 3;
@@ -57,6 +57,7 @@ struct Shared {
     rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
     /// Cutting and packing take one thread between them, however many newcomers there are.
     workbench: Arc<tokio::sync::Mutex<()>>,
+    packer: Background,
 }
 
 #[derive(Clone)]
@@ -70,7 +71,15 @@ impl Checkpoints {
     /// Chunks are kept in `folder`, in files without a name.
     pub(crate) fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
         let (rooms, workbench) = Default::default();
-        Self(Arc::new(Shared { identity, folder: folder.into(), largest_small, rooms, workbench }))
+        let packer = Background::new(1);
+        Self(Arc::new(Shared {
+            identity,
+            folder: folder.into(),
+            largest_small,
+            rooms,
+            workbench,
+            packer,
+        }))
     }
 
     /// `None` if the room is small, or `state` is far from its present one.
@@ -141,17 +150,18 @@ impl Checkpoints {
     ) -> Result<()> {
         let turn = self.0.workbench.clone().lock_owned().await;
         let (identity, stock, id) = (self.0.identity.clone(), stock.clone(), room.id().to_owned());
-        room.read(move |view| {
+        let view = room.view();
+        let pack = move || {
             let _turn = turn;
             if !stock.has(digest)
-                && let Some(events) = plan.events_of(view, digest)?
+                && let Some(events) = plan.events_of(&view, digest)?
             {
                 let name = chunk::Name { room: &id, checkpoint: plan.id, digest };
                 stock.put(digest, &chunk::seal(name, &events, &identity)?)?;
             }
             Ok(())
-        })
-        .await
+        };
+        self.0.packer.run(pack).await
     }
 
     fn find(&self, room: &RoomId, is_it: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {

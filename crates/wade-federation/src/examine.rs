@@ -13,7 +13,7 @@ use tokio::{
 use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
 use wade_rooms::Room;
 
-use crate::{KeyRing, Need, Unproven, witnesses::Witnesses};
+use crate::{KeyRing, Need, Unproven, background::Background, witnesses::Witnesses};
 
 /// Room for an event of the largest size together with an `unsigned` that quotes two more.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
@@ -69,10 +69,18 @@ impl KeySearch {
     }
 }
 
+/// Who is waiting for many events to be checked.
+#[derive(Clone, Copy)]
+pub(crate) enum Awaited {
+    ByAUser,
+    ByAResync,
+}
+
 /// Clones share one allowance of threads.
 #[derive(Clone)]
 pub(crate) struct Examiner {
     keys: KeyRing,
+    background: Background,
     bulk_threads: Arc<Semaphore>,
     /// Thousands of servers may push at once, and a thread for each would starve the room's writer.
     live_threads: Arc<Semaphore>,
@@ -80,10 +88,9 @@ pub(crate) struct Examiner {
 
 impl Examiner {
     pub(crate) fn new(keys: KeyRing) -> Self {
-        // Live traffic has threads of its own, which the kernel prefers since they mostly sleep.
-        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let bulk_threads = Semaphore::new(cores.min(MAX_THREADS)).into();
-        Self { keys, bulk_threads, live_threads: Semaphore::new(2 * cores.min(MAX_THREADS)).into() }
+        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_THREADS);
+        let [bulk_threads, live_threads] = [cores, 2 * cores].map(|it| Semaphore::new(it).into());
+        Self { keys, background: Background::new(cores), bulk_threads, live_threads }
     }
 
     /// The events of a peer's answer that verify and that `room` does not hold yet.
@@ -138,10 +145,14 @@ impl Examiner {
         &self,
         read: impl FnOnce() -> Result<(Vec<Unverified>, T), E> + Send + 'static,
         search: &KeySearch,
+        awaited: Awaited,
     ) -> Result<(Vec<Verified>, T), E> {
         let keys = self.keys.clone();
         let check = move || read().map(|(events, rest)| (keys.check_all(events), rest));
-        let (outcomes, rest) = self.run_in_bulk(check).await?;
+        let (outcomes, rest) = match awaited {
+            Awaited::ByAUser => on_one_of(&self.bulk_threads, check).await?,
+            Awaited::ByAResync => self.run_in_background(check).await?,
+        };
         let outcomes = self.look_for_keys(outcomes, search).await;
         Ok((outcomes.into_iter().filter_map(usable).collect(), rest))
     }
@@ -208,11 +219,11 @@ impl Examiner {
     }
 
     /// Does a piece of a resync's work, which no live event then queues behind.
-    pub(crate) async fn run_in_bulk<T: Send + 'static>(
+    pub(crate) async fn run_in_background<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        on_one_of(&self.bulk_threads, work).await
+        self.background.run(work).await
     }
 
     /// [`Self::run`] for the checks on so many `bytes` of events, which must read nothing.

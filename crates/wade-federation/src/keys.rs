@@ -24,6 +24,7 @@ use std::{cell::RefCell, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
+use serde_json::value::RawValue;
 use tokio::{sync::watch, time::Instant};
 use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
 use wade_net::Transport;
@@ -109,6 +110,8 @@ struct Shared {
     /// How long owners have lately taken to answer.
     usual_wait: Mutex<Duration>,
     fruitless: Mutex<Cache<Search, Instant>>,
+    /// Our own document, with when it was signed.
+    published: Mutex<Option<(Instant, Box<RawValue>)>>,
 }
 
 /// A server, its key IDs, and the witnesses that were asked for them.
@@ -137,6 +140,7 @@ impl KeyRing {
             queries,
             usual_wait: Mutex::default(),
             fruitless,
+            published: Mutex::default(),
         };
         Ok(Self(Arc::new(shared)))
     }

@@ -7,6 +7,7 @@
 mod about;
 mod api;
 mod audit;
+mod background;
 mod bulk;
 mod checkpoint;
 mod checks;

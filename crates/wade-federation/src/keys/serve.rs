@@ -12,7 +12,10 @@ use ruma::{
     serde::Raw,
 };
 use serde_json::value::RawValue;
-use tokio::{task, time};
+use tokio::{
+    task,
+    time::{self, Instant},
+};
 use wade_http::{Anyone, MatrixError, Result};
 
 use super::{
@@ -28,6 +31,8 @@ const MAX_REFRESHED_PER_QUERY: usize = 256;
 
 /// How long a slow owner may delay the keys that we do hold for the rest of the query.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+const SIGNED_EVERY: Duration = Duration::from_secs(10);
 
 /// A server, and for each key ID asked for (or for any) the time it should be valid until.
 type Wanted = (OwnedServerName, Vec<(Option<String>, Timestamp)>);
@@ -66,7 +71,14 @@ pub(crate) async fn query_many(
 }
 
 impl KeyRing {
+    /// Every server in a room comes for a newcomer's within a second, so it is signed once for all.
     fn own_document(&self) -> Box<RawValue> {
+        let mut published = self.0.published.lock();
+        published.take_if(|(signed, _)| signed.elapsed() >= SIGNED_EVERY);
+        published.get_or_insert_with(|| (Instant::now(), self.sign_own_document())).1.clone()
+    }
+
+    fn sign_own_document(&self) -> Box<RawValue> {
         let identity = &self.0.identity;
         let retired = self.0.ring.read(&identity.server_name, |held| {
             Some(held.owners_keys().filter(|key| key.validity.is_retired()).cloned().collect())

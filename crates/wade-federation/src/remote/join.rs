@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     bulk::Spooled,
-    examine::{KeySearch, joined},
+    examine::{Awaited, KeySearch, joined},
     failure::{Failure, RemoteError, Result},
     turns::Turns,
     witnesses::Witnesses,
@@ -258,7 +258,7 @@ impl Remote {
         answer: &Spooled,
         search: KeySearch,
     ) -> Result<(Vec<Listed>, Members)> {
-        let mut listed = self.retrieval.bulk.load(room, answer, &search).await?;
+        let mut listed = self.retrieval.bulk.load(room, answer, &search, Awaited::ByAUser).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use ruma::{OwnedEventId, ServerName};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
 use wade_rooms::{Haul, StateIds, View};
 
@@ -15,7 +15,7 @@ use super::{Source, download::Download, state::KEY_PATIENCE};
 use crate::{
     bulk::{BATCH, Progress, sort_out},
     checkpoint::{Manifest, Stock, chunk},
-    examine::KeySearch,
+    examine::{Awaited, KeySearch},
     failure::{Failure, Result},
     witnesses::Witnesses,
 };
@@ -26,6 +26,11 @@ const FETCHED_AT_ONCE: usize = 12;
 const LOADED_AT_ONCE: usize = 4;
 /// Each holds the names of its signers, and a teller may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
+
+/// In the second after a join, a large room's servers all come for our key and are brought our
+/// first message. So many chunks would take our link and the teller's from that, and save little.
+const MANY_CHUNKS: usize = 32;
+const FIRST_WORDS: Duration = Duration::from_secs(1);
 
 impl Source {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
@@ -39,6 +44,9 @@ impl Source {
         let (chunks, relays) = (wanted.len(), manifest.relays.len());
         tracing::info!(%room, %teller, chunks, relays, "downloading the state");
 
+        if chunks >= MANY_CHUNKS {
+            time::sleep(FIRST_WORDS).await;
+        }
         let search = KeySearch::among(Witnesses::of(&self.room).await?, KEY_PATIENCE);
         let download = Download::new(self, &manifest, patience).await?;
         let mut added = self.load_all(&download, wanted, &manifest.redacted, &search).await?;
@@ -105,7 +113,7 @@ impl Source {
         let (examiner, version) = (&self.means.examiner, self.room.version());
         let malformed = |teller: &ServerName| Failure::bad_answer(teller, "a chunk is malformed");
         let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
-        let reader = examiner.run_in_bulk(open).await?;
+        let reader = examiner.run_in_background(open).await?;
         let mut reader = reader.ok_or_else(|| malformed(&self.server))?;
         let mut haul = Haul::default();
         while reader.has_more() {
@@ -117,7 +125,8 @@ impl Source {
                 Ok::<_, Failure>((new, (members, reader)))
             };
             let (new, members, early);
-            (new, (members, reader)) = examiner.verify_in_bulk(read, search).await?;
+            (new, (members, reader)) =
+                examiner.verify_in_bulk(read, search, Awaited::ByAResync).await?;
             let as_shown = |event: Verified| match redacted.contains(event.id()) {
                 true => Verified::from_storage(event.redacted(version), Body::Stripped),
                 false => event,

@@ -10,7 +10,7 @@ use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
 use super::Source;
 use crate::{
     bulk::Spooled,
-    examine::KeySearch,
+    examine::{Awaited, KeySearch},
     failure::{Failure, Result},
 };
 
@@ -174,7 +174,8 @@ impl Source {
         let answer = bulk.spool(source, request, patience, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.len(), "finding the state's keys");
-        bulk.load(&self.room, &answer, &KeySearch::new(&self.room, KEY_PATIENCE)).await?;
+        let search = KeySearch::new(&self.room, KEY_PATIENCE);
+        bulk.load(&self.room, &answer, &search, Awaited::ByAResync).await?;
         tracing::info!(%room, %source, total = answer.index.len(), "stored the state");
         Ok(())
     }
