@@ -12,6 +12,7 @@ mod listener;
 mod process;
 mod serve;
 mod settings;
+mod turnstile;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 

@@ -24,7 +24,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 use wade_http::{MatrixError, RemoteAddress};
 
-use crate::settings::TlsFiles;
+use crate::{settings::TlsFiles, turnstile::Turnstile};
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
@@ -61,13 +61,13 @@ impl Listener {
 
     /// Returns once `stop` has fired and the connections have ended or had their grace.
     pub(crate) async fn serve(self, router: Router, stop: CancellationToken) {
-        let connections = TaskTracker::new();
+        let (connections, turnstile) = (TaskTracker::new(), Turnstile::new());
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection { remote, router, stop };
-                    connections.spawn(connection.open(stream, self.tls.clone()));
+                    connections.spawn(connection.open(stream, self.tls.clone(), turnstile.clone()));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -91,11 +91,15 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>, turnstile: Turnstile) {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
-            let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream));
+            let handshake = timeout(HANDSHAKE_TIMEOUT, async {
+                stream.readable().await?;
+                turnstile.pass().await;
+                tls.accept(stream).await
+            });
             match self.stop.run_until_cancelled(handshake).await {
                 Some(stream) => self.serve(stream??).await,
                 None => Ok(()),

@@ -94,6 +94,7 @@ pub(crate) async fn send_join(
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
     let (room, join) = resident.admit(offer, &request.pdu).await?;
+    streams.pace.make_way_for_a_join();
     let welcome = Welcome::prepare(&room, join).await?;
     if request.omit_members {
         welcome.without_members(&streams, resident.identity.server_name.clone()).await

@@ -17,6 +17,10 @@ const BYTES_PER_SECOND: u32 = 8_000_000;
 const COMPRESSION: usize = 3;
 const STEP_BYTES: usize = 256 << 10;
 
+/// In a large room: the answer, the feed, and our share of broadcasting the join and a first message.
+const BYTES_PER_JOIN: usize = 1 << 20;
+const LONGEST_WAY_MADE: Duration = Duration::from_secs(1);
+
 /// When the bytes booked so far will have gone. Clones share it.
 #[derive(Clone)]
 pub(super) struct Pace(Arc<Mutex<Instant>>);
@@ -36,6 +40,13 @@ impl Pace {
         let wait = *free - now;
         *free = now + wait + Duration::from_secs(bytes as u64) / BYTES_PER_SECOND;
         wait
+    }
+
+    /// Leaves the link to a join for a moment, though never so that whole states come to a halt.
+    pub(super) fn make_way_for_a_join(&self) {
+        if self.backlog() < LONGEST_WAY_MADE {
+            self.book(BYTES_PER_JOIN);
+        }
     }
 
     /// For JSON that is written on a thread of its own.
