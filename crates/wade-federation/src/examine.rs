@@ -13,7 +13,7 @@ use tokio::{
 use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
 use wade_rooms::Room;
 
-use crate::{KeyRing, Need, Unproven, background::Background, witnesses::Witnesses};
+use crate::{KeyRing, Need, Unproven, background::Background, keys::Pace, witnesses::Witnesses};
 
 /// Room for an event of the largest size together with an `unsigned` that quotes two more.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
@@ -32,6 +32,8 @@ const MAX_THREADS: usize = 8;
 pub(crate) struct KeySearch {
     among: Among,
     until: Instant,
+    /// At which to ask again those who were busy. Without it each is asked once.
+    insistence: Option<Pace>,
 }
 
 #[derive(Clone)]
@@ -43,12 +45,25 @@ enum Among {
 
 impl KeySearch {
     pub(crate) fn new(room: &Room, patience: Duration) -> Self {
-        Self { among: Among::Room(room.clone()), until: Instant::now() + patience }
+        Self {
+            among: Among::Room(room.clone()),
+            until: Instant::now() + patience,
+            insistence: None,
+        }
     }
 
     /// For a room that we are not in, and which so has no witnesses of its own.
     pub(crate) fn among(witnesses: Witnesses, patience: Duration) -> Self {
-        Self { among: Among::These(witnesses.into()), until: Instant::now() + patience }
+        Self {
+            among: Among::These(witnesses.into()),
+            until: Instant::now() + patience,
+            insistence: None,
+        }
+    }
+
+    /// For keys without which a join or a resync fails.
+    pub(crate) fn insisting(self, pace: Pace) -> Self {
+        Self { insistence: Some(pace), ..self }
     }
 
     fn room(&self) -> &RoomId {
@@ -188,7 +203,13 @@ impl Examiner {
         needs.retain(|need| !self.keys.meets(need, search.room()));
         if !needs.is_empty() && Instant::now() < search.until {
             let (keys, witnesses) = (self.keys.clone(), search.clone().witnesses());
-            let fetch = tokio::spawn(async move { keys.fetch(needs, &*witnesses.await).await });
+            let KeySearch { until, insistence, .. } = *search;
+            let fetch = tokio::spawn(async move {
+                match insistence {
+                    Some(pace) => keys.insist(needs, &*witnesses.await, pace, until).await,
+                    None => keys.fetch(needs, &*witnesses.await).await,
+                }
+            });
             time::timeout_at(search.until, fetch).await.ok();
         }
     }

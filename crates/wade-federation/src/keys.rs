@@ -18,6 +18,7 @@ mod serve;
 mod testimony;
 #[cfg(test)]
 mod tests;
+mod wholesale;
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
@@ -32,9 +33,16 @@ use wade_store::Store;
 
 pub(crate) use self::{
     disputes::Dispute,
+    fetch::Pace,
     serve::{own_keys, query_many, query_one},
+    wholesale::Wholesale,
 };
-use self::{held::Provenance, owners::Owners, queries::Queries, ring::Ring};
+use self::{
+    held::{HeldKeys, Provenance},
+    owners::Owners,
+    queries::Queries,
+    ring::Ring,
+};
 use crate::{
     Dialect,
     extension::{Extension, Extensions},
@@ -54,7 +62,8 @@ pub(crate) type Announced = imbl::OrdMap<OwnedServerName, Extensions>;
 pub struct Need {
     server: OwnedServerName,
     key_ids: Vec<String>,
-    at: Timestamp,
+    /// `None` if any key that the server has ever had will do.
+    at: Option<Timestamp>,
     /// Second-hand keys under which a signature failed, and which therefore will not do.
     doubted: Vec<[u8; 32]>,
 }
@@ -66,7 +75,11 @@ impl Need {
         at: Timestamp,
     ) -> Self {
         let key_ids = ids.into_iter().take(MAX_KEY_IDS).map(str::to_owned).collect();
-        Self { server: server.to_owned(), key_ids, at, doubted: Vec::new() }
+        Self { server: server.to_owned(), key_ids, at: Some(at), doubted: Vec::new() }
+    }
+
+    fn for_any_key_of(server: OwnedServerName) -> Self {
+        Self { server, key_ids: Vec::new(), at: None, doubted: Vec::new() }
     }
 
     /// The keys that `event` must be checked with, held or not.
@@ -203,13 +216,14 @@ impl KeyRing {
 
     /// Whether a key at hand meets `need` for an event of `room`.
     pub fn meets(&self, need: &Need, room: &RoomId) -> bool {
-        let good = |(key, provenance): &(VerifyKey, Provenance)| {
-            *provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
+        let good = |(key, provenance): (VerifyKey, Provenance)| {
+            provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
         };
-        let found = self.0.ring.read(&need.server, |held| {
-            need.key_ids.iter().filter_map(|id| held.for_event(room, id, need.at)).find(good)
-        });
-        found.is_some()
+        let is_met = |held: &HeldKeys| match need.at {
+            Some(at) => need.key_ids.iter().filter_map(|id| held.for_event(room, id, at)).any(good),
+            None => held.has_any_for(room),
+        };
+        self.0.ring.read(&need.server, |held| Some(is_met(held))) == Some(true)
     }
 
     /// Whether both `server` and we have announced `extension`.

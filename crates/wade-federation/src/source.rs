@@ -10,6 +10,7 @@ mod mending;
 mod outliers;
 mod question;
 mod sighting;
+mod stages;
 mod state;
 
 use std::path::Path;

@@ -2,6 +2,7 @@
 //!
 //! Owners are asked first, and each has a moment of grace in which nobody else's word counts. After
 //! that its request runs on, while notaries and witnesses are asked about all that is still missing.
+//! A whole room's keys are got [the other way round](super::wholesale).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,6 +29,7 @@ use super::{
     document::{Document, MAX_DOCUMENT_BYTES},
     held::Provenance,
     owners::{LONGEST_REST, Question, SHORTEST_REST},
+    queries::Busy,
     testimony::Testimony,
 };
 use crate::witnesses::Witnesses;
@@ -43,16 +45,19 @@ const OWNERS_AT_ONCE: usize = 128;
 /// connection is kept. A resync meets thousands, and wants nothing else of them.
 const ACQUAINTANCES: usize = 128;
 
+/// More owners than this take several graces, after which most need no query.
+const ASKED_ABOUT_EARLY: usize = 2 * OWNERS_AT_ONCE;
 /// Among this many servers one is likely dead, so the others are asked while the grace runs.
 const LIKELY_TO_NEED_OTHERS: usize = 16;
 /// In haste, any more than the servers that a join is made through.
 const MAY_NEED_OTHERS: usize = 4;
 
 /// The rest are asked only if these leave a need unmet, or have taken this long.
-const FIRST_WITNESSES: usize = 3;
+pub(super) const FIRST_WITNESSES: usize = 3;
 const FIRST_WITNESSES_TURN: Duration = Duration::from_secs(1);
 
-const SERVERS_PER_QUERY: usize = 256;
+/// Its answer takes about a megabyte.
+pub(super) const SERVERS_PER_QUERY: usize = 1280;
 
 /// For this long, a search that failed is not repeated with the same witnesses.
 const FRUITLESS_REST: Duration = Duration::from_secs(2);
@@ -61,10 +66,10 @@ const OWNER_LIMITS: Limits =
     Limits { timeout: Duration::from_secs(15), max_bytes: MAX_DOCUMENT_BYTES as u64 };
 
 /// Who answered a query, and with what.
-type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
+pub(super) type Answers = JoinSet<(OwnedServerName, Result<Vec<Document>, Busy>)>;
 
 #[derive(Clone, Copy)]
-enum Pace {
+pub(crate) enum Pace {
     Thrifty,
     /// Every witness is asked at once, and ahead of other searches.
     Hasty,
@@ -74,15 +79,36 @@ impl KeyRing {
     /// Looks for keys until every need is met or every source has answered or timed out. A need
     /// that is still unmet afterwards may be met by a later call.
     pub(crate) async fn fetch(&self, needs: Vec<Need>, witnesses: &Witnesses) {
-        self.search(needs, witnesses, Pace::Thrifty).await;
+        self.search(needs, witnesses, Pace::Thrifty).await.ok();
     }
 
     /// As [`Self::fetch`], for keys that a user is waiting for.
     pub(crate) async fn fetch_in_haste(&self, needs: Vec<Need>, witnesses: &Witnesses) {
-        self.search(needs, witnesses, Pace::Hasty).await;
+        self.search(needs, witnesses, Pace::Hasty).await.ok();
     }
 
-    async fn search(&self, mut needs: Vec<Need>, witnesses: &Witnesses, pace: Pace) {
+    /// As [`Self::fetch`], and again for as long as a key may be lacking only because somebody who
+    /// has it was busy. No new search begins after `until`.
+    pub(crate) async fn insist(
+        &self,
+        needs: Vec<Need>,
+        witnesses: &Witnesses,
+        pace: Pace,
+        until: Instant,
+    ) {
+        while self.search(needs.clone(), witnesses, pace).await.is_err()
+            && Instant::now() + FRUITLESS_REST < until
+        {
+            time::sleep(FRUITLESS_REST).await;
+        }
+    }
+
+    async fn search(
+        &self,
+        mut needs: Vec<Need>,
+        witnesses: &Witnesses,
+        pace: Pace,
+    ) -> Result<(), Busy> {
         let is_unmet = |need: &Need| !self.meets(need, &witnesses.room);
         needs.retain(is_unmet);
         let owners: BTreeSet<_> = needs.iter().map(|need| need.server.clone()).collect();
@@ -95,7 +121,7 @@ impl KeyRing {
         let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first, pace);
 
         let is_routine = matches!(pace, Pace::Thrifty) && owners.len() < fewest_owners;
-        let early = (fewest_owners..=SERVERS_PER_QUERY).contains(&owners.len());
+        let early = (fewest_owners..=ASKED_ABOUT_EARLY).contains(&owners.len());
         let early_answers = early.then(|| query(&needs));
         let questions = self.ask_owners(owners).await;
         if is_routine {
@@ -104,7 +130,9 @@ impl KeyRing {
 
         needs.retain(is_unmet);
         let answers = early_answers.unwrap_or_else(|| query(&needs));
-        self.weigh(&mut needs, witnesses, at_first, questions, answers).await;
+        let rest = witnesses.all().skip(at_first);
+        let rest = Vec::from_iter(rest.filter(|w| !self.0.notaries.contains(w)).cloned());
+        let outcome = self.weigh(&mut needs, witnesses, rest, questions, answers).await;
 
         let mut fruitless = self.0.fruitless.lock();
         for need in needs {
@@ -113,6 +141,7 @@ impl KeyRing {
                 fruitless.insert(search, Instant::now());
             }
         }
+        outcome
     }
 
     /// While all owners answer late, one that is late is not likely to be dead. Somebody is busy,
@@ -162,7 +191,7 @@ impl KeyRing {
             let owner = question.ended();
             let notaries = async {
                 while let Some(Ok((_, documents))) = answers.join_next().await {
-                    self.learn_from_notary(documents);
+                    self.learn_from_notary(documents.unwrap_or_default());
                 }
             };
             let mut sources =
@@ -248,7 +277,7 @@ impl KeyRing {
         answers
     }
 
-    fn query_more(
+    pub(super) fn query_more(
         &self,
         answers: &mut Answers,
         needs: &[Need],
@@ -260,7 +289,7 @@ impl KeyRing {
             let keys = wanted.entry(need.server.clone()).or_default();
             for id in need.key_ids.iter().filter_map(|id| id.as_str().try_into().ok()) {
                 let minimum = &mut keys.entry(id).or_default().minimum_valid_until_ts;
-                *minimum = Some(need.at).max(*minimum);
+                *minimum = need.at.max(*minimum);
             }
         }
 
@@ -299,14 +328,12 @@ impl KeyRing {
         &self,
         needs: &mut Vec<Need>,
         witnesses: &Witnesses,
-        already_asked: usize,
+        rest: Vec<OwnedServerName>,
         questions: Vec<Question>,
         mut answers: Answers,
-    ) {
+    ) -> Result<(), Busy> {
         let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
-        let mut testimony = Testimony::default();
-        let rest = witnesses.all().skip(already_asked);
-        let rest = Vec::from_iter(rest.filter(|w| !self.0.notaries.contains(w)).cloned());
+        let (mut testimony, mut if_unmet) = (Testimony::default(), Ok(()));
         let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
         // The first witness to speak is not believed until the others have had time to differ.
         let mut verdict_due = None;
@@ -320,10 +347,11 @@ impl KeyRing {
                 Some(()) = owners.next() => while let Some(Some(())) = owners.next().now_or_never() {},
                 Some(answer) = answers.join_next() => {
                     match answer {
-                        Ok((source, documents)) if self.0.notaries.contains(&source) => {
+                        Ok((_, Err(busy))) => if_unmet = Err(busy),
+                        Ok((source, Ok(documents))) if self.0.notaries.contains(&source) => {
                             self.learn_from_notary(documents);
                         }
-                        Ok((witness, documents)) => for document in documents {
+                        Ok((witness, Ok(documents))) => for document in documents {
                             testimony.hear(&witness, document);
                             verdict_due.get_or_insert(Instant::now() + GRACE);
                         },
@@ -348,14 +376,15 @@ impl KeyRing {
                     let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
                     self.believe(&testimony, needs, witnesses, suffices);
                 }
-                else => return,
+                else => return if_unmet,
             }
             needs.retain(|need| !self.meets(need, &witnesses.room));
         }
+        Ok(())
     }
 
     /// Takes the keys that several witnesses stand for, or a lone one that `suffices`.
-    fn believe(
+    pub(super) fn believe(
         &self,
         testimony: &Testimony,
         needs: &[Need],
@@ -369,7 +398,7 @@ impl KeyRing {
         }
     }
 
-    fn learn_from_notary(&self, documents: Vec<Document>) {
+    pub(super) fn learn_from_notary(&self, documents: Vec<Document>) {
         for Document { server, keys, .. } in documents {
             self.0.ring.update(&server, |held| {
                 keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));

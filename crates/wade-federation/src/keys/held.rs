@@ -94,6 +94,10 @@ impl HeldKeys {
         valid_at(entries.filter(|(_, key)| key.id == id), at)
     }
 
+    pub(super) fn has_any_for(&self, room: &RoomId) -> bool {
+        !self.entries.is_empty() || self.hearsay.contains_key(room)
+    }
+
     pub(super) fn for_request(&self, id: &str, now: Timestamp) -> Option<VerifyKey> {
         let mut entries = self.entries.iter().filter(|(_, key)| key.id == id);
         let (key, _) = valid_at(entries.clone(), now)?;

@@ -9,13 +9,14 @@ use std::{
     time::Duration,
 };
 
+use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::{
     MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName,
     api::federation::discovery::get_remote_server_keys_batch::v2::Request,
 };
 use tokio::{sync::Semaphore, task, time};
-use wade_net::{Limits, Transport};
+use wade_net::{Error, Limits, Transport};
 
 use super::document::Document;
 
@@ -23,6 +24,10 @@ use super::document::Document;
 pub(super) const AT_ONCE: usize = 2;
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_bytes: 4 << 20 };
+
+/// A source did not answer in time, or said to come back. It may have what we asked for.
+#[derive(Debug)]
+pub(super) struct Busy;
 
 /// Clones share their turns.
 #[derive(Clone)]
@@ -42,25 +47,33 @@ impl Queries {
         self,
         source: OwnedServerName,
         query: Request,
-    ) -> Vec<Document> {
+    ) -> Result<Vec<Document>, Busy> {
         let turn = time::timeout(LIMITS.timeout, self.turns_at(&source).acquire_owned());
-        let Ok(turn) = turn.await else { return Vec::new() };
+        let turn = turn.await.or(Err(Busy))?;
         let asking = tokio::spawn(async move {
             let _turn = turn;
             self.put(source, query).await
         });
-        asking.await.unwrap_or_default()
+        asking.await.unwrap_or(Err(Busy))
     }
 
     /// The documents that `source` has of the servers asked about. Its own signature on them is not
     /// checked, since that would only repeat what TLS has shown.
-    pub(super) async fn put(self, source: OwnedServerName, query: Request) -> Vec<Document> {
+    pub(super) async fn put(
+        self,
+        source: OwnedServerName,
+        query: Request,
+    ) -> Result<Vec<Document>, Busy> {
         let asked: BTreeSet<_> = query.server_keys.keys().cloned().collect();
         let documents = match self.transport.send_within(&source, query, LIMITS).await {
             Ok(answer) => answer.server_keys,
+            Err(error) if is_busy(&error) => {
+                tracing::info!(%source, servers = asked.len(), %error, "a key query is unanswered");
+                return Err(Busy);
+            }
             Err(error) => {
                 tracing::debug!(%source, %error, "no answer to a key query");
-                return Vec::new();
+                return Ok(Vec::new());
             }
         };
         let check = move || {
@@ -68,7 +81,7 @@ impl Queries {
             let checked = documents.iter().filter_map(|it| Document::check(it.json(), now));
             checked.filter(|document| asked.contains(&document.server)).collect()
         };
-        task::spawn_blocking(check).await.unwrap_or_default()
+        task::spawn_blocking(check).await.or(Err(Busy))
     }
 
     fn turns_at(&self, source: &OwnedServerName) -> Arc<Semaphore> {
@@ -79,5 +92,13 @@ impl Queries {
             all.insert(source.clone(), Arc::downgrade(&turns));
             turns
         })
+    }
+}
+
+fn is_busy(error: &Error) -> bool {
+    match error {
+        Error::Refused(refusal) => [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE]
+            .contains(&refusal.status),
+        error => matches!(error, Error::TimedOut),
     }
 }

@@ -1,6 +1,7 @@
 //! The key ring against owners, witnesses and notaries on real sockets.
 
 mod attacks;
+mod storms;
 
 use std::{
     future::pending,

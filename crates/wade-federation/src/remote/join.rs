@@ -27,6 +27,7 @@ use crate::{
     bulk::Spooled,
     examine::{Awaited, KeySearch, joined},
     failure::{Failure, RemoteError, Result},
+    keys::Pace,
     turns::Turns,
     witnesses::Witnesses,
 };
@@ -187,11 +188,11 @@ impl Remote {
             _ => Witnesses::of(&room).await?,
         };
         let search = |patience| KeySearch::among(witnesses.clone(), patience);
-        let join =
-            self.authorized(version, join, &answer, &resident, search(LAST_KEY_PATIENCE)).await?;
+        let last_search = || search(LAST_KEY_PATIENCE).insisting(Pace::Hasty);
+        let join = self.authorized(version, join, &answer, &resident, last_search()).await?;
 
-        let enter = async |patience| {
-            let (listed, members) = self.take_in(&room, &join, &answer, search(patience)).await?;
+        let enter = async |search| {
+            let (listed, members) = self.take_in(&room, &join, &answer, search).await?;
             tracing::debug!(%resident, "the answer is held");
             let members = match members {
                 Members::Included if self.can_test(&room, &listed, &resident, via).await? => {
@@ -210,8 +211,8 @@ impl Remote {
             }
             None => (KEY_PATIENCE, None),
         };
-        match enter(patience + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32).await {
-            Err(Failure::Room(Error::Lacks(_))) => enter(LAST_KEY_PATIENCE).await,
+        match enter(search(patience + KEY_PATIENCE_PER_EVENT * answer.index.len() as u32)).await {
+            Err(Failure::Room(Error::Lacks(_))) => enter(last_search()).await,
             entered => entered,
         }
         .map_err(blame)?;

@@ -7,16 +7,26 @@ use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use ruma::{OwnedEventId, ServerName};
-use tokio::{sync::mpsc, task::JoinSet, time};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time,
+};
 use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
 use wade_rooms::{Haul, StateIds, View};
 
-use super::{Source, download::Download, state::KEY_PATIENCE};
+use super::{
+    Source,
+    download::Download,
+    stages::{Stage, Stages},
+    state::KEY_PATIENCE,
+};
 use crate::{
-    bulk::{BATCH, Progress, sort_out},
+    bulk::{BATCH, sort_out},
     checkpoint::{Manifest, Stock, chunk},
     examine::{Awaited, KeySearch},
     failure::{Failure, Result},
+    keys::{Pace, Wholesale},
     witnesses::Witnesses,
 };
 
@@ -47,9 +57,13 @@ impl Source {
         if chunks >= MANY_CHUNKS {
             time::sleep(FIRST_WORDS).await;
         }
-        let search = KeySearch::among(Witnesses::of(&self.room).await?, KEY_PATIENCE);
+        let witnesses = Witnesses::of(&self.room).await?;
+        let search = KeySearch::among(witnesses.clone(), KEY_PATIENCE).insisting(Pace::Thrifty);
+        let servers = self.room.status().audience;
+        let wholesale = self.means.keys.fetch_wholesale(servers.servers().cloned(), witnesses);
         let download = Download::new(self, &manifest, patience).await?;
-        let mut added = self.load_all(&download, wanted, &manifest.redacted, &search).await?;
+        let mut added =
+            self.load_all(&download, wanted, &manifest.redacted, wholesale, &search).await?;
         self.hold(self.means.examiner.sift(&self.room, manifest.pdus, &search).await?).await?;
         tracing::info!(%room, %teller, "stored the state");
 
@@ -66,29 +80,34 @@ impl Source {
         download: &Download<'_>,
         wanted: Vec<Subtree>,
         redacted: &BTreeSet<OwnedEventId>,
+        wholesale: Wholesale,
         search: &KeySearch,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
-        let mut progress = Progress::new(self.room.id(), wanted.len());
+        let stages = &Stages::new(self.room.id(), wanted.len());
         let fetching = async move {
             let _expecting = download.stock.expect(wanted.iter().map(|chunk| chunk.digest));
+            // A place is taken before the request, which would time out unread while it waited.
+            let places = &Arc::new(Semaphore::new(AWAITING_KEYS_AT_ONCE));
             let fetch = |chunk: Subtree| async move {
-                Ok::<_, Failure>((chunk, download.fetch(chunk.digest).await?))
+                let place = places.clone().acquire_owned().await;
+                Ok::<_, Failure>((chunk, download.fetch(chunk.digest).await?, place))
             };
             let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(FETCHED_AT_ONCE);
             let mut searches = JoinSet::new();
             loop {
-                let (chunk, needs) = match fetched.try_next().await {
+                let (chunk, needs, place) = match fetched.try_next().await {
                     Ok(Some(fetched)) => fetched,
                     end => break (searches, end.map(drop)),
                 };
-                if searches.len() == AWAITING_KEYS_AT_ONCE {
-                    searches.join_next().await;
-                }
+                stages.reach(Stage::Fetched);
                 let (examiner, search, ready) =
                     (self.means.examiner.clone(), search.clone(), ready.clone());
+                let (wholesale, stages) = (wholesale.clone(), stages.clone());
                 searches.spawn(async move {
-                    examiner.find_keys(needs, &search).await;
+                    examiner.find_keys(wholesale.meet(needs).await, &search).await;
+                    drop(place);
+                    stages.reach(Stage::Keyed);
                     ready.send(chunk).await.ok();
                 });
             }
@@ -96,10 +115,13 @@ impl Source {
         let loading = stream::poll_fn(|context| readied.poll_recv(context))
             .map(|chunk| self.load(download.stock.clone(), chunk, redacted, search))
             .buffer_unordered(LOADED_AT_ONCE)
-            .inspect(|_| progress.advance(1))
+            .inspect(|_| stages.reach(Stage::Stored))
             .try_concat();
         // What came before a teller failed is still loaded: the next teller has mostly the same.
-        let ((_searches, fetched), lacking) = future::try_join(fetching.map(Ok), loading).await?;
+        let ((_searches, fetched), lacking) = tokio::select! {
+            ended = future::try_join(fetching.map(Ok), loading) => ended?,
+            never = stages.keep_reporting() => match never {},
+        };
         fetched.map(|()| lacking.into_iter().collect())
     }
 
