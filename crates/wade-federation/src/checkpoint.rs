@@ -29,6 +29,7 @@ use wade_rooms::{Room, View};
 use self::plan::Plan;
 pub(crate) use self::{
     manifest::{Asker, Manifest, PARAMETER},
+    records::Reader,
     relays::{Relays, Service},
     stock::Stock,
 };

@@ -18,6 +18,9 @@ use sha2::{Digest, Sha256};
 
 use crate::{EventHash, Pdu, Slot};
 
+const BYTES_LEFT_OUT: usize = 640;
+const BYTES_PER_ID: usize = 48;
+
 pub struct PackedPdu {
     /// Its `auth_events` and `prev_events`, unless `rest` has them.
     pub auth: Vec<EventHash>,
@@ -138,6 +141,24 @@ impl PackedPdu {
         })
     }
 
+    /// The sender's server, the version of its key and the time, if that is the only signature.
+    pub fn only_signer(&self) -> Option<(&str, &str, u64)> {
+        match postcard::from_bytes(&self.rest).ok()? {
+            Rest::Parts(Parts {
+                sender,
+                time,
+                signatures: Signatures::Own { key_version, .. },
+                ..
+            }) => Some((server_of(sender), key_version, time)),
+            _ => None,
+        }
+    }
+
+    /// About how long its JSON is.
+    pub fn json_bytes(&self) -> usize {
+        BYTES_LEFT_OUT + self.rest.len() + BYTES_PER_ID * (self.auth.len() + self.parents.len())
+    }
+
     /// False only if the event bears no signature of `server`.
     pub fn may_be_signed_by(rest: &[u8], server: &ServerName) -> Option<bool> {
         Some(match postcard::from_bytes(rest).ok()? {
@@ -174,7 +195,8 @@ impl Parts<'_> {
     fn json(&self, room: &RoomId, auth: &[EventHash], parents: &[EventHash]) -> String {
         let server = server_of(self.sender);
         let ids = auth.len() + parents.len();
-        let mut json = String::with_capacity(640 + self.content.len() + 48 * ids);
+        let mut json =
+            String::with_capacity(BYTES_LEFT_OUT + self.content.len() + BYTES_PER_ID * ids);
         json.push_str(r#"{"auth_events":"#);
         push_ids(auth, &mut json);
         json.push_str(r#","content":"#);

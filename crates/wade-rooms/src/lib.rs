@@ -37,7 +37,7 @@ mod view;
 mod writer;
 
 pub use wade_store::rooms::{
-    ClientTransaction, Display, LogIndex, Mark, MembershipRecord, OutboxIndex, Outside,
+    ClientTransaction, Display, LogIndex, Mark, MembershipRecord, OutboxIndex, Outside, PackedEvent,
 };
 
 pub use self::{

@@ -3,14 +3,15 @@
 //! The signature is checked without unpacking anything, so a relay hands a chunk on the moment
 //! that it has come. Event IDs alone would not do: they cover neither signatures nor content.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io};
 
 use ruma::{
     MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, UInt, signatures::KeyPair,
 };
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
-use wade_graph::{Digest, Event, Identity, VerifyKey};
+use wade_graph::{Digest, Identity, PackedPdu, VerifyKey};
+use wade_rooms::PackedEvent;
 
 use super::records::{self, Reader, Records};
 use crate::{Need, bulk::Listing};
@@ -24,7 +25,7 @@ const MAX_HEADER_BYTES: usize = 256 << 10;
 const SIGNATURE_BYTES: usize = 64;
 
 /// Each after its auth events.
-pub(super) type Events = Vec<(Listing, Arc<Event>)>;
+pub(super) type Events = Vec<(Listing, PackedEvent)>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Name<'a> {
@@ -50,7 +51,7 @@ impl Name<'_> {
 
 pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Result<Vec<u8>> {
     let mut header = Header::default();
-    events.iter().for_each(|(_, event)| header.note_signer(event));
+    events.iter().for_each(|(_, event)| header.note_signer(&event.pdu));
     let mut header = postcard::to_stdvec(&header).map_err(io::Error::other)?;
     if header.len() > MAX_HEADER_BYTES {
         header = postcard::to_stdvec(&Header::default()).map_err(io::Error::other)?;
@@ -79,18 +80,13 @@ pub(crate) fn open(sealed: &[u8]) -> Option<Reader> {
 }
 
 impl Header {
-    /// Other signers than the sender are rare, and are sought when an event turns out to need them.
-    fn note_signer(&mut self, event: &Event) {
-        #[derive(Deserialize)]
-        struct Signed {
-            signatures: BTreeMap<String, BTreeMap<String, IgnoredAny>>,
-        }
-        let server = event.sender().server_name();
-        let signed = serde_json::from_str::<Signed>(event.json().get()).ok();
-        let by_sender = signed.and_then(|mut signed| signed.signatures.remove(server.as_str()));
-        for id in by_sender.unwrap_or_default().into_keys() {
-            let latest = self.keys.entry((server.to_owned(), id)).or_default();
-            *latest = u64::from(event.origin_server_ts().0).max(*latest);
+    /// Events with several signatures are rare, and their keys are sought when they are checked.
+    fn note_signer(&mut self, pdu: &PackedPdu) {
+        if let Some((server, version, at)) = pdu.only_signer()
+            && let Ok(server) = server.try_into()
+        {
+            let latest = self.keys.entry((server, format!("ed25519:{version}"))).or_default();
+            *latest = at.max(*latest);
         }
     }
 }

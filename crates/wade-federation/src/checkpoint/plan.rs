@@ -1,15 +1,12 @@
 //! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
 
-use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::Instant;
-use wade_graph::{Change, Digest, Event, EventIndex, FullState, Prefix, Subtree};
-use wade_rooms::{Error, Result, View};
+use wade_graph::{Change, Digest, EventIndex, FullState, Graph, Prefix, Subtree};
+use wade_rooms::{PackedEvent, Result, View};
 
 use super::{
     Manifest,
@@ -77,6 +74,8 @@ impl Plan {
         let roots = Vec::from_iter(new().map(|entry| entry.event));
         let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
         let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
+        let json =
+            |event: PackedEvent| Ok(view.shown(view.event(event.index)?)?.event.json().to_owned());
         Ok(Some(Manifest {
             id: self.id,
             key_id,
@@ -85,7 +84,7 @@ impl Plan {
             removed: old().map(|entry| entry.hash.event_id()).collect(),
             added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
             redacted: view.members_redacted_since(self.cut_after)?,
-            pdus: events.iter().map(|event| event.json().to_owned()).collect(),
+            pdus: events.into_iter().map(json).collect::<Result<_>>()?,
         }))
     }
 
@@ -98,7 +97,7 @@ impl Plan {
         let members = members.collect::<Result<Vec<_>>>()?;
         let events = self.with_chains(view, &members, &HashSet::new())?;
         let members = HashSet::<_>::from_iter(members);
-        let listed = |event: Arc<Event>| match members.contains(&event.index) {
+        let listed = |event: PackedEvent| match members.contains(&event.index) {
             true => (Listing::State, event),
             false => (Listing::AuthChain, event),
         };
@@ -111,19 +110,17 @@ impl Plan {
         view: &View,
         roots: &[EventIndex],
         known: &HashSet<EventIndex>,
-    ) -> Result<Option<Vec<Arc<Event>>>> {
+    ) -> Result<Option<Vec<PackedEvent>>> {
         let (mut events, mut bytes) = (HashMap::new(), 0);
         let (mut next, mut seen) = (roots.to_vec(), HashSet::<_>::from_iter(roots.to_vec()));
         while !next.is_empty() && bytes <= MAX_JSON_BYTES {
             next.sort_unstable();
-            view.visit_shown::<Error>(std::mem::take(&mut next), |shown| {
-                let event = shown.event;
+            view.visit_packed(&std::mem::take(&mut next), |event| {
                 let cited = event.auth.iter().copied();
                 let is_new = |cited: &_| !self.spine.contains(cited) && !known.contains(cited);
                 next.extend(cited.filter(|cited| is_new(cited) && seen.insert(*cited)));
-                bytes += event.json().get().len();
+                bytes += event.pdu.json_bytes();
                 events.extend((bytes <= MAX_JSON_BYTES).then_some((event.index, event)));
-                Ok(())
             })?;
         }
         Ok((bytes <= MAX_JSON_BYTES).then(|| chain_by_chain(roots, events)))
@@ -154,8 +151,8 @@ impl Plan {
 /// are checked together, and whoever stores an event still has its auth events at hand.
 fn chain_by_chain(
     roots: &[EventIndex],
-    mut events: HashMap<EventIndex, Arc<Event>>,
-) -> Vec<Arc<Event>> {
+    mut events: HashMap<EventIndex, PackedEvent>,
+) -> Vec<PackedEvent> {
     let (mut ordered, mut stack) = (Vec::new(), Vec::from_iter(roots.iter().rev().copied()));
     while let Some(index) = stack.pop() {
         let mut cited = events.get(&index).into_iter().flat_map(|event| &event.auth);

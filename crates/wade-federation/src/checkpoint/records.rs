@@ -36,7 +36,7 @@ pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
     let (mut places, mut count) = (HashMap::<_, u32>::new(), 0);
     let (mut spelt, mut records) = (Vec::new(), Vec::new());
     for (listing, event) in events {
-        let PackedPdu { auth, parents, rest } = PackedPdu::of(event);
+        let PackedPdu { auth, parents, rest } = &event.pdu;
         let [auth, parents] = [auth, parents].map(|cited| {
             let back = |hash| {
                 places.get(&hash).map(|place| count - place).unwrap_or_else(|| {
@@ -46,11 +46,11 @@ pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
                     0
                 })
             };
-            cited.into_iter().map(back).collect()
+            cited.iter().copied().map(back).collect()
         });
-        places.insert(event.hash(), count);
+        places.insert(event.hash, count);
         count += 1;
-        let record = Record { listing: *listing, auth, parents, rest: &rest };
+        let record = Record { listing: *listing, auth, parents, rest };
         records = postcard::to_extend(&record, records).map_err(io::Error::other)?;
     }
     let compressed = &zstd::bulk::compress(&records, 1)?;

@@ -12,7 +12,7 @@ use tokio::{
     task::JoinSet,
     time,
 };
-use wade_graph::{Body, EventHash, FullState, Prefix, State, Subtree, Verified};
+use wade_graph::{Body, EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
 use wade_rooms::{Haul, StateIds, View};
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     bulk::{BATCH, sort_out},
-    checkpoint::{Manifest, Stock, chunk},
+    checkpoint::{Manifest, Reader, Stock, chunk},
     examine::{Awaited, KeySearch},
     failure::{Failure, Result},
     keys::{Pace, Wholesale},
@@ -32,8 +32,9 @@ use crate::{
 
 /// Enough to fill a small server's link, and so little that live events hardly queue behind them.
 const FETCHED_AT_ONCE: usize = 12;
-/// Each goes a batch at a time. Some are with the room's writer while the others are checked.
-const LOADED_AT_ONCE: usize = 4;
+/// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
+/// spend as long in waiting for commits as in being checked (journal/292).
+const LOADED_AT_ONCE: usize = 6;
 /// Each holds the names of its signers, and a teller may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
 
@@ -132,37 +133,57 @@ impl Source {
         redacted: &BTreeSet<OwnedEventId>,
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
-        let (examiner, version) = (&self.means.examiner, self.room.version());
-        let malformed = |teller: &ServerName| Failure::bad_answer(teller, "a chunk is malformed");
         let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
-        let reader = examiner.run_in_background(open).await?;
-        let mut reader = reader.ok_or_else(|| malformed(&self.server))?;
-        let mut haul = Haul::default();
-        while reader.has_more() {
-            let (room, teller) = (self.room.clone(), self.server.clone());
-            let read = move || {
-                let next = || reader.has_more().then(|| reader.next(version, room.id()));
-                let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&teller)));
-                let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
-                Ok::<_, Failure>((new, (members, reader)))
-            };
-            let (new, members, early);
-            (new, (members, reader)) =
-                examiner.verify_in_bulk(read, search, Awaited::ByAResync).await?;
+        let reader = self.means.examiner.run_in_background(open).await?;
+        let reader = reader.ok_or_else(|| malformed(&self.server))?;
+        let (mut haul, mut next) = (Haul::default(), self.check_batch(reader, search).await?);
+        while let Some(Batch { new, members, rest }) = next {
             let as_shown = |event: Verified| match redacted.contains(event.id()) {
-                true => Verified::from_storage(event.redacted(version), Body::Stripped),
+                true => Verified::from_storage(event.redacted(self.room.version()), Body::Stripped),
                 false => event,
             };
-            let new = new.into_iter().map(as_shown).collect();
-            (early, haul) = self.room.hold_listed(new, members, haul).await?;
-            if !early.is_empty() {
-                self.hold(early).await?;
-            }
+            let holding = async {
+                let new = new.into_iter().map(as_shown).collect();
+                let (early, haul) = self.room.hold_listed(new, members, haul).await?;
+                if !early.is_empty() {
+                    self.hold(early).await?;
+                }
+                Ok(haul)
+            };
+            (haul, next) = future::try_join(holding, self.check_batch(rest, search)).await?;
         }
         let lacking = self.room.gather(prefix, haul).await?;
         tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
         Ok(lacking)
     }
+
+    /// `None` at the chunk's end.
+    async fn check_batch(&self, mut reader: Reader, search: &KeySearch) -> Result<Option<Batch>> {
+        if !reader.has_more() {
+            return Ok(None);
+        }
+        let (room, teller) = (self.room.clone(), self.server.clone());
+        let read = move || {
+            let next = || reader.has_more().then(|| reader.next(room.version(), room.id()));
+            let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&teller)));
+            let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
+            Ok::<_, Failure>((new, (members, reader)))
+        };
+        let (new, (members, rest)) =
+            self.means.examiner.verify_in_bulk(read, search, Awaited::ByAResync).await?;
+        Ok(Some(Batch { new, members, rest }))
+    }
+}
+
+/// Some of a chunk's events, ready for the room.
+struct Batch {
+    new: Vec<Verified>,
+    members: Vec<Listed>,
+    rest: Reader,
+}
+
+fn malformed(teller: &ServerName) -> Failure {
+    Failure::bad_answer(teller, "a chunk is malformed")
 }
 
 /// The subtrees that `earlier` lacks, and what another manifest left in it outside all of them.

@@ -7,9 +7,9 @@ use ruma::{
     OwnedEventId,
     events::{StateEventType, TimelineEventType},
 };
-use wade_graph::{AuthEvents, Event, EventIndex, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, PackedPdu, Slot};
 
-use crate::{Result, View, engine::too_late_note};
+use crate::{PackedEvent, Result, View, engine::too_late_note};
 
 const BULK: usize = 512;
 
@@ -56,6 +56,24 @@ impl View {
                     true => self.shown(event)?,
                     false => Shown { event, redacted_because: None },
                 })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Self::visit_shown`], for events that are only to be passed on.
+    pub fn visit_packed(
+        &self,
+        indexes: &[EventIndex],
+        mut visit: impl FnMut(PackedEvent),
+    ) -> Result<()> {
+        let store = &self.archive.store;
+        for some in indexes.chunks(BULK) {
+            for mut packed in store.packed_events(self.archive.number, some)? {
+                if store.may_be_targeted(packed.hash) {
+                    packed.pdu = PackedPdu::of(&self.shown(self.event(packed.index)?)?.event);
+                }
+                visit(packed);
             }
         }
         Ok(())

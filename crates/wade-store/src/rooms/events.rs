@@ -7,7 +7,7 @@ use wade_graph::{Body, Event, EventHash, EventIndex, Node, NodeId, PackedPdu};
 
 use super::{
     RoomNumber, Standing, index_of,
-    record::{Hashes, Record, Summary, garbled, gone},
+    record::{Hashes, PackedEvent, Record, Summary, garbled, gone},
 };
 use crate::{
     Batch, Error, Result, Store,
@@ -50,13 +50,22 @@ impl Store {
         id: &RoomId,
         indexes: &[EventIndex],
     ) -> Result<Vec<Event>> {
+        self.packed_events(room, indexes)?.into_iter().map(|event| event.unpack(id)).collect()
+    }
+
+    /// In the order asked for.
+    pub fn packed_events(
+        &self,
+        room: RoomNumber,
+        indexes: &[EventIndex],
+    ) -> Result<Vec<PackedEvent>> {
         let bytes = self.of_events(Shelf::Events, room, indexes.iter().copied())?;
         let records =
             indexes.iter().map(|&index| Ok((index, unpack::<Record<'_>>(bytes.get(index)?)?)));
         let records = records.collect::<Result<Vec<_>>>()?;
         let mentioned = records.iter().flat_map(|(index, record)| record.mentions(*index));
         let hashes = self.hashes_of(room, mentioned)?;
-        records.into_iter().map(|(index, record)| record.event(id, index, &hashes)).collect()
+        records.into_iter().map(|(index, record)| record.packed(index, &hashes)).collect()
     }
 
     pub fn event(&self, room: RoomNumber, id: &RoomId, index: EventIndex) -> Result<Event> {
@@ -188,7 +197,8 @@ impl Store {
         Ok(found)
     }
 
-    fn may_be_targeted(&self, event: EventHash) -> bool {
+    /// False only if no redaction names it.
+    pub fn may_be_targeted(&self, event: EventHash) -> bool {
         self.committer.targets.may_include(event)
     }
 

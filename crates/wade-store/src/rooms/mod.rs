@@ -24,7 +24,7 @@ pub use self::{
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
-    record::Summary,
+    record::{PackedEvent, Summary},
     speakers::{Speaker, Utterance},
     standings::{Footing, Judgement, Provisional, Standing, Verdict},
     transactions::ClientTransaction,

@@ -67,12 +67,12 @@ impl Record<'_> {
         self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
     }
 
-    pub(super) fn event(self, room: &RoomId, index: EventIndex, hashes: &Hashes) -> Result<Event> {
+    pub(super) fn packed(self, index: EventIndex, hashes: &Hashes) -> Result<PackedEvent> {
         let parent = |parent: &Parent| match *parent {
             Parent::Back(distance) => hashes.hash(EventIndex(index.0.wrapping_sub(distance))),
             Parent::Unheld(hash) => Ok(hash),
         };
-        let packed = PackedPdu {
+        let pdu = PackedPdu {
             auth: self
                 .auth
                 .iter()
@@ -82,9 +82,23 @@ impl Record<'_> {
             parents: self.parents.iter().map(parent).collect::<Result<_>>()?,
             rest: self.rest.to_vec(),
         };
-        let json = packed.unpack(room).ok_or_else(garbled)?;
-        let pdu = Pdu::from_storage(hashes.hash(index)?, json).map_err(Error::damaged)?;
-        Ok(Event::new(index, pdu, self.auth))
+        Ok(PackedEvent { index, hash: hashes.hash(index)?, auth: self.auth, pdu })
+    }
+}
+
+/// An [`Event`] for passing on, which nothing has had to parse.
+pub struct PackedEvent {
+    pub index: EventIndex,
+    pub hash: EventHash,
+    pub auth: Vec<EventIndex>,
+    pub pdu: PackedPdu,
+}
+
+impl PackedEvent {
+    pub(super) fn unpack(self, room: &RoomId) -> Result<Event> {
+        let json = self.pdu.unpack(room).ok_or_else(garbled)?;
+        let pdu = Pdu::from_storage(self.hash, json).map_err(Error::damaged)?;
+        Ok(Event::new(self.index, pdu, self.auth))
     }
 }
 
