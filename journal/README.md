@@ -135,6 +135,7 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 151 [Chunks in binary, each member after its own chain](151-binary-chunks.md)
 - 152 [The plain way, in both directions](152-the-plain-way.md)
 - 220 [Where a lone resync spends its time](220-where-a-lone-resync-spends-its-time.md)
+- 290 [A room's keys, wholesale](290-a-rooms-keys-wholesale.md)
 
 ## What an event costs to keep
 

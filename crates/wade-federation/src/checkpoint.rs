@@ -56,7 +56,9 @@ struct Shared {
     largest_small: u32,
     /// The newest last.
     rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
-    /// Cutting and packing take one thread between them, however many newcomers there are.
+    /// Manifests take one thread, however many newcomers there are, and do not wait for packing.
+    desk: Arc<tokio::sync::Mutex<()>>,
+    /// Packing takes another.
     workbench: Arc<tokio::sync::Mutex<()>>,
     packer: Background,
 }
@@ -71,13 +73,14 @@ struct Checkpoint {
 impl Checkpoints {
     /// Chunks are kept in `folder`, in files without a name.
     pub(crate) fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
-        let (rooms, workbench) = Default::default();
+        let (rooms, desk, workbench) = Default::default();
         let packer = Background::new(1);
         Self(Arc::new(Shared {
             identity,
             folder: folder.into(),
             largest_small,
             rooms,
+            desk,
             workbench,
             packer,
         }))
@@ -90,7 +93,7 @@ impl Checkpoints {
         state: FullState,
         asker: OwnedServerName,
     ) -> Result<Option<Manifest>> {
-        let turn = self.0.workbench.clone().lock_owned().await;
+        let turn = self.0.desk.clone().lock_owned().await;
         let (this, id) = (self.clone(), room.id().to_owned());
         room.read(move |view| {
             let _turn = turn;

@@ -1,6 +1,6 @@
 //! Getting the chunks of a teller's checkpoint into our stock, from its relays where they can help.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, pin::pin, sync::Arc, time::Duration};
 
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -34,12 +34,14 @@ pub(super) struct Download<'a> {
     checkpoint: u32,
     key: VerifyKey,
     patience: Duration,
+    /// When the teller last gave us a chunk.
+    heard: Mutex<Instant>,
     relays: Mutex<Relays>,
     pub(super) stock: Arc<Stock>,
 }
 
 impl<'a> Download<'a> {
-    /// The teller has `patience` for each chunk.
+    /// The teller may be silent for `patience`.
     pub(super) async fn new(
         teller: &'a Source,
         manifest: &Manifest,
@@ -55,7 +57,7 @@ impl<'a> Download<'a> {
             (means.checkpoints.clone(), room.id().to_owned(), manifest.id);
         let stock = room.read(move |_| checkpoints.stock_for(&id, checkpoint)).await?;
         let relays = Relays::new(Instant::now(), manifest.relays.clone()).into();
-        Ok(Self { teller, checkpoint, key, patience, relays, stock })
+        Ok(Self { teller, checkpoint, key, patience, heard: Instant::now().into(), relays, stock })
     }
 
     /// Puts the chunk in stock, and gives the keys that its events need.
@@ -65,7 +67,7 @@ impl<'a> Download<'a> {
             if let Some(needs) = self.ask_relays(digest).await? {
                 return Ok(needs);
             }
-            match self.ask(&self.teller.server, digest, self.patience).await {
+            match self.ask_teller(digest).await {
                 Err(busy) if busy.status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
                     if Instant::now() > deadline {
                         return Err(Failure::at(&self.teller.server)(wade_net::Error::TimedOut));
@@ -77,6 +79,21 @@ impl<'a> Download<'a> {
                     return Err(Failure::bad_answer(&teller, format!("a chunk was {refusal}")));
                 }
                 outcome => return outcome,
+            }
+        }
+    }
+
+    /// It packs one chunk at a time, so it is not late with this one while others keep coming.
+    async fn ask_teller(&self, digest: Digest) -> Result<Vec<Need>> {
+        let (teller, mut since) = (&self.teller.server, Instant::now());
+        let mut answer = pin!(self.ask(teller, digest, BUSY_PATIENCE.max(self.patience)));
+        loop {
+            if let Ok(answer) = time::timeout_at(since + self.patience, &mut answer).await {
+                return answer.inspect(|_| *self.heard.lock() = Instant::now());
+            }
+            let heard = *self.heard.lock();
+            if heard <= mem::replace(&mut since, heard) {
+                return Err(Failure::at(teller)(wade_net::Error::TimedOut));
             }
         }
     }
