@@ -1,4 +1,4 @@
-//! Lets a crowd of new connections in a few at a time.
+//! Lets a crowd of new connections in some at a time.
 //!
 //! Every server in a room comes for a newcomer's key at once. Tasks run in the order in which they
 //! became ready, so each step of the join itself would wait behind hundreds of handshakes (journal/282).
@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tokio::{sync::Semaphore, task};
 
-/// About a millisecond of handshakes.
-const AT_A_TIME: usize = 4;
+/// About as many as the other tasks that run between two turns. Fewer starve on a busy server.
+const AT_A_TIME: usize = 64;
 
 /// Clones are the same turnstile.
 #[derive(Clone)]
@@ -46,7 +46,7 @@ mod tests {
         }));
         let later = tokio::spawn(async move { passed.load(Relaxed) });
 
-        assert!(later.await.unwrap() < 100);
+        assert!(later.await.unwrap() < 200);
         crowd.join_all().await;
     }
 }
