@@ -22,9 +22,10 @@ impl Background {
     pub(crate) fn new(threads: usize) -> Self {
         let mut pool = runtime::Builder::new_current_thread();
         pool.max_blocking_threads(threads).thread_name("background");
-        // Elsewhere this would lower the whole process.
-        #[cfg(target_os = "linux")]
         pool.on_thread_start(|| {
+            wade_store::read_slowly_on_this_thread();
+            // Elsewhere this would lower the whole process.
+            #[cfg(target_os = "linux")]
             rustix::process::nice(NICENESS).ok();
         });
         Self(Arc::new(Pool(Some(pool.build().expect("it opens no files")))))

@@ -36,7 +36,7 @@ pub use self::{
     error::{Error, Result},
     runs::Moment,
     shelves::Limits,
-    sqlite::{Sqlite, SqliteFile},
+    sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,
     value::Value,
 };

@@ -4,6 +4,7 @@ mod file;
 mod seal;
 
 use std::{
+    cell::Cell,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
 };
@@ -69,6 +70,7 @@ impl Sqlite {
         let Some(path) = &self.path else { return read(&self.writer.lock()) };
         // Its cache is the only one that outlasts a commit.
         if !self.is_committing.load(Ordering::Relaxed)
+            && !IS_SLOW.get()
             && let Some(writer) = self.writer.try_lock()
         {
             return read(&writer);
@@ -86,6 +88,15 @@ impl Sqlite {
         self.reader_returned.notify_one();
         outcome
     }
+}
+
+thread_local! {
+    static IS_SLOW: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a thread that the kernel may keep waiting. Its reads never take what a commit needs.
+pub fn read_slowly_on_this_thread() {
+    IS_SLOW.set(true);
 }
 
 fn connect(path: &Path, settings: &str) -> Result<Connection> {
