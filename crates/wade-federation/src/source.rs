@@ -12,6 +12,7 @@ mod question;
 mod sighting;
 mod stages;
 mod state;
+mod strain;
 
 use std::path::Path;
 
@@ -20,7 +21,7 @@ use wade_net::Transport;
 use wade_rooms::Room;
 use wade_store::Store;
 
-use self::backlogs::Backlogs;
+use self::{backlogs::Backlogs, strain::Strain};
 pub(crate) use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
     ids::Accounts,
@@ -38,6 +39,7 @@ pub(crate) struct Retrieval {
     pub(crate) examiner: Examiner,
     pub(crate) bulk: Bulk,
     pub(crate) backlogs: Backlogs,
+    pub(crate) strain: Strain,
     checkpoints: Checkpoints,
     whole_states: Turns,
     menders: mending::Menders,
@@ -60,6 +62,7 @@ impl Retrieval {
             examiner,
             bulk,
             backlogs: Backlogs::default(),
+            strain: Strain::default(),
             checkpoints,
             whole_states: Turns::default(),
             menders: mending::Menders::new(store),

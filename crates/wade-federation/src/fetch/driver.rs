@@ -201,7 +201,8 @@ impl Driver {
     }
 
     fn step_gaps(&mut self, input: gaps::Input) {
-        self.gaps.expect_backlog(self.retrieval.backlogs.flows_until(self.room.id()));
+        let (Retrieval { backlogs, strain, .. }, room) = (&self.retrieval, self.room.id());
+        self.gaps.expect_backlog(backlogs.flows_until(room).max(strain.lasts_until(room)));
         for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 gaps::Effect::Ask(request) => {

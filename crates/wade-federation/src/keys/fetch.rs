@@ -147,11 +147,16 @@ impl KeyRing {
     /// While all owners answer late, one that is late is not likely to be dead. Somebody is busy,
     /// and to ask the witnesses too would only add to that (journal/260).
     async fn allow_for_lateness(&self, questions: &[Question]) {
-        let usual = *self.0.usual_wait.lock();
-        for question in questions.iter().filter(|_| usual > GRACE) {
-            let patience = LONGEST_GRACE.min(3 * usual);
+        let Some(patience) = self.lateness() else { return };
+        for question in questions {
             time::timeout_at(question.asked + patience, question.clone().ended()).await.ok();
         }
+    }
+
+    /// How long an owner may take, if they have lately been taking longer than their grace.
+    pub(crate) fn lateness(&self) -> Option<Duration> {
+        let usual = *self.0.usual_wait.lock();
+        (usual > GRACE).then(|| LONGEST_GRACE.min(3 * usual))
     }
 
     fn note_answer_after(&self, wait: Duration) {

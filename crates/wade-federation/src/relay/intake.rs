@@ -10,7 +10,7 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_graph::{Unverified, Verified};
-use wade_rooms::{Arrival, Room};
+use wade_rooms::{Arrival, LogIndex, Room};
 
 use super::{
     Means,
@@ -30,6 +30,9 @@ const SHORTEST_TICK: Duration = Duration::from_millis(100);
 /// costs it less for each (journal/261).
 const TICK_TO_WORK: u32 = 12;
 const LONGEST_TICK: Duration = Duration::from_millis(200);
+
+/// If fewer events than this make a tick long, then it is not the streams that strain us.
+const STRAINING: usize = 12;
 
 /// Streams are not read while this much waits.
 const MAX_WAITING_BYTES: u32 = 1 << 20;
@@ -112,14 +115,23 @@ impl Worker {
             let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
             let keys = self.means.retrieval.keys.clone();
             let events = runs.iter().flat_map(|run| &run.events);
+            let (count, log_end) = (events.clone().count(), self.log_end());
             let bytes = events.map(|(_, event)| event.json().get().len()).sum();
             let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&keys, r)));
             let checked = self.means.retrieval.examiner.check(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
+            let placed = self.log_end().0.saturating_sub(log_end.0) as usize;
+            if tick == LONGEST_TICK && placed >= STRAINING.max(count / 2) {
+                self.means.retrieval.strain.note(&self.room);
+            }
             time::sleep_until(began + tick).await;
         }
+    }
+
+    fn log_end(&self) -> LogIndex {
+        self.room.watch().borrow().log_end
     }
 
     /// A neighbour whose events cannot be taken loses its link. The next link begins with heads,

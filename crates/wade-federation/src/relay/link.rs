@@ -120,7 +120,13 @@ impl Link {
             for need in &needs {
                 self.meet(need.server().to_owned());
             }
-            retrieval.examiner.find_keys(needs, &KeySearch::new(&self.room, KEY_PATIENCE)).await;
+            // To park an event would only make all that follows it pending.
+            let lateness = retrieval.keys.lateness();
+            if lateness.is_some() {
+                retrieval.strain.note(&self.room);
+            }
+            let patience = KEY_PATIENCE + 2 * lateness.unwrap_or_default();
+            retrieval.examiner.find_keys(needs, &KeySearch::new(&self.room, patience)).await;
         }
     }
 

@@ -68,7 +68,7 @@ impl Visit {
         };
         let mut difference = self.difference(&heads).await?;
         if !difference.lacking.is_empty() {
-            time::sleep(IN_FLIGHT).await;
+            self.let_streams_deliver().await;
             if !matches!(errand, Errand::Tutor(_)) {
                 self.pull(&heads).await?;
             }
@@ -131,19 +131,28 @@ impl Visit {
     /// Ends as soon as we have `heads`, even if another peer has the turn to be pulled from.
     pub(super) async fn pull_unless_they_come(&self, heads: &[OwnedEventId]) -> Result<()> {
         let come = async {
-            while !self.difference(heads).await?.lacking.is_empty() {
+            let mut lacking = heads.to_vec();
+            loop {
+                lacking = self.difference(&lacking).await?.lacking;
+                if lacking.is_empty() {
+                    return Ok(());
+                }
                 time::sleep(LOOK_AGAIN).await;
             }
-            Ok(())
         };
         let pull = async {
-            time::sleep(IN_FLIGHT).await;
+            self.let_streams_deliver().await;
             self.pull(heads).await
         };
         tokio::select! {
             outcome = come => outcome,
             outcome = pull => outcome,
         }
+    }
+
+    async fn let_streams_deliver(&self) {
+        time::sleep(IN_FLIGHT).await;
+        self.means.retrieval.strain.eased(self.room.id()).await;
     }
 
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
