@@ -100,6 +100,7 @@ pub struct Want {
     /// The server that gave us `wanted_by`, which ought to have it.
     pub origin: OwnedServerName,
     /// The server that made `wanted_by`, which did have it. We may not know that it is in the room.
+    /// If we made it, this is the origin again.
     pub author: OwnedServerName,
 }
 

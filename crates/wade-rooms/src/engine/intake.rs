@@ -138,7 +138,8 @@ impl Engine {
         match self.authorizers(copy)? {
             Ok(auth) => self.store_event(copy.clone(), auth, Demand::Soon).map(Some),
             Err(lacking) => {
-                lacking.iter().for_each(|id| self.pending.want(id, want(Need::Auth, copy, origin)));
+                let want = self.want(Need::Auth, copy, origin);
+                lacking.iter().for_each(|id| self.pending.want(id, want.clone()));
                 Ok(None)
             }
         }
@@ -232,7 +233,7 @@ impl Engine {
             let held = self.held_as_received(index)?;
             self.pending.add(held, origin, Need::Parent, Arrival::Fetched);
         }
-        self.pending.want(parent, want(Need::Parent, child, origin));
+        self.pending.want(parent, self.want(Need::Parent, child, origin));
         Ok(())
     }
 
@@ -242,9 +243,10 @@ impl Engine {
         let body = self.ledger.find_copy(pdu.id())?.map_or(Body::Stripped, |(_, body)| body);
         Ok(Verified::from_storage(pdu, body))
     }
-}
 
-fn want(need: Need, by: &Pdu, origin: &ServerName) -> Want {
-    let author = by.sender().server_name().to_owned();
-    Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned(), author }
+    fn want(&self, need: Need, by: &Pdu, origin: &ServerName) -> Want {
+        let author = by.sender().server_name();
+        let author = if author == self.identity.server_name { origin } else { author }.to_owned();
+        Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned(), author }
+    }
 }

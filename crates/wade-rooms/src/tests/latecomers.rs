@@ -382,3 +382,12 @@ fn clients_are_not_given_a_redaction_that_they_would_wrongly_apply() {
 
     assert_eq!(Vec::from_iter(seen.filter_map(|e| e.event.redacts(view.version()))), [spam]);
 }
+
+#[test]
+fn a_newcomer_does_not_turn_to_itself_for_the_parents_of_its_join() {
+    let mut model = room();
+    chatter(&mut model);
+    let wants = ada_joins(&mut model).engine.status().wants;
+
+    assert!(!wants.is_empty() && wants.values().all(|want| want.author != "newcomer"));
+}
