@@ -50,6 +50,8 @@ pub(super) struct Crowd {
     /// This shard's part of all the traffic.
     share: f64,
     moderators: Vec<User>,
+    /// They keep their names. One may have left for a forgery, and a new name would be a join.
+    admins: Vec<OwnedUserId>,
     /// Users who joined during the run. They only lurk, so no ban races anything they do.
     visitors: Vec<User>,
     next_visitor: usize,
@@ -83,6 +85,7 @@ impl Crowd {
             share: zipf.total_weight() / everywhere,
             zipf,
             moderators: moderators.collect(),
+            admins: living.iter().flat_map(|home| server(home).admins.clone()).collect(),
             visitors: Vec::new(),
             // Generated users' numbers are all lower.
             next_visitor: room.spec().state_events,
@@ -107,7 +110,7 @@ impl Crowd {
         }
 
         match rng.random_range(0..10) {
-            0..3 => (home.clone(), Draft::join(member, rng)),
+            0..3 if !self.admins.contains(member) => (home.clone(), Draft::join(member, rng)),
             kind @ 3..6 if !self.visitors.is_empty() => {
                 let at = rng.random_range(0..self.visitors.len());
                 let (home, visitor) = self.visitors.swap_remove(at);

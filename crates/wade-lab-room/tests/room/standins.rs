@@ -177,6 +177,21 @@ async fn the_state_that_is_served_is_resolved_where_changes_race_or_a_clock_is_s
 }
 
 #[tokio::test]
+async fn an_admin_who_has_left_for_a_forgery_stays_out() {
+    let world = World::new(RoomVersionId::V12);
+    let stand_ins = world.start(&world.layout(1), 0);
+    let mut living = world.room.servers().iter().filter(|server| server.fate == Fate::Alive);
+    let admin = living.find_map(|server| server.admins.last()).unwrap();
+    let _conspiracy = stand_ins.conspire(admin).unwrap();
+    let membership = || stand_ins.state().into_iter().find(|it| it.state_key == admin.as_str());
+    let leave = membership();
+
+    chat(&[&stand_ins], 400).await;
+
+    assert_eq!(membership(), leave);
+}
+
+#[tokio::test]
 async fn history_is_served_to_members_only() {
     let world = World::new(RoomVersionId::V10);
     let (_stand_ins, newcomer) = (world.start(&world.layout(1), 0), Newcomer::start(&world).await);
