@@ -19,4 +19,8 @@ My first version resolved each such merge whole, under the stand-ins' lock. That
 events went from 0.3 s late at worst to 14 s when the fork healed, and took the run down. Now each piece is resolved alone
 with what authorizes it, and the outcome is remembered. That is exact only because nobody in the lab's rooms contests power.
 
+Two more runs then ended the same way, and I suspected that short cut. But all three, and no other, had stand-ins refusing some
+108 events. The admin who leaves for the forgery had been drawn for a change of name, which is a join. So the forgeries were valid,
+to all but the stand-ins. Admins now keep their names. Whether the slow clock alone would have spoiled the first run, I do not know.
+
 A test compares the state that is served before each event with resolution on whole states. The server's limit stands.

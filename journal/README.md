@@ -84,6 +84,8 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 090 [An upset counts only if the history shows it](090-upsets-that-the-checker-measures.md)
 - 135 [The lab has to be quick enough to use between two changes](135-the-lab-as-an-instrument.md)
 - 136 [A server that dies for good is a lost disk](136-a-server-that-dies-for-good.md)
+- 270 [Stand-ins resolve what is contested](270-stand-ins-resolve-what-is-contested.md)
+- 271 [The first runs of `chaos`](271-chaos.md)
 - 091 [What a merge really cost](091-what-a-merge-really-cost.md)
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
 - 225 [Leave out only the losers](225-leave-out-only-the-losers.md)
