@@ -18,7 +18,7 @@ use crate::Result;
 const FRONTIER_LIMIT: usize = 500;
 
 /// How much history a stay fetches that no user asked for. Anyone can push an ancient event.
-const MOST_UNASKED: u64 = 2000;
+pub(super) const MOST_UNASKED: u64 = 2000;
 
 /// The history before a stay that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

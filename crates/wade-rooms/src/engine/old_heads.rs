@@ -3,10 +3,11 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph, Pdu};
-use wade_store::rooms::{LogIndex, Verdict};
+use wade_store::rooms::{Display, LogIndex, Verdict};
 
-use super::{Engine, intake::Arrival, judge::Basis};
+use super::{Engine, history::MOST_UNASKED, intake::Arrival, judge::Basis};
 use crate::{Need, Result};
 
 const MOST_TRACED: usize = 1000;
@@ -24,7 +25,7 @@ impl Engine {
     /// Peers that have all of our heads name this one too.
     pub(crate) fn affirm_head(&mut self, index: EventIndex) -> Result<()> {
         let (event, standing) = (self.ledger.event(index)?, self.ledger.standing(index)?);
-        if self.is_head(index) || self.behind.contains(&event.hash()) {
+        if self.is_head(index) || self.behind.contains(&event.hash()) || self.is_cited(&event)? {
             return Ok(());
         }
         let is_judged = self.world().judgement(&standing).is_some();
@@ -32,6 +33,7 @@ impl Engine {
             // The heads at every later row may change with it, so those are reviewed.
             (Some(place), _) if standing.presumed_past => {
                 self.ledger.amend(index, |standing| standing.presumed_past = false)?;
+                self.question_date(&event)?;
                 self.review_from(place);
             }
             // It is from an earlier stay, or was first met in history, and needs a row among the news.
@@ -51,6 +53,29 @@ impl Engine {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether an accepted event near our join follows it. A witness's heads can be wrong for a
+    /// while, and backfill will not come by a second time to [depose](Self::depose) one.
+    fn is_cited(&mut self, event: &Pdu) -> Result<bool> {
+        let (history, archive) = (self.backfilled()?, self.archive());
+        let oldest = history.start.max(LogIndex(history.end.0 - MOST_UNASKED));
+        let (rows, most) = (oldest..self.progress.log_end, 2 * MOST_UNASKED as usize);
+        for row in
+            archive.store.log(archive.number, rows, Direction::Forward, Display::Hidden, most)?
+        {
+            if self.ledger.event(row.event)?.prev_events().iter().any(|id| id == event.id()) {
+                let standing = self.ledger.standing(row.event)?;
+                let is_accepted = match self.world().judgement(&standing) {
+                    Some(_) => !self.world().rejects(&standing),
+                    None => row.display != Display::Hidden,
+                };
+                if is_accepted {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Backfill has come to `event`, so it has a descendant. If it is a head for its date alone, it

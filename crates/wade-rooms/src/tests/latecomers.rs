@@ -289,6 +289,31 @@ fn a_branch_with_fast_and_slow_clocks_on_it_has_one_head() {
     server.assert_agrees(&model);
 }
 
+/// The witness has taken it for a head by a wrong clock, and will soon know better.
+#[test]
+fn an_ancestor_of_our_join_does_not_stay_a_head_on_a_peers_word() {
+    for (is_scrolled_first, distance) in [(true, 0), (true, 5), (false, 5)] {
+        let mut model = room();
+        chatter(&mut model);
+        let old = model.add(message(MALLORY, "Purl"));
+        (0..distance).for_each(|n| drop(model.add(topic(FOUNDER, &n.to_string()))));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        server.push(&model, &old);
+        server.resync(&model);
+        if is_scrolled_first {
+            scroll_back(&mut server, &model);
+        }
+
+        server.engine.affirm_head(server.view().find(&old).unwrap().unwrap().index).unwrap();
+        server.resync(&model);
+        tie_loose_ends(&mut server, &model);
+
+        let heads = server.view().head_ids(10).unwrap();
+        assert_eq!(heads, model.heads(), "{is_scrolled_first} {distance}");
+    }
+}
+
 #[test]
 fn a_head_of_an_earlier_stay_that_the_resident_lacked_can_be_raised() {
     let mut model = room();
