@@ -225,9 +225,13 @@ impl Visit {
     }
 
     /// To make a head of an old event changes the state, so it takes the word of a witness. That of
-    /// the event's own server will do only if none answers (ruling 9).
+    /// the event's own server will do only if it is one, or if none answers (ruling 9).
     async fn verify_head(&self, event: &Event) -> Result<()> {
         let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.means.us);
+        // The others may all have joined after it, and be waiting for each other's word.
+        if witnesses.all().any(|witness| *witness == self.peer) {
+            return Ok(self.room.affirm_head(event.index).await?);
+        }
         let own = event.sender().server_name().to_owned();
         let others = witnesses.all().filter(|&server| server != us && *server != own);
         let mut is_answered = false;

@@ -179,11 +179,12 @@ fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
 }
 
 /// Does what the server does by itself, a few events at a time.
-fn tie_loose_ends(server: &mut Server, model: &Model) {
+pub(super) fn tie_loose_ends(server: &mut Server, model: &Model) {
     while server.engine.status().is_due_for_backfill() {
-        let events = server.view().gap(1).unwrap().unwrap().frontier;
+        let stay = server.engine.status().log_end.stay();
+        let events = server.view().gap(stay).unwrap().unwrap().frontier;
         server.hold(model, events.clone());
-        server.engine.backfill(1, &History { events, disowned: Vec::new() }).unwrap();
+        server.engine.backfill(stay, &History { events, disowned: Vec::new() }).unwrap();
         server.run();
     }
 }

@@ -3,7 +3,7 @@
 use ruma::OwnedEventId;
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
     model::{FOUNDER, Model, member, message},
     server::Server,
 };
@@ -167,6 +167,27 @@ fn old_words_are_not_shown_after_later_ones_from_an_earlier_stay() {
 
     assert!(server.shown(Display::Quiet).contains(&first));
     assert!(!server.shown(Display::Live).contains(&first));
+}
+
+/// Backfill would show that it is none, but stops where it meets the earlier stay.
+#[test]
+fn a_postdated_event_from_before_an_earlier_stay_is_no_head() {
+    let mut model = room();
+    let clock = model.clock;
+    model.clock += 1_000_000;
+    let old = model.add(message(MALLORY, "From the future"));
+    model.clock = clock;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let heard = [leaves(&mut server, &mut model, ADA)];
+    returns(&mut server, &mut model, &heard);
+
+    server.push(&model, &old);
+    server.resync(&model);
+    tie_loose_ends(&mut server, &model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
 }
 
 #[test]

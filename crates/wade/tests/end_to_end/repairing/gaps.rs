@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::{Member, Scene};
 use crate::{
-    harness::{Puppet, Speaks},
+    harness::{Puppet, Speaks, eventually},
     joining::{Pen, converge, is_partial, pdu, push},
 };
 
@@ -157,6 +157,26 @@ async fn a_server_without_extensions_counts_a_change_beside_its_join_in_a_silent
     hub.gets(room, &rename).await;
     converge(&newcomer.user, &hub.user, room).await;
     assert!(newcomer.gate.requests().iter().all(|request| !request.contains("riverbend")));
+}
+
+/// The only other witness is cut off from the hub, so it answers and never names the change.
+#[tokio::test]
+async fn a_witness_can_raise_its_own_change_from_beside_our_join() {
+    let Scene { world, room, hub, wade, plain } = &Scene::new().await;
+    let newcomer = Member::new(world, Speaks::Wade).await;
+    [wade, plain].iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.set_topic(room, "Soldering").await;
+    for _ in 0..3 {
+        wade.user.say(room, "Meanwhile").await;
+    }
+
+    newcomer.user.join(room, wade.name()).await;
+
+    let has_topic = async || {
+        let state = newcomer.user.state(room).await;
+        state.keys().any(|(kind, _)| kind == "m.room.topic").then_some(())
+    };
+    eventually("the newcomer has the topic", has_topic).await;
 }
 
 #[tokio::test]
