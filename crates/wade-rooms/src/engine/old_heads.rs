@@ -55,15 +55,20 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether an accepted event near our join follows it. A witness's heads can be wrong for a
-    /// while, and backfill will not come by a second time to [depose](Self::depose) one.
-    fn is_cited(&mut self, event: &Pdu) -> Result<bool> {
-        let (history, archive) = (self.backfilled()?, self.archive());
-        let oldest = history.start.max(LogIndex(history.end.0 - MOST_UNASKED));
-        let (rows, most) = (oldest..self.progress.log_end, 2 * MOST_UNASKED as usize);
-        for row in
-            archive.store.log(archive.number, rows, Direction::Forward, Display::Hidden, most)?
-        {
+    /// Whether an accepted event follows it, near our join or in an earlier stay. A witness's heads
+    /// can be wrong for a while, and backfill will not come by again to [depose](Self::depose) one.
+    fn is_cited(&mut self, event: &Event) -> Result<bool> {
+        let (history, place) = (self.backfilled()?, self.ledger.standing(event.index)?.place);
+        let near_join = history.start.max(LogIndex(history.end.0 - MOST_UNASKED));
+        let earlier = place.filter(|place| place.stay() < history.end.stay());
+        let (archive, mut rows) = (self.archive(), Vec::new());
+        for start in earlier.into_iter().chain([near_join]) {
+            let most = 2 * MOST_UNASKED;
+            let stretch = start..LogIndex(start.0 + most);
+            let (forward, all) = (Direction::Forward, Display::Hidden);
+            rows.extend(archive.store.log(archive.number, stretch, forward, all, most as usize)?);
+        }
+        for row in rows {
             if self.ledger.event(row.event)?.prev_events().iter().any(|id| id == event.id()) {
                 let standing = self.ledger.standing(row.event)?;
                 let is_accepted = match self.world().judgement(&standing) {

@@ -191,6 +191,19 @@ fn a_postdated_event_from_before_an_earlier_stay_is_no_head() {
 }
 
 #[test]
+fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
+    let (mut server, mut model, _) = settled();
+    let words = says(&mut server, &mut model, ADA);
+    let heard = [leaves(&mut server, &mut model, ADA)];
+    returns(&mut server, &mut model, &heard);
+
+    server.engine.affirm_head(server.view().find(&words).unwrap().unwrap().index).unwrap();
+    server.resync(&model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+}
+
+#[test]
 fn what_the_resident_has_heard_is_not_cited_again() {
     for is_a_kick in [false, true] {
         let (mut server, mut model, _) = settled();
