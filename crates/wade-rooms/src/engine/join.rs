@@ -128,6 +128,7 @@ impl Engine {
         let stay = self.progress.log_end.stay() + 1;
         self.carry_speakers_into(stay)?;
         self.progress.log_end = LogIndex::start_of(stay);
+        *self.earlier_depth = self.progress.horizon.depth.max(*self.earlier_depth);
         self.progress.horizon = Horizon::at(first);
         self.progress.floor = self.progress.log_end;
         self.progress.outbox_floor = self.progress.outbox_end;

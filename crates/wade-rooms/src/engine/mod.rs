@@ -99,6 +99,8 @@ pub(crate) struct Engine {
     bridges: Note<Bridges>,
     leaps: Note<Option<Leaps>>,
     partings: Note<Partings>,
+    /// That of the deepest event which began an earlier stay.
+    earlier_depth: Note<u64>,
     /// `Some` exactly while the state is partial.
     partial: Note<Option<PartialJoin>>,
     anchors: Note<Anchors>,
@@ -170,6 +172,7 @@ impl Engine {
             behind: Note::load(&archive, "behind")?,
             bridges: Note::load(&archive, "bridges")?,
             leaps: Note::load(&archive, "leaps")?,
+            earlier_depth: Note::load(&archive, "earlier depth")?,
             partings: Note::load(&archive, "partings")?,
             anchors: Note::load(&archive, ANCHORS_NOTE)?,
             unchecked: Note::load(&archive, "unchecked anchors")?,
@@ -248,6 +251,7 @@ impl Engine {
         self.bridges.save(archive, batch);
         self.leaps.save(archive, batch);
         self.partings.save(archive, batch);
+        self.earlier_depth.save(archive, batch);
         self.partial.save(archive, batch);
         self.anchors.save(archive, batch);
         self.unchecked.save(archive, batch);

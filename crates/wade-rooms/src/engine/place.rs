@@ -1,6 +1,6 @@
 //! Giving an event its place: a judgement, a row in the log, and perhaps a say in the state.
 
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Event, EventIndex};
 use wade_store::rooms::{Display, Judgement, LogIndex, LogRow, Verdict};
 
 use super::{
@@ -34,8 +34,7 @@ impl Engine {
         let may_be_past = self.may_be_past(event, arrival);
         let is_doubtful = (may_be_past || event.depth() < self.progress.horizon.depth)
             && !self.follows_news(event)?;
-        let presumed_past =
-            is_from_history || is_doubtful && (may_be_past || self.precedes_last_stay(event)?);
+        let presumed_past = is_from_history || is_doubtful && may_be_past;
         if is_doubtful && !presumed_past {
             self.question_date(event)?;
         }
@@ -73,7 +72,8 @@ impl Engine {
         let is_from_a_peer = self.pending.get(event.id()).is_some();
         // What nobody offered as news goes by depth alone, since a fast clock can date an ancestor
         // of our join after it.
-        is_from_a_peer && self.is_edge(event)
+        // So does what may be behind an earlier stay, since backfill stops there.
+        is_from_a_peer && (self.is_edge(event) || event.depth() < *self.earlier_depth)
             || arrival == Arrival::Fetched && event.depth() < self.progress.horizon.depth
     }
 
@@ -83,14 +83,6 @@ impl Engine {
         Ok(place.is_some_and(|place| place < LogIndex::start_of(self.progress.log_end.stay()))
             && event.depth() < self.progress.horizon.depth
             && self.pending.get(event.id()).is_some())
-    }
-
-    /// Backfill stops where it meets that stay, and so could never show that the event is no news.
-    fn precedes_last_stay(&mut self, event: &Event) -> Result<bool> {
-        let last = LogIndex::start_of(self.progress.log_end.stay().saturating_sub(1));
-        let Some(first) = self.ledger.log_row(last)? else { return Ok(false) };
-        let is_from_a_peer = self.pending.get(event.id()).is_some();
-        Ok(is_from_a_peer && event.depth() < self.ledger.event(first.event)?.depth())
     }
 
     /// Then it is no ancestor of our join, whatever it claims.

@@ -191,6 +191,27 @@ fn a_postdated_event_from_before_an_earlier_stay_is_no_head() {
 }
 
 #[test]
+fn nor_is_one_that_is_deeper_than_our_return_through_a_resident_far_behind() {
+    let mut model = room();
+    let heard = model.heads();
+    chatter(&mut model);
+    let old = model.add(message(MALLORY, "Hello"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    leaves(&mut server, &mut model, ADA);
+    returns(&mut server, &mut model, &heard);
+    server.resync(&model);
+    says(&mut server, &mut model, ADA);
+    server.restart();
+
+    server.push(&model, &old);
+    server.resync(&model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+}
+
+#[test]
 fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
     let (mut server, mut model, _) = settled();
     let words = says(&mut server, &mut model, ADA);
