@@ -11,6 +11,8 @@ three minutes at 16 messages a second. The build changed between runs.
 | dense | 9004, 9108 | `join` | a newcomer on a link of 2 Mbit/s and 400 ms read nothing for 4.4 and 6.3 s. **Open** |
 | dense | 9104, 9106 | `converge`, and `partial` in 9106 | the forger's admin had rejoined (270) |
 | dense | 9105 | `join` | a silent witness, 8.6 s; a join into a healing fork, 3.3 s. **Open** |
+| dense | 9104 again | kept | |
+| dense | 9106 again | `join` | a join just after the fork healed read nothing for 3.02 s. **Open** |
 | full | 9100 | stopped after 14 minutes | it collapsed at 200 s, with about 22 cores to be had |
 | full | 9101 | stopped after 21 minutes | it kept up on 11 to 17 cores, and collapsed when the fork healed (270) |
 | full | 9102 | stopped after 6 minutes | three machines of 8 cores were saturated, and nobody reached full state |
