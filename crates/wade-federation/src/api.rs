@@ -19,7 +19,7 @@ use crate::{
     relay::Relay,
     repair::Repair,
     serve::{
-        Outlooks, Streams, chunk, events, feed, heads, invite,
+        Favours, Outlooks, Streams, chunk, events, feed, heads, invite,
         membership::{self, Resident},
         query, relay, state,
     },
@@ -54,6 +54,7 @@ parts! {
     depot: Depot,
     dialect: Dialect,
     digests: Digests,
+    favours: Favours,
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,

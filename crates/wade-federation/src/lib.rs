@@ -55,7 +55,7 @@ use self::{
     remote::Joins,
     repair::Repair,
     roster::Rosters,
-    serve::{Outlooks, Streams},
+    serve::{Favours, Outlooks, Streams},
     source::Retrieval,
 };
 pub use self::{
@@ -188,6 +188,7 @@ impl Federation {
                 inbox,
                 keys,
                 outlooks: Outlooks::new(),
+                favours: Favours::new(),
                 relay,
                 repair,
                 rooms,

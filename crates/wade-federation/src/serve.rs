@@ -7,6 +7,7 @@
 mod bulk;
 pub(crate) mod chunk;
 pub(crate) mod events;
+mod favours;
 pub(crate) mod feed;
 pub(crate) mod gate;
 pub(crate) mod heads;
@@ -22,4 +23,4 @@ pub(crate) mod state;
 mod welcome;
 
 pub use self::restricted::{AUTHORISER, vouch_for};
-pub(crate) use self::{bulk::Streams, outlook::Outlooks, welcome::preview};
+pub(crate) use self::{bulk::Streams, favours::Favours, outlook::Outlooks, welcome::preview};

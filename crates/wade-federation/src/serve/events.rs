@@ -15,6 +15,7 @@ use wade_http::MatrixError;
 use wade_rooms::{Rooms, View};
 
 use super::{
+    favours::{Favour, Favours},
     gate::{Result, read_as_member},
     state::held,
 };
@@ -50,7 +51,7 @@ pub(crate) async fn event(
 }
 
 pub(crate) async fn missing_events(
-    (rooms, depot): (Rooms, Depot),
+    (rooms, depot, favours): (Rooms, Depot, Favours),
     Peer(origin): Peer,
     request: missing::Request,
 ) -> wade_http::Result<missing::Response> {
@@ -67,7 +68,8 @@ pub(crate) async fn missing_events(
         let events = events.filter(|event| event.depth() >= min_depth.into());
         events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
-    Ok(missing::Response::new(read_as_member(&rooms, &room_id, &origin, read).await?))
+    let read = read_as_member(&rooms, &room_id, &origin, read);
+    Ok(missing::Response::new(favours.in_turn(Favour::Small, read).await?))
 }
 
 pub(crate) async fn backfill(

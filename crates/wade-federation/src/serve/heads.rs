@@ -6,7 +6,10 @@
 use ruma::{OwnedEventId, ServerName};
 use wade_rooms::{Acquaintance, Farewell, LogIndex, Missed, Pupil, Rooms, View};
 
-use super::gate::{Result, read_up_to_farewell};
+use super::{
+    favours::{Favour, Favours},
+    gate::{Result, read_up_to_farewell},
+};
 use crate::{
     Peer,
     extension::{heads, missed},
@@ -54,7 +57,7 @@ fn news(
 }
 
 pub(crate) async fn missed(
-    rooms: Rooms,
+    (rooms, favours): (Rooms, Favours),
     Peer(origin): Peer,
     missed::Request { room_id, mut known, horizon, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
@@ -71,5 +74,5 @@ pub(crate) async fn missed(
         let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
         Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
     };
-    Ok(read_up_to_farewell(&rooms, &room_id, &origin, read).await?)
+    Ok(favours.in_turn(Favour::Large, read_up_to_farewell(&rooms, &room_id, &origin, read)).await?)
 }

@@ -17,6 +17,7 @@ use wade_rooms::{Error, Rooms, View};
 use super::{
     Streams,
     bulk::{Interrupted, Length, write_events},
+    favours::{Favour, Favours},
     gate::{Result, read_as_member},
 };
 use crate::{
@@ -78,7 +79,7 @@ pub(crate) async fn state_ids(
 }
 
 pub(crate) async fn states(
-    rooms: Rooms,
+    (rooms, favours): (Rooms, Favours),
     Peer(origin): Peer,
     states::Request { room_id, landmark, events, .. }: states::Request,
 ) -> wade_http::Result<states::Response> {
@@ -103,7 +104,7 @@ pub(crate) async fn states(
         }
         Ok(states::Response { states })
     };
-    Ok(read_as_member(&rooms, &room_id, &origin, read).await?)
+    Ok(favours.in_turn(Favour::Small, read_as_member(&rooms, &room_id, &origin, read)).await?)
 }
 
 pub(crate) async fn event_auth(
