@@ -174,10 +174,10 @@ impl Driver {
             Effect::Consign(room, consignment) => self.consign(room, consignment),
             Effect::Inquire(subject, range) => {
                 let Some(room) = self.rooms.get(&subject.0) else { return };
-                let transport = self.transport.clone();
+                let (transport, plain) = (self.transport.clone(), self.carriers.plain(&room));
                 self.report(async move {
                     let finding =
-                        carry::inquire(&transport, &room, &subject.1, range.clone()).await;
+                        carry::inquire(&transport, &room, &subject.1, range.clone(), plain).await;
                     tracing::debug!(room = %subject.0, peer = %subject.1, ?finding, "a report was checked");
                     Input::Inquired(subject, range, finding)
                 });

@@ -108,6 +108,10 @@ impl Carriers {
         if roster.wade.is_empty() { Carriage::ForNobody } else { Carriage::ForAllBut(roster.wade) }
     }
 
+    pub(super) fn plain(&self, room: &Room) -> Servers {
+        self.rosters.of(room).plain
+    }
+
     pub(super) fn dismiss(&self, room: &Room, carrier: &ServerName) {
         tracing::warn!(room = %room.id(), %carrier, "peers lack what a carrier says they took");
         self.staff(room, |staff| staff.crew.dismiss(Instant::now(), carrier));

@@ -250,6 +250,11 @@ impl Machine {
                 self.doubts.put_off(subject, now);
                 Some(peer)
             }
+            Finding::IsBehind { before } => {
+                outbox.confirm(&peer, before);
+                self.doubts.put_off(subject, now);
+                Some(peer)
+            }
             Finding::HasOnly { before } => {
                 outbox.confirm(&peer, before);
                 self.links.was_wronged(now, peer.clone());

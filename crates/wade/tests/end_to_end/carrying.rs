@@ -8,7 +8,7 @@ use wade_graph::Verified;
 
 use crate::{
     harness::{Answer, Puppet, Speaks, World, eventually},
-    joining::{Pen, converge},
+    joining::{Pen, converge, push},
     repairing::Member,
 };
 
@@ -84,6 +84,15 @@ impl Scene {
         }
     }
 
+    fn have_the_carrier_censor_and_lie(&self) {
+        self.crowd.iter().for_each(|puppet| puppet.shut_out(self.carrier.name()));
+        let everybody = json!(Vec::from_iter(self.crowd.iter().map(Puppet::name)));
+        self.carrier.gate.falsify(COMMISSIONS, move |answer| {
+            let reports = answer["reports"].as_array_mut().unwrap();
+            reports.iter_mut().for_each(|report| report["taken_by"] = everybody.clone());
+        });
+    }
+
     /// The hub's first reports to `asker`, beginning with those in its `answer` to a commission.
     async fn reports(&self, asker: &Puppet, answer: Value) -> Value {
         let any = |mut answer: Value| Some(answer["reports"].take()).filter(|it| *it != json!([]));
@@ -140,14 +149,22 @@ async fn a_carrier_that_stalls_costs_no_event() {
 #[tokio::test]
 async fn a_carrier_that_censors_and_lies_about_it_costs_no_event_and_is_dismissed() {
     let scene = Scene::new().await;
-    scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.carrier.name()));
-    let everybody = json!(Vec::from_iter(scene.crowd.iter().map(Puppet::name)));
-    scene.carrier.gate.falsify(COMMISSIONS, move |answer| {
-        let reports = answer["reports"].as_array_mut().unwrap();
-        reports.iter_mut().for_each(|report| report["taken_by"] = everybody.clone());
-    });
+    scene.have_the_carrier_censor_and_lie();
     scene.nothing_is_lost().await;
     scene.hub.server.logs("peers lack what a carrier says they took").await;
+}
+
+#[tokio::test]
+async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_carrier_its_place() {
+    let scene = Scene::new().await;
+    let unseen = scene.unsent(&scene.crowd[0], "Only the hub has this").await;
+    push(&scene.crowd[0], &scene.hub.server, &[json!(unseen.json())]).await.ok();
+    scene.have_the_carrier_censor_and_lie();
+
+    scene.hub.user.say(&scene.room, "Late").await;
+
+    scene.all_hear("Late").await;
+    assert!(!scene.hub.server.log().contains("peers lack what a carrier says they took"));
 }
 
 #[tokio::test]

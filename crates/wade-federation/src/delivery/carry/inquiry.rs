@@ -3,16 +3,19 @@
 //! Its heads would not do: Synapse fetches ten missing ancestors of an event, and then shows no
 //! sign of a longer hole. A short stretch is asked for whole, and a long one at a stride.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use http::StatusCode;
-use ruma::{ServerName, api::federation::event::get_event::v1::Request};
+use ruma::{
+    ServerName,
+    api::{Direction, federation::event::get_event::v1::Request},
+};
 use tokio::time;
-use wade_graph::{Body, Unverified};
+use wade_graph::{Body, Event, Unverified};
 use wade_net::Transport;
-use wade_rooms::{OutboxIndex, Result, Room, Shown, View};
+use wade_rooms::{Display, LogIndex, OutboxIndex, Result, Room, Shown, View};
 
-use crate::examine::parse;
+use crate::{examine::parse, roster::Servers};
 
 /// Up to this many events are all asked for. So long a run is also less than Synapse fetches.
 const STRIDE: u32 = 8;
@@ -21,11 +24,19 @@ const MAX_SAMPLES: u32 = 32;
 /// Synapse acknowledges an event before it has stored it.
 const RIPENING: Duration = Duration::from_secs(4);
 const ATTEMPTS: usize = 2;
+/// Among so many, a room that is busy enough to leave a peer behind has a plain server's.
+const RECENT_EVENTS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::delivery) enum Finding {
     HasAll,
-    HasOnly { before: OutboxIndex },
+    HasOnly {
+        before: OutboxIndex,
+    },
+    /// It has only so much, and lacks a later event too that no carrier had a hand in.
+    IsBehind {
+        before: OutboxIndex,
+    },
     Unanswered,
 }
 
@@ -50,7 +61,9 @@ pub(in crate::delivery) async fn inquire(
     room: &Room,
     peer: &ServerName,
     range: Range<OutboxIndex>,
+    plain: Servers,
 ) -> Finding {
+    let control = room.read(move |view| control(view, &plain)).await.ok().flatten();
     time::sleep(RIPENING).await;
     let mut before = range.start;
     for index in sample(&range) {
@@ -62,12 +75,34 @@ pub(in crate::delivery) async fn inquire(
         for event in events {
             match has(transport, peer, room, &event).await {
                 Some(true) => before = next,
+                Some(false) if is_behind(transport, peer, control.as_ref()).await => {
+                    return Finding::IsBehind { before };
+                }
                 Some(false) => return Finding::HasOnly { before },
                 None => return Finding::Unanswered,
             }
         }
     }
     Finding::HasAll
+}
+
+/// The latest event of a plain server, which pushes its events itself.
+fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
+    let end = view.status().log_end;
+    let rows = LogIndex::start_of(end.stay())..end;
+    let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
+    let mut events = recent.into_iter().map(|entry| entry.event);
+    let is_pushed = |event: &Arc<Event>| {
+        event.membership().is_none() && plain.contains(event.sender().server_name())
+    };
+    events.find(is_pushed).map(|event| view.shown(event)).transpose()
+}
+
+/// A peer that lacks what no carrier had a hand in says nothing about carriers (journal/283).
+async fn is_behind(transport: &Transport, peer: &ServerName, control: Option<&Shown>) -> bool {
+    let Some(control) = control else { return false };
+    let request = Request::new(control.event.id().to_owned());
+    transport.in_passing().send(peer, request).await.is_err()
 }
 
 async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown) -> Option<bool> {
