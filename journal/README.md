@@ -61,6 +61,7 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 070 [A history names events by a prefix, and keeps large answers as differences](070-a-history-without-tables.md)
 - 071 [The oracle resolves differences, and confirms on whole states](071-the-oracle-confirms-on-whole-states.md)
 - 072 [A quiet checker must mean a good server](072-a-quiet-checker-must-mean-a-good-server.md)
+- 280 [A hundred thousand connections in a process that may have 20,000 files](280-a-hundred-thousand-connections.md)
 
 ## Trusting no peer alone
 
@@ -150,6 +151,9 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 160 [Three waits side by side](160-a-join-in-nine-round-trips.md)
 - 161 [Feed a newcomer only what nobody will push](161-the-events-beside-a-join.md)
 - 162 [A hundred edges have four states](162-a-hundred-edges-and-four-states.md)
+- 281 [A resync that yields](281-a-resync-that-yields.md)
+- 282 [A turnstile for handshakes](282-a-turnstile-for-handshakes.md)
+- 283 [Slow is not false](283-slow-is-not-false.md)
 
 ## Reaching plain peers
 
