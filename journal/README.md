@@ -139,6 +139,8 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 152 [The plain way, in both directions](152-the-plain-way.md)
 - 220 [Where a lone resync spends its time](220-where-a-lone-resync-spends-its-time.md)
 - 290 [A room's keys, wholesale](290-a-rooms-keys-wholesale.md)
+- 291 [A join with one witness left](291-a-join-with-one-witness-left.md)
+- 292 [What a resync waits for when it has its keys](292-what-a-resync-waits-for.md)
 
 ## What an event costs to keep
 

@@ -10,6 +10,7 @@
 mod disputes;
 mod document;
 mod fetch;
+mod hearing;
 mod held;
 mod owners;
 mod queries;

@@ -27,10 +27,8 @@ use wade_net::{Limits, Transport};
 use super::{
     KeyRing, Need,
     document::{Document, MAX_DOCUMENT_BYTES},
-    held::Provenance,
     owners::{LONGEST_REST, Question, SHORTEST_REST},
     queries::Busy,
-    testimony::Testimony,
 };
 use crate::witnesses::Witnesses;
 
@@ -52,9 +50,8 @@ const LIKELY_TO_NEED_OTHERS: usize = 16;
 /// In haste, any more than the servers that a join is made through.
 const MAY_NEED_OTHERS: usize = 4;
 
-/// The rest are asked only if these leave a need unmet, or have taken this long.
+/// The rest are asked only if these leave a need unmet, or are slow.
 pub(super) const FIRST_WITNESSES: usize = 3;
-const FIRST_WITNESSES_TURN: Duration = Duration::from_secs(1);
 
 /// Its answer takes about a megabyte.
 pub(super) const SERVERS_PER_QUERY: usize = 1280;
@@ -132,7 +129,7 @@ impl KeyRing {
         let answers = early_answers.unwrap_or_else(|| query(&needs));
         let rest = witnesses.all().skip(at_first);
         let rest = Vec::from_iter(rest.filter(|w| !self.0.notaries.contains(w)).cloned());
-        let outcome = self.weigh(&mut needs, witnesses, rest, questions, answers).await;
+        let outcome = self.weigh(&mut needs, witnesses, rest, questions, answers, pace).await;
 
         let mut fruitless = self.0.fruitless.lock();
         for need in needs {
@@ -248,7 +245,13 @@ impl KeyRing {
     }
 
     fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {
-        self.ask_owner_over(self.0.transport.clone(), owner, longest_rest)
+        // Then it is likely one of a large room's thousands, most of which we never call again.
+        let is_known_by_hearsay = self.0.ring.read(owner, |held| Some(held.is_only_hearsay()));
+        let transport = match is_known_by_hearsay {
+            Some(true) => self.0.transport.in_passing(),
+            _ => self.0.transport.clone(),
+        };
+        self.ask_owner_over(transport, owner, longest_rest)
     }
 
     fn ask_owner_over(
@@ -320,94 +323,11 @@ impl KeyRing {
         }
     }
 
-    fn worth_asking(&self, needs: &[Need], witnesses: &Witnesses) -> Vec<Need> {
+    pub(super) fn worth_asking(&self, needs: &[Need], witnesses: &Witnesses) -> Vec<Need> {
         let was_just_fruitless = |need: &Need| {
             let search = (need.server.clone(), need.key_ids.clone(), witnesses.clone());
             self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_REST)
         };
         needs.iter().filter(|need| !was_just_fruitless(need)).cloned().collect()
-    }
-
-    /// Takes in answers until no need is left, or no answer is still to come.
-    async fn weigh(
-        &self,
-        needs: &mut Vec<Need>,
-        witnesses: &Witnesses,
-        rest: Vec<OwnedServerName>,
-        questions: Vec<Question>,
-        mut answers: Answers,
-    ) -> Result<(), Busy> {
-        let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
-        let (mut testimony, mut if_unmet) = (Testimony::default(), Ok(()));
-        let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
-        // The first witness to speak is not believed until the others have had time to differ.
-        let mut verdict_due = None;
-        while !needs.is_empty() {
-            if answers.is_empty() {
-                let next = if verdict_due.is_some() { &mut verdict_due } else { &mut rest_due };
-                *next = next.map(|_| Instant::now());
-            }
-            tokio::select! {
-                // Hundreds of silent owners time out together, and deserve one look at the needs.
-                Some(()) = owners.next() => while let Some(Some(())) = owners.next().now_or_never() {},
-                Some(answer) = answers.join_next() => {
-                    match answer {
-                        Ok((_, Err(busy))) => if_unmet = Err(busy),
-                        Ok((source, Ok(documents))) if self.0.notaries.contains(&source) => {
-                            self.learn_from_notary(documents);
-                        }
-                        Ok((witness, Ok(documents))) => for document in documents {
-                            testimony.hear(&witness, document);
-                            verdict_due.get_or_insert(Instant::now() + GRACE);
-                        },
-                        Err(error) => tracing::error!(%error, "a key query was lost"),
-                    }
-                    // Waiting would not stop two who lie together: they could invent a key's ID.
-                    self.believe(&testimony, needs, witnesses, |_| false);
-                    if answers.is_empty() {
-                        verdict_due = Some(Instant::now());
-                    }
-                }
-                Some(()) = OptionFuture::from(rest_due.map(time::sleep_until)) => {
-                    rest_due = None;
-                    let needs = self.worth_asking(needs, witnesses);
-                    self.query_more(&mut answers, &needs, &rest, Pace::Thrifty);
-                    verdict_due = verdict_due.or(answers.is_empty().then(Instant::now));
-                }
-                Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
-                    verdict_due = None;
-                    // Nobody chose a moderator's server, so it does not win by being the quickest.
-                    let all_are_heard = answers.is_empty() && rest_due.is_none();
-                    let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
-                    self.believe(&testimony, needs, witnesses, suffices);
-                }
-                else => return if_unmet,
-            }
-            needs.retain(|need| !self.meets(need, &witnesses.room));
-        }
-        Ok(())
-    }
-
-    /// Takes the keys that several witnesses stand for, or a lone one that `suffices`.
-    pub(super) fn believe(
-        &self,
-        testimony: &Testimony,
-        needs: &[Need],
-        witnesses: &Witnesses,
-        suffices: impl Fn(&ServerName) -> bool,
-    ) {
-        for server in BTreeSet::from_iter(needs.iter().map(|need| &*need.server)) {
-            for (word, key) in testimony.findings(server, &suffices) {
-                self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
-            }
-        }
-    }
-
-    pub(super) fn learn_from_notary(&self, documents: Vec<Document>) {
-        for Document { server, keys, .. } in documents {
-            self.0.ring.update(&server, |held| {
-                keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));
-            });
-        }
     }
 }

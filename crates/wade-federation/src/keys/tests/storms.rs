@@ -1,6 +1,7 @@
 //! Finding keys for a whole room, and from servers that are busy.
 
 use std::{
+    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -63,4 +64,18 @@ async fn a_resident_that_was_too_busy_to_give_a_key_is_asked_again() {
     let (ring, until) = (world.ring().await, Instant::now() + Duration::from_hours(1));
     ring.insist(Need::of(&event(&dead)).collect(), &via(&["resident"]), Pace::Hasty, until).await;
     assert!(ring.check(event(&dead)).is_ok());
+}
+
+#[tokio::test]
+async fn a_join_does_not_wait_out_a_silent_moderator_nor_take_more_than_it_needs_from_the_other() {
+    let (mut world, dead, invented) =
+        (World::new(), identity("dead", "1", 1), identity("dead", "new", 9));
+    world.witness("resident", &[]).await;
+    world.witness("old", &[&dead, &invented]).await;
+    world.host("silent", Router::new().fallback(pending::<()>)).await;
+
+    let (ring, all) = (world.ring().await, witnesses(&["resident"], &["silent", "old"]));
+    ring.fetch_in_haste(Need::of(&event(&dead)).collect(), &all).await;
+    assert!(ring.check(event(&dead)).is_ok());
+    assert!(is_unavailable(ring.check(event(&invented))), "the silent one was waited out");
 }

@@ -1,0 +1,20 @@
+# A join with one witness left
+
+In a storm of twenty newcomers, joins took 6 s at the median and up to 10.4 s. By the luck of the seed six of the seven stand-ins
+among the moderators were dead. Only the seventh had the keys of the dead, without which there was no join. A moderator's lone word counts once all others have answered or
+failed ([080](080-whose-word-for-a-key.md)), and a silent one fails when connecting times out, after 10 s.
+
+With five or six such witnesses, of whom three in ten are dead, I work out that this is one seed in 30 to 90. That is enough to decide a p99.
+
+| | |
+|---|---|
+| The resident passes on what it has heard | Two residents that repeat one liar would count as two witnesses. And here they had never needed the keys. |
+| The resident names the moderators that it has met | Those are the young ones, which have no keys of the dead. |
+| **A join stops waiting** | Chosen. |
+
+A search that a user is waiting for now takes a lone moderator's word a second after the owners' grace, if nobody else has said that it
+knows the server. It takes only keys with the IDs that it was looking for, which the resident's events name. So the moderator cannot add one of its own, and a false
+one does not verify those events.
+
+**The price.** If every honest witness that knows a dead server is slower than that, a lying moderator's false key stays until
+two others contradict it, and verifies its forgeries meanwhile. Before, they all had to be silent for ten seconds. A resync and live events still wait for all.
