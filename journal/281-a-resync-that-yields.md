@@ -6,6 +6,10 @@ They cannot share the usual pool, since a thread may not raise its priority agai
 **Why not the lowest priority.** At 19 a thread gets 1.5% of a busy core, so beside a neighbour that never rests 20 s of checking would take over
 ten minutes. At 10 it gets a tenth. The lab limits a server by affinity and keeps all in one session, so niceness counts between servers too.
 
+**A tenth is not enough either.** It is a tenth of one thread's share, among a dozen. On eight machines that were 95% busy the low threads got 2% of
+what a newcomer used, and one gathered 0.7 chunks a second. Meanwhile its log grew, one review of 86,000 rows took five minutes, and others fell so far behind
+that they turned events away. After 457 s two of fifty had full state. So work that has gone on for a minute stops yielding. That run has not been repeated.
+
 **What stays at full priority** is the room's writer, since everything waits for it. It holds only what has been checked, so it slows down with the
 checking. The review runs there too, in slices, and a survey is a handshake every 40 ms.
 

@@ -265,7 +265,7 @@ impl Examiner {
     }
 }
 
-async fn on_one_of<T: Send + 'static>(
+pub(crate) async fn on_one_of<T: Send + 'static>(
     threads: &Arc<Semaphore>,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
