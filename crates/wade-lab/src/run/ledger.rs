@@ -17,7 +17,7 @@ use crate::plan::Cast;
 /// An event that must reach the room.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Made {
-    id: Id,
+    pub(crate) id: Id,
     pub(crate) due: Time,
     pub(crate) by: Maker,
 }
@@ -71,17 +71,15 @@ impl Ledger {
         book.at_risk.extend(sent.into_iter().map(|id| (server, id)));
     }
 
-    /// Stops awaiting those events of lost disks that no other server has had.
-    pub(crate) fn write_off(&self) {
+    /// Those events of lost disks that no other server has had so far.
+    pub(crate) fn likely_lost(&self) -> Vec<Id> {
         let book = self.book.lock();
         let has_spread = |origin: HostId, id| {
             let mut others = book.had.iter().filter(|&(&server, _)| server != origin);
             book.numbers.get(id).is_some_and(|&number| others.any(|(_, had)| had.contains(number)))
         };
         let lost = book.at_risk.iter().filter(|(origin, id)| !has_spread(*origin, id));
-        let lost = Vec::from_iter(lost.map(|&(_, id)| id));
-        drop(book);
-        self.stop_awaiting(&lost);
+        lost.map(|&(_, id)| id).collect()
     }
 
     /// A join is for its resident to pass on.

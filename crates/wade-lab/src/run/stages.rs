@@ -1,7 +1,12 @@
 //! The load, and the settling after it. The machines compare notes four times a second, and all
 //! decide alike since each decides from everybody's notes.
 
-use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::{FutureExt, future::join_all};
@@ -100,7 +105,8 @@ pub(super) async fn settle(
 ) -> Result<Unseen> {
     let task = lab.progress.task("Settling", None);
     let deadline = lab.recorder.now() + lab.plan.scenario.patience;
-    lab.ledger.write_off();
+    let lost = machines.exchange(lab.ledger.likely_lost()).await?;
+    let lost = HashSet::<_>::from_iter(lost.into_iter().flatten());
     let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
         let notes = machines.exchange((left(), lab.recorder.now() >= deadline)).await?;
         let left: u64 = notes.iter().map(|&(left, _)| left).sum();
@@ -119,7 +125,11 @@ pub(super) async fn settle(
     let made = wait_for("machines still sending", &|| (!senders.is_finished()).into()).await?;
     drop(senders);
 
-    let owed = owed(lab, &made.concat());
+    // What seems lost is not waited for. If it turns up, the audit must still find who lacks it.
+    let mut made = made.concat();
+    let all_owed = owed(lab, &made);
+    made.retain(|made| !lost.contains(&made.id));
+    let owed = owed(lab, &made);
     let lacking = || owed.iter().map(|(host, owed)| lab.ledger.lacks(*host, owed)).sum();
     let enquiries = join_all(owed.iter().map(|(host, owed)| look_into_gaps(lab, *host, owed)));
     tokio::select! {
@@ -127,7 +137,7 @@ pub(super) async fn settle(
         _ = enquiries.then(|_| pending::<()>()) => {}
     }
     sleep(AFTERMATH).await;
-    Ok(owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
+    Ok(all_owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
 }
 
 /// What a timeline skipped or hid it will never show, so a server that has come to rest is asked for it.
