@@ -40,4 +40,5 @@ and takes its disk. Of 800 seeds that were made to have little else, nine failed
 
 **Left open.** Two later seeds of that kind broke `saved`. In one, a server on an old disk was denied a parent for a minute and was told
 the state after it. Only that state named the member who had the parent, and by then it was no longer wanted. In the other, an emptied server's event
-survived elsewhere without its ancestors, and only its origin would have pushed it again.
+survived elsewhere without its ancestors, and only its origin would have pushed it again. Both are mended in
+[300](300-a-told-state-fills-no-gap.md) and [301](301-events-adrift.md).

@@ -46,6 +46,9 @@ pub struct Status {
     /// Events before which a peer must [tell](crate::Room::tell) us the state, each with the
     /// server that it came from.
     pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    /// Held events that nobody can place, and that go no further unless they are
+    /// [passed on](crate::View::adrift_for).
+    pub adrift: imbl::OrdSet<EventIndex>,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
     /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
@@ -95,7 +98,7 @@ impl Status {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Want {
     pub need: Need,
-    /// One of the events that wait for it.
+    /// One of the events that cite it.
     pub wanted_by: OwnedEventId,
     /// The server that gave us `wanted_by`, which ought to have it.
     pub origin: OwnedServerName,
@@ -108,6 +111,8 @@ pub struct Want {
 pub enum Need {
     /// As an auth event. It is not placed, so its own parents will not be wanted.
     Auth,
+    /// As the parent of an event that was placed by a told state, and so waits for nothing.
+    Hole,
     Parent,
 }
 

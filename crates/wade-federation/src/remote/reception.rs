@@ -150,13 +150,20 @@ impl Remote {
         })
     }
 
-    /// Joins our users again through the `deniers`, unless the room has removed them meanwhile.
+    /// Joins our users again through witnesses among the `deniers`, unless the room has removed them meanwhile.
     async fn join_afresh(
         &self,
         room: &Room,
         event: EventIndex,
-        deniers: Vec<OwnedServerName>,
+        mut deniers: Vec<OwnedServerName>,
     ) -> Result<()> {
+        // The new resident will be a witness, which nobody may become by their own word (ruling 9).
+        let witnesses = Witnesses::of(room).await?;
+        deniers.retain(|denier| witnesses.all().any(|witness| witness == denier));
+        if deniers.is_empty() {
+            tracing::warn!(room = %room.id(), "no witness is among those that deny our join");
+            return Ok(());
+        }
         tracing::warn!(room = %room.id(), ?deniers, "nobody has placed our join");
         room.deny_reception(event).await?;
         // The user's own choice of witnesses holds for the new stay too.
@@ -175,11 +182,17 @@ impl Remote {
             }
         }
         // The first of them ends this watch, and drops the others from our state.
-        let remote = self.clone();
+        let (remote, room) = (self.clone(), room.clone());
         let all = async move {
             let mut begun = Vec::new();
             for join in joins {
-                begun.push((remote.begin_join(&join).await?, join));
+                // A leave from here on overtakes the join. The deniers chose how long we took till now.
+                let (began, user) = (remote.begin_join(&join).await?, join.user.clone());
+                if room.read(move |view| view.is_joined(&user)).await? {
+                    begun.push((began, join));
+                } else {
+                    remote.end_join(&join.room, &join.user).await?;
+                }
             }
             let resumed = join_all(begun.iter().map(|(at, join)| remote.resume(join, *at))).await;
             resumed.into_iter().collect()
@@ -225,15 +238,10 @@ fn panel(view: &View, event: EventIndex, witnesses: &Witnesses) -> Result<Vec<Ow
 
 /// Whether the member event that `terms` cite is `join`, or has followed from it.
 fn rests_on(view: &View, terms: &Terms, join: &Event) -> Result<bool> {
-    let (slot, mut cited) = (Slot::member(join.sender()), terms.auth_events.clone());
-    for _ in 0..MAX_CHANGES {
-        match view.find_in_slot(&cited, slot)? {
-            Some(member) if member.index == join.index => return Ok(true),
-            Some(member) => cited = member.auth_events().to_vec(),
-            None => break,
-        }
-    }
-    Ok(false)
+    let Some(cited) = view.find_in_slot(&terms.auth_events, Slot::member(join.sender()))? else {
+        return Ok(false);
+    };
+    Ok(view.member_line(cited, MAX_CHANGES)?.iter().any(|member| member.index == join.index))
 }
 
 /// Whether `terms` cite a member event of the user that we have not seen. It may be a kick, which

@@ -12,12 +12,13 @@ use ruma::{
     api::federation::event::get_event::v1 as get_event,
 };
 use tokio::{sync::mpsc, time};
-use wade_graph::{Membership, Pdu, RoomVersion};
+use wade_graph::{Membership, Pdu, RoomVersion, Slot};
+use wade_rooms::{MembershipRecord, View};
 
 use super::{Remote, content_of, regard::Regard};
 use crate::{
     examine::{KeySearch, parse, usable},
-    failure::{RemoteError, Result},
+    failure::{Failure, RemoteError, Result},
     inbox::Reminder,
     source::TEMPLATE_LIMITS,
     turns::Turns,
@@ -25,6 +26,8 @@ use crate::{
 };
 
 const KEY_PATIENCE: Duration = Duration::from_secs(10);
+/// How many changes of a user's membership are looked through for their own leave.
+const MAX_CHANGES: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Finding {
@@ -63,8 +66,17 @@ impl Remote {
         if finding == Finding::NotCounted || self.is_in(room) {
             return Ok(());
         }
-        if self.has_quit_since(&join, version).await? {
+        let (who, place) = (user.clone(), room.clone());
+        let record = self.store.read(move |store| store.membership(&who, &place)).await;
+        let record = record.map_err(Failure::from)?;
+        let is_at_the_door = (record.as_ref())
+            .is_some_and(|it| matches!(it.membership, Membership::Invite | Membership::Knock));
+        if self.has_quit_since(&join, version, record).await? {
             tracing::warn!(%room, %user, "the room counts in a user who has left it");
+            // That would also turn down an invite, or a join under way, which are the user's affair.
+            if is_at_the_door || self.joins.turns.is_taken(room) {
+                return Ok(());
+            }
             self.leave(room, user, &witnesses, [].into()).await
         } else {
             tracing::warn!(%room, %user, "the room counts in a user whom we thought outside");
@@ -145,24 +157,42 @@ impl Remote {
         }
     }
 
-    /// Whether the user's last word is that they want no more of the room.
-    async fn has_quit_since(&self, join: &Pdu, version: RoomVersion) -> Result<bool> {
-        let (user, room) = (join.sender().to_owned(), join.room_id().to_owned());
-        let record = self.store.read(move |store| store.membership(&user, &room)).await?;
-        let Some(record) = record else { return Ok(false) };
-        let last = match (record.outside, record.event_id.zip(self.rooms.get(join.room_id()))) {
-            (Some(outside), _) => {
-                usable(parse(version, join.room_id(), &outside.pdu)).map(|it| it.vouch().into_pdu())
-            }
-            (None, Some((id, room))) => {
-                room.read(move |view| view.find(&id)).await?.map(|event| event.pdu.clone())
-            }
-            (None, None) => None,
+    /// Whether the user's last word is that they want no more of the room. Anybody can overwrite
+    /// their `record` by an invite, so the room as we left it is consulted too.
+    async fn has_quit_since(
+        &self,
+        join: &Pdu,
+        version: RoomVersion,
+        record: Option<MembershipRecord>,
+    ) -> Result<bool> {
+        let is_forgotten = record.as_ref().is_some_and(|record| record.is_forgotten);
+        let outside = record.and_then(|record| record.outside);
+        let outside = outside.and_then(|it| usable(parse(version, join.room_id(), &it.pdu)));
+        if is_forgotten || outside.is_some_and(|it| quits(&it.vouch(), join)) {
+            return Ok(true);
+        }
+        let (Some(room), join) = (self.rooms.get(join.room_id()), join.clone()) else {
+            return Ok(false);
         };
-        let leave = last.filter(|last| last.sender() == join.sender());
-        let leave = leave.filter(|_| record.membership == Membership::Leave);
-        Ok(record.is_forgotten || leave.is_some_and(|leave| is_later(&leave, join)))
+        let search = move |view: &View| -> Result<bool> {
+            let Some(last) =
+                view.status().state.known().event(view, Slot::member(join.sender()))?
+            else {
+                return Ok(false);
+            };
+            let line = view.member_line(last, MAX_CHANGES)?;
+            let since = Vec::from_iter(line.iter().take_while(|it| it.id() != join.id()));
+            // A moderator can make the line as long as they like.
+            Ok(since.len() == MAX_CHANGES || since.iter().any(|it| quits(it, &join)))
+        };
+        room.read(search).await
     }
+}
+
+fn quits(event: &Pdu, join: &Pdu) -> bool {
+    event.membership() == Some(Membership::Leave)
+        && event.sender() == join.sender()
+        && is_later(event, join)
 }
 
 /// For two member events that we signed for one user.

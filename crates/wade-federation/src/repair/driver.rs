@@ -1,10 +1,12 @@
 //! Connects one room's machine to the room, the clock and the network.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
+use imbl::OrdSet;
 use rand::seq::SliceRandom;
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
+use wade_graph::EventIndex;
 use wade_rooms::{LogIndex, Result, Room, View};
 
 use super::{
@@ -18,29 +20,33 @@ pub(super) struct Driver {
     room: Room,
     means: Arc<Means>,
     machine: Machine,
-    visits: JoinSet<(OwnedServerName, Outcome)>,
+    /// Each ends with the events adrift that it has passed on, if any.
+    visits: JoinSet<(OwnedServerName, Outcome, Option<OrdSet<EventIndex>>)>,
+    passed_on: HashMap<OwnedServerName, OrdSet<EventIndex>>,
 }
 
 impl Driver {
     pub(super) fn spawn(room: Room, means: Arc<Means>) -> mpsc::Sender<Claim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
-        let driver = Self { room, means, machine, visits: JoinSet::new() };
+        let driver =
+            Self { room, means, machine, visits: JoinSet::new(), passed_on: HashMap::new() };
         tokio::spawn(driver.run(claims));
         handle
     }
 
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
         let (mut status, mut end) = (self.room.watch(), LogIndex::MIN);
-        let mut is_partial = false;
+        let (mut is_partial, mut adrift) = (false, 0);
         status.mark_changed();
         loop {
             let input = tokio::select! {
                 Ok(()) = status.changed() => {
-                    let (before, was_partial) = (end, is_partial);
+                    let (before, was_partial, was_adrift) = (end, is_partial, adrift);
                     let status = status.borrow();
                     (end, is_partial) = (status.log_end, status.state.is_partial());
-                    if (end, is_partial) == (before, was_partial) {
+                    adrift = status.adrift.len();
+                    if (end, is_partial, adrift) == (before, was_partial, was_adrift) {
                         continue;
                     }
                     // A new stay owes plain peers the same patience as the first.
@@ -50,7 +56,10 @@ impl Driver {
                     Input::Grew(end)
                 }
                 Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
-                Some(Ok((peer, outcome))) = self.visits.join_next() => Input::Ended(peer, outcome),
+                Some(Ok((peer, outcome, passed_on))) = self.visits.join_next() => {
+                    self.passed_on.extend(passed_on.map(|events| (peer.clone(), events)));
+                    Input::Ended(peer, outcome)
+                }
                 () = time::sleep_until(self.machine.next_due().into()) => {
                     self.make_rounds().await;
                     continue;
@@ -78,13 +87,20 @@ impl Driver {
 
     fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
         let (room, means) = (self.room.clone(), self.means.clone());
+        let (adrift, passed_on) = (room.watch().borrow().adrift.clone(), self.passed_on.get(&peer));
+        let is_due = |event: &EventIndex| {
+            !matches!(errand, Errand::Follow(_)) && passed_on.is_none_or(|it| !it.contains(event))
+        };
+        let due = Vec::from_iter(adrift.iter().copied().filter(is_due));
         self.visits.spawn(async move {
             let visit = Visit { room, peer, means };
             let outcome = visit.make(errand).await.unwrap_or_else(|failure| {
                 tracing::debug!(room = %visit.room.id(), "heads were not compared: {failure}");
                 Outcome::Failed
             });
-            (visit.peer, outcome)
+            let has_passed_on =
+                outcome != Outcome::Failed && !due.is_empty() && visit.pass_on(due).await.is_ok();
+            (visit.peer, outcome, has_passed_on.then_some(adrift))
         });
     }
 }

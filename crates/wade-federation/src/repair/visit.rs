@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_graph::{Event, Graph};
+use wade_graph::{Event, EventIndex, Graph};
 use wade_rooms::{Acquaintance, Arrival, Horizon, LogIndex, Missed, Pupil, Room, View};
 
 use super::{
@@ -245,6 +245,16 @@ impl Visit {
             if presumed_past.iter().any(|head| head.index == event.index) {
                 return Ok(self.room.affirm_head(event.index).await?);
             }
+        }
+        Ok(())
+    }
+
+    /// Pushes events that nobody can place. No answer to any question shows who has them.
+    pub(super) async fn pass_on(&self, adrift: Vec<EventIndex>) -> Result<()> {
+        let peer = self.peer.clone();
+        let events = self.room.read(move |view| view.adrift_for(&peer, &adrift)).await?;
+        for some in events.chunks(MAX_PDUS as usize) {
+            self.send(some).await?;
         }
         Ok(())
     }

@@ -23,6 +23,7 @@ impl Engine {
             // Nothing need descend from a suspect, but the state before it follows from its parents'.
             self.want_parents(&edge, &origin)?;
         }
+        self.cast_adrift(&edge)?;
         for (child, origin) in self.pending.children_of(id) {
             let held = self.ledger.find_standing(&child)?;
             if held.is_some_and(|(_, standing)| standing.told.is_none() && !standing.unsound) {

@@ -84,7 +84,7 @@ impl Engine {
         while events.len() < unwanted {
             unwanted = events.len();
             for event in std::mem::take(&mut events) {
-                let Some(need) = self.pending.wants.get(event.id()).map(|want| want.need) else {
+                let Some(need) = self.pending.need_for(event.id()) else {
                     events.push(event);
                     continue;
                 };
@@ -178,6 +178,7 @@ impl Engine {
         } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
             self.bridge(event);
             let judgement = self.place(event, Basis::firm(state), arrival)?;
+            self.seek_holes(event, origin)?;
             self.push_out_if_lost(event, judgement)?;
         } else if standing.unsound && !self.pending.is_wanted(event.id()) {
             // Anyone can send these, so they are not worth a request until something cites them.
@@ -185,6 +186,7 @@ impl Engine {
         } else if standing.told.is_some() || self.is_edge(event) && self.may_guess() {
             self.bridge(event);
             self.place_by_guess(event, origin, arrival)?;
+            self.seek_holes(event, origin)?;
         } else if self.is_edge(event) {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
             self.pending.edges.insert(event.id().to_owned(), origin.to_owned());
@@ -244,7 +246,7 @@ impl Engine {
         Ok(Verified::from_storage(pdu, body))
     }
 
-    fn want(&self, need: Need, by: &Pdu, origin: &ServerName) -> Want {
+    pub(super) fn want(&self, need: Need, by: &Pdu, origin: &ServerName) -> Want {
         let author = by.sender().server_name();
         let author = if author == self.identity.server_name { origin } else { author }.to_owned();
         Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned(), author }

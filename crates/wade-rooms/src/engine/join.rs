@@ -9,6 +9,7 @@ use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
 
 use super::{
     Engine,
+    adrift::Adrift,
     heads::{Author, Heads},
     horizon::Horizon,
     intake::Arrival,
@@ -140,6 +141,7 @@ impl Engine {
         *self.heads = Heads::default();
         self.behind.clear();
         self.pending.clear();
+        self.adrift = Adrift::default();
         self.bridges.clear();
         self.suspects.clear();
         self.signed.clear();

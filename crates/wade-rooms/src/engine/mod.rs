@@ -3,6 +3,7 @@
 //! Follow a peer's event through [`intake`], [`hold`], [`judge`] and [`place`]. Our own users'
 //! start in [`local`]. A stay begins in [`join`] and turns full in [`review`].
 
+mod adrift;
 mod ancestry;
 mod announce;
 mod bridges;
@@ -51,6 +52,7 @@ use wade_store::{
 };
 
 use self::{
+    adrift::Adrift,
     announce::Acl,
     bridges::Bridges,
     current::Chase,
@@ -122,6 +124,7 @@ pub(crate) struct Engine {
     speakers: Option<Speakers>,
     signed: Signed,
     adopted: Adopted,
+    adrift: Adrift,
     merges: Merges,
     chase: Chase,
     local_members: u32,
@@ -190,6 +193,7 @@ impl Engine {
             speakers: None,
             signed: Signed::new(),
             adopted: Adopted::new(),
+            adrift: Adrift::default(),
             merges: Merges::default(),
             chase: Chase::default(),
             local_members: state.known_on(&archive, &identity.server_name)?.joined,
@@ -208,6 +212,7 @@ impl Engine {
         engine.resume_resync()?;
         engine.refresh_acl()?;
         engine.question_suspects()?;
+        engine.resume_seeking_holes()?;
         Ok(engine)
     }
 
@@ -290,8 +295,9 @@ impl Engine {
             audience: self.audience.clone(),
             acl: self.acl.parsed.clone(),
             mark: self.marked.1,
-            wants: self.pending.wants.clone(),
+            wants: self.pending.wants_and_holes(),
             edges: self.pending.edges.clone(),
+            adrift: self.adrift.events.clone(),
             unchecked: self.unchecked.clone(),
             has_loose_ends: self.has_loose_ends(),
             forgeries: self.forgeries.len(),

@@ -33,6 +33,8 @@ pub(super) struct Pending {
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
+    /// Sought though nothing waits for them, the latest last.
+    holes: VecDeque<(OwnedEventId, Want)>,
 
     pub(super) wants: imbl::OrdMap<OwnedEventId, Want>,
     pub(super) edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -138,6 +140,7 @@ impl Pending {
         let (origin, new) = (waiting.origin.clone(), weight(&waiting.event));
         self.reweigh(origin, old, new);
         self.wants.remove(&id);
+        self.holes.retain(|(hole, _)| *hole != id);
         self.look_again(&id);
     }
 
@@ -172,6 +175,25 @@ impl Pending {
         } else if self.wants.get(awaited).is_none_or(|known| known.need < want.need) {
             self.wants.insert(awaited.to_owned(), want);
         }
+    }
+
+    /// Has `hole` sought, in place of the oldest if there are `at_most` already.
+    pub(super) fn seek(&mut self, hole: &EventId, want: Want, at_most: usize) {
+        self.holes.retain(|(other, _)| other != hole);
+        self.holes.push_back((hole.to_owned(), want));
+        self.holes.drain(..self.holes.len().saturating_sub(at_most));
+    }
+
+    /// What a fetched event is kept as, if at all.
+    pub(super) fn need_for(&self, id: &EventId) -> Option<Need> {
+        let is_hole = self.holes.iter().any(|(hole, _)| hole == id);
+        is_hole.then_some(Need::Parent).or_else(|| Some(self.wants.get(id)?.need))
+    }
+
+    pub(super) fn wants_and_holes(&self) -> imbl::OrdMap<OwnedEventId, Want> {
+        let mut all = self.wants.clone();
+        all.extend(self.holes.iter().filter(|(id, _)| !self.wants.contains_key(id)).cloned());
+        all
     }
 
     pub(super) fn stop_waiting(&mut self, waiter: &Pdu) {
@@ -259,7 +281,7 @@ impl Pending {
 }
 
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
-fn weight(event: &Pdu) -> usize {
+pub(super) fn weight(event: &Pdu) -> usize {
     event.json().get().len().div_ceil(1024)
 }
 

@@ -65,6 +65,7 @@ impl Engine {
         let (id, parents, verdict) = (event.id(), event.prev_events(), judgement.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, presumed_past, "placed an event");
         self.pending.placed(event.id());
+        self.adrift.remove(event);
         Ok(judgement)
     }
 

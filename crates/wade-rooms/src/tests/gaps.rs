@@ -13,7 +13,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::Display;
+use crate::{Display, Need};
 
 struct Story {
     model: Model,
@@ -111,6 +111,71 @@ fn the_events_of_a_gap_overrule_the_state_that_we_were_told() {
     story.push(&[ban]);
 
     story.server.assert_agrees(&story.model);
+}
+
+#[test]
+fn the_events_of_a_gap_are_still_sought_once_we_have_been_told_the_state_and_after_a_restart() {
+    for restarts in [false, true] {
+        let mut story = Story::with_users(3);
+        let missed = story.all_say(0..3);
+        story.leap_over(&missed[2]);
+        if restarts {
+            story.server.restart();
+        }
+        let wants = story.server.engine.status().wants;
+        assert_eq!(wants.get(&missed[2]).map(|want| want.need), Some(Need::Hole));
+
+        story.server.fetch_all(&story.model);
+
+        assert!(story.server.shown(Display::Quiet).ends_with(&missed));
+        story.server.assert_agrees(&story.model);
+    }
+}
+
+#[test]
+fn what_nobody_can_place_is_passed_on_to_those_who_were_there_until_its_ancestors_turn_up() {
+    let mut story = Story::with_users(2);
+    let (early, parent) =
+        ("@ada:early", story.model.add(member("@ada:early", "@ada:early", "join")));
+    let lost = story.model.add(message(&user(0), "lost with a disk"));
+    let mut limb = story.all_say(0..2);
+    limb.push(story.model.add_after(message(&user(1), "beside"), std::slice::from_ref(&lost), &[]));
+    story.push(std::slice::from_ref(&parent));
+    let mut trunk = vec![parent];
+    let since = (0..5).map(|_| message(FOUNDER, "meanwhile"));
+    for draft in
+        since.chain([member("@bob:late", "@bob:late", "join"), member(early, early, "join")])
+    {
+        trunk = vec![story.model.add_after(draft, &trunk, &[])];
+        story.push(&trunk);
+    }
+    story.push(&limb);
+    let owed_to = |story: &Story, server: &str| {
+        let view = story.server.view();
+        let adrift = Vec::from_iter(view.status().adrift.iter().copied());
+        let owed = view.adrift_for(server.try_into().unwrap(), &adrift).unwrap();
+        Vec::from_iter(owed.iter().map(|event| event.id().to_owned()))
+    };
+    assert!(owed_to(&story, "early").is_empty());
+
+    story.server.engine.set_aside(&limb[0]).unwrap();
+    story.server.run();
+    assert_eq!(owed_to(&story, "early"), limb);
+    assert!(owed_to(&story, "late").is_empty());
+
+    story.push(&[lost]);
+    assert!(owed_to(&story, "early").is_empty());
+}
+
+#[test]
+fn one_server_cannot_have_much_passed_on_for_it() {
+    let mut story = Story::with_users(1);
+    story.model.add(message(&user(0), "withheld"));
+    let words = "x".repeat(60_000);
+    let flood = Vec::from_iter((0..6).map(|_| story.model.add(message(&user(0), &words))));
+    story.push(&flood);
+    story.server.engine.set_aside(&flood[0]).unwrap();
+    assert_eq!(story.server.engine.status().adrift.len(), 4);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
+mod adrift;
 mod anchors;
 mod chains;
 mod farewell;
@@ -172,6 +173,17 @@ impl View {
             }
         }
         Ok(None)
+    }
+
+    /// A member event and those that it has replaced, up to `limit` in all, the newest first.
+    pub fn member_line(&self, newest: Arc<Event>, limit: usize) -> Result<Vec<Arc<Event>>> {
+        let (mut line, mut next) = (Vec::new(), Some(newest));
+        while let Some(event) = next.take().filter(|_| line.len() < limit) {
+            let slot = event.slot();
+            next = slot.map_or(Ok(None), |slot| self.find_in_slot(event.auth_events(), slot))?;
+            line.push(event);
+        }
+        Ok(line)
     }
 }
 

@@ -1,15 +1,10 @@
 //! What must be so once the faults have passed, as seen from outside.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use ruma::{
-    ServerName,
-    api::federation::{
-        event::get_event::v1 as get_event, membership::prepare_join_event::v1 as make_join,
-    },
-};
+use ruma::{ServerName, api::federation::membership::prepare_join_event::v1 as make_join};
 use serde_json::json;
 use tokio::time::sleep;
 use wade_graph::RoomVersion;
@@ -19,10 +14,11 @@ use super::{
     SILENCE,
     follower::{State, state_of},
     people::Person,
-    world::{FOUNDER, Receipt, World},
+    saved,
+    world::{FOUNDER, World},
 };
 use crate::{
-    client::{Client, items, text},
+    client::{Client, items},
     kernel::{Process, now},
     network::{Host, name_of},
     server::Manner,
@@ -55,7 +51,7 @@ pub(super) async fn all(world: &World) -> Result<()> {
     let (wade, passive): (Vec<&Person>, Vec<&Person>) =
         members.iter().partition(|person| world.home_of(person).manner != Manner::Passive);
     try_join_all(wade.into_iter().map(|person| converges(world, person, &state))).await?;
-    all_is_saved(world, &members).await?;
+    saved::all(world, &members).await?;
 
     // Other homeservers are promised no more than that our next event cites what counts (ruling 3).
     if !passive.is_empty() {
@@ -103,7 +99,7 @@ async fn is_resident(world: &World, host: Host) -> Result<bool> {
     Ok(as_peer(world, FOUNDER)?.send(&ServerName::parse(name_of(host))?, request).await.is_ok())
 }
 
-fn as_peer(world: &World, host: Host) -> Result<Transport> {
+pub(super) fn as_peer(world: &World, host: Host) -> Result<Transport> {
     let network = Some(world.network.access(None, Process::new("auditor")));
     let identity = Arc::new(world.servers[host].identity()?);
     Ok(Transport::new(identity, wade_net::Settings { network, ..Default::default() })?)
@@ -128,81 +124,6 @@ fn agree(these: &State, those: &State) -> Result<()> {
     match these.keys().chain(those.keys()).find(|&key| these.get(key) != those.get(key)) {
         Some(key) => bail!("{key:?} is {:?} and {:?}", these.get(key), those.get(key)),
         None => Ok(()),
-    }
-}
-
-async fn all_is_saved(world: &World, members: &[&Person]) -> Result<()> {
-    let receipts = world.receipts.take();
-    // Only another member can ask a server for what it hides.
-    let Some(other) = members.iter().find(|person| person.client.host != FOUNDER) else {
-        return Ok(());
-    };
-    let asker = |host| if host == FOUNDER { other.client.host } else { FOUNDER };
-    let founder = Holdings::of(world, &world.people[0].client, asker(FOUNDER)).await?;
-    let is_any_disk_lost = world.servers.iter().any(|server| !server.losses.borrow().is_empty());
-    let mut gone = BTreeSet::new();
-    for Receipt { event, origin, asked, answered } in &receipts {
-        if world.servers[*origin].has_lost(*asked, *answered) && !founder.has(event).await? {
-            world.count("events lost with a disk");
-            gone.insert(event);
-        }
-    }
-    for person in members {
-        let Some(since) = person.settled_since(world) else { continue };
-        let host = person.client.host;
-        let holdings = Holdings::of(world, &person.client, asker(host)).await?;
-        for Receipt { event, origin, asked, .. } in &receipts {
-            if *asked >= since && !gone.contains(event) {
-                if holdings.has(event).await? {
-                    world.count("events found where they are owed");
-                    continue;
-                }
-                let is_held =
-                    is_any_disk_lost && holds_unplaced(world, host, event, *origin).await?;
-                ensure!(is_held, "saved: s{host} lacks {event} of s{origin}");
-                world.count("events held where they are owed, without their lost ancestors");
-            }
-        }
-    }
-    Ok(())
-}
-
-/// A server shows an event that it cannot place only to the event's `origin`. If that has left the
-/// room, it refuses what it holds, and denies what it does not.
-async fn holds_unplaced(world: &World, host: Host, event: &str, origin: Host) -> Result<bool> {
-    let (server, request) =
-        (ServerName::parse(name_of(host))?, get_event::Request::new(event.try_into()?));
-    Ok(match as_peer(world, origin)?.send(&server, request).await {
-        Ok(_) => true,
-        Err(error) => error.refusal().is_some_and(|refusal| refusal.status == 403),
-    })
-}
-
-/// The events on one server. Those that it hides from clients, it still shows to a peer.
-struct Holdings {
-    host: Host,
-    shown: BTreeSet<String>,
-    as_peer: Transport,
-}
-
-impl Holdings {
-    async fn of(world: &World, client: &Client, asker: Host) -> Result<Self> {
-        // Forwards, since going back would make the server fetch what it lacks.
-        let page = client.get(&world.path("messages?dir=f&limit=1000")).await?;
-        let shown = items(&page["chunk"]).iter().map(|event| text(&event["event_id"])).collect();
-        Ok(Self { host: client.host, shown, as_peer: as_peer(world, asker)? })
-    }
-
-    async fn has(&self, event: &str) -> Result<bool> {
-        if self.shown.contains(event) {
-            return Ok(true);
-        }
-        let server = ServerName::parse(name_of(self.host))?;
-        match self.as_peer.send(&server, get_event::Request::new(event.try_into()?)).await {
-            Ok(_) => Ok(true),
-            Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(false),
-            Err(error) => Err(error).with_context(|| format!("asking {server} for {event}")),
-        }
     }
 }
 

@@ -8,6 +8,7 @@ mod audit;
 mod faults;
 mod follower;
 mod people;
+mod saved;
 mod world;
 
 use std::{path::Path, time::Duration};

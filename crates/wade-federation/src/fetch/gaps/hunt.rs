@@ -16,6 +16,8 @@ pub(crate) const OVERTAKING: Duration = Duration::from_millis(200);
 /// A cold request at 80 ms a round trip, and a little over.
 pub(crate) const HEDGE: Duration = Duration::from_millis(300);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// Nothing waits for it, and it may well be gone for good.
+const LONGEST_FOR_A_HOLE: Duration = Duration::from_hours(1);
 /// How long servers must go on denying a parent before its child may do without it.
 pub(crate) const STRANDING: Duration = Duration::from_secs(60);
 
@@ -77,7 +79,8 @@ impl Hunt {
     }
 
     pub(super) fn pause(&self, now: Instant) -> Duration {
-        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, LONGEST_PAUSE)
+        let longest = if self.want.need == Need::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE };
+        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, longest)
     }
 
     pub(super) fn choose(

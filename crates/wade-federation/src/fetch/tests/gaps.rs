@@ -309,3 +309,15 @@ fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
     }
     assert!((60..70).contains(&(story.now - start).as_secs()));
 }
+
+#[test]
+fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_asked_again() {
+    let mut story = Story::in_a_big_room();
+    let first = only_request(story.want("parent", Need::Hole, "child"));
+    story.step(Input::Ended(first, Outcome::Refused));
+
+    let effects = story.frustrate(Duration::from_hours(24), || Outcome::Refused);
+    let asked = Vec::from_iter(effects.into_iter().map(|effect| only_request(vec![effect]).server));
+    assert!(asked.len() < 100, "{}", asked.len());
+    assert!(["resident", "a", "b", "origin"].iter().all(|name| asked.contains(&server(name))));
+}

@@ -1,5 +1,6 @@
 //! Servers that an event's own server does not know of, or cannot reach.
 
+use ruma::api::federation::event::get_event;
 use serde_json::json;
 
 use super::{Member, Scene};
@@ -220,4 +221,26 @@ async fn a_state_event_that_came_with_a_forged_signature_is_had_from_another_ser
 
     scene.reaches_both(rename.id().as_str()).await;
     scene.settle().await;
+}
+
+#[tokio::test]
+#[ignore = "waits out two minutes of denials"]
+async fn a_message_whose_parent_was_lost_with_its_server_reaches_everybody_all_the_same() {
+    let scene = Scene::new().await;
+    let Scene { world, room, hub, wade, plain } = &scene;
+    let origin = Puppet::new(world).await;
+    let pen = Pen::of(&origin, &hub.server, &hub.user, room).await;
+    let welcome = hub.user.say(room, "Welcome").await;
+    scene.reaches_both(&welcome).await;
+    let lost = pen.message("Lost", &welcome);
+    let survivor = pen.message("Saved", lost.id().as_str());
+
+    push(&origin, &hub.server, &[pdu(&survivor)]).await.ok();
+
+    hub.server.logs("the state before it is still unknown").await;
+    hub.server.logs("nobody knows the state before it").await;
+    for member in [wade, plain] {
+        let ask = || origin.ask(member.name(), get_event::v1::Request::new(survivor.id().into()));
+        eventually("it is held", async || (ask().await.status == 200).then_some(())).await;
+    }
 }

@@ -7,7 +7,7 @@ use super::Member;
 use crate::{
     disks::{keep_only_the_key, start_with_only_the_key},
     harness::{Puppet, Speaks, User, World, eventually},
-    joining::{converge, has_membership, promote},
+    joining::{converge, has_membership, promote, push},
 };
 
 /// A hub and one more member, with a third server that is yet to join and has little patience.
@@ -113,6 +113,48 @@ async fn a_join_that_nobody_can_place_is_made_again_for_all_who_were_not_removed
 }
 
 #[tokio::test]
+async fn a_user_who_leaves_while_a_denier_takes_its_time_is_not_joined_again() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    scene.join_on_a_limb().await;
+    let Scene { room, hub, other, home, .. } = &mut scene;
+    converge(&home.user, &other.user, room).await;
+    let (quitter, cleo) = (home.server.user("quitter").await, home.server.user("cleo").await);
+    quitter.join(room, other.name()).await;
+    other.server.kill();
+    hub.gate.hold("quitter");
+    [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.shut_out_nobody());
+
+    home.server.logs("nobody has placed our join").await;
+    hub.gate.is_asked("quitter").await;
+    quitter.leave(room).await;
+    hub.gate.release();
+
+    has_membership(&hub.user, room, &home.user, "join").await;
+    // Joins take turns, so by the end of this one the others are over.
+    cleo.join(room, hub.name()).await;
+    converge(&home.user, &hub.user, room).await;
+    assert_eq!(quitter.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+}
+
+#[tokio::test]
+async fn a_member_cannot_become_our_resident_by_denying_our_join_while_the_witnesses_are_away() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let stranger = Member::new(&scene.world, Speaks::Wade).await;
+    stranger.user.join(&scene.room, scene.hub.name()).await;
+    for member in [&stranger, &scene.other] {
+        converge(&member.user, &scene.hub.user, &scene.room).await;
+    }
+    [&scene.other, &scene.home].into_iter().for_each(|far| stranger.cut_off_from(far));
+    scene.join_on_a_limb().await;
+    let Scene { hub, other, home, .. } = &mut scene;
+    [hub, other].into_iter().for_each(|witness| witness.server.kill());
+    stranger.gate.release();
+
+    home.server.logs("no witness is among those that deny our join").await;
+    assert!(stranger.gate.requests().iter().all(|request| !request.contains("/send_join/")));
+}
+
+#[tokio::test]
 async fn a_server_that_lost_a_join_with_its_disk_is_reminded_in_a_silent_room() {
     let Scene { room, hub, home, .. } = &mut Scene::with_all_inside().await;
     keep_only_the_key(&mut home.server).await;
@@ -160,6 +202,25 @@ async fn one_members_word_and_an_old_join_put_nobody_in_a_room() {
 
     home.server.logs("it does not count that join").await;
     has_left(&home.server.user("ada").await, room).await;
+}
+
+#[tokio::test]
+async fn an_invite_does_not_help_the_only_witness_to_bring_back_a_user_who_has_left() {
+    let Scene { world, room, hub, other, home } = &Scene::with_all_inside().await;
+    let join = hub.user.state(room).await[&("m.room.member".into(), home.user.id.clone())].clone();
+    let liar = Puppet::in_place_of(world, &hub.server);
+    let copy = liar.ask(other.name(), get_event::v1::Request::new(join.parse().unwrap())).await;
+    home.user.leave(room).await;
+    for member in [hub, other] {
+        has_membership(&member.user, room, &home.user, "leave").await;
+    }
+    hub.user.act(room, "invite", &home.user).await.ok();
+
+    hub.gate.falsify("/make_join/", move |offer| offer["event"]["auth_events"] = json!([join]));
+    push(&liar, &home.server, &[copy.ok()["pdus"][0].clone()]).await.ok();
+
+    home.server.logs("the room counts in a user who has left it").await;
+    assert!(home.user.sync(None).await["rooms"]["invite"].get(room).is_some());
 }
 
 async fn has_left(user: &User, room: &str) {

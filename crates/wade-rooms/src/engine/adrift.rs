@@ -1,0 +1,68 @@
+//! Events that nobody can place, since their ancestors were lost with a disk (journal/301).
+//!
+//! They are no heads and have no rows, so nothing else leads a peer to them, and their own server
+//! has most likely lost them too. Anybody can make them, so only so many are listed.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use ruma::OwnedServerName;
+use wade_graph::{Event, EventIndex, Graph};
+
+use super::{Engine, pending::weight};
+use crate::Result;
+
+/// In [`weight`], and so in about kibibytes.
+const PER_SENDING_SERVER: usize = 256;
+const IN_ALL: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Adrift {
+    pub(super) events: imbl::OrdSet<EventIndex>,
+    weights: HashMap<OwnedServerName, usize>,
+}
+
+impl Adrift {
+    fn add(&mut self, event: &Event) {
+        let (server, weight) = (event.sender().server_name(), weight(event));
+        let theirs = self.weights.get(server).copied().unwrap_or(0) + weight;
+        if theirs <= PER_SENDING_SERVER
+            && self.weights.values().sum::<usize>() + weight <= IN_ALL
+            && self.events.insert(event.index).is_none()
+        {
+            self.weights.insert(server.to_owned(), theirs);
+        }
+    }
+
+    pub(super) fn remove(&mut self, event: &Event) {
+        if self.events.remove(&event.index).is_some() {
+            let server = event.sender().server_name();
+            self.weights
+                .entry(server.to_owned())
+                .and_modify(|theirs| *theirs -= weight(event).min(*theirs));
+            self.weights.retain(|_, theirs| *theirs > 0);
+        }
+    }
+}
+
+impl Engine {
+    /// Every peer denies the state before `edge`. Its siblings and descendants share its fate.
+    pub(super) fn cast_adrift(&mut self, edge: &Event) -> Result<()> {
+        let mut unvisited = VecDeque::from([edge.id().to_owned()]);
+        let lacking = edge.prev_events().iter().filter(|&id| self.pending.wants.contains_key(id));
+        unvisited.extend(lacking.cloned());
+        let mut seen = HashSet::<_>::from_iter(unvisited.clone());
+        while let Some(id) = unvisited.pop_front() {
+            if self.pending.get(&id).is_some()
+                && let Some((index, standing)) = self.ledger.find_standing(&id)?
+                && let event = self.ledger.event(index)?
+                && !standing.unsound
+                && !self.is_edge(&event)
+            {
+                self.adrift.add(&event);
+            }
+            let children = self.pending.children_of(&id).into_iter().map(|(child, _)| child);
+            unvisited.extend(children.filter(|it| seen.len() < IN_ALL && seen.insert(it.clone())));
+        }
+        Ok(())
+    }
+}
