@@ -187,6 +187,7 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 300 [A told state fills no gap](300-a-told-state-fills-no-gap.md)
 - 301 [Events adrift](301-events-adrift.md)
 - 302 [A peer cannot choose our rooms](302-a-peer-cannot-choose-our-rooms.md)
+- 303 [Words from a forsaken stay](303-words-from-a-forsaken-stay.md)
 
 ## The figures
 

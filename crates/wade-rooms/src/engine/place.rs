@@ -135,6 +135,7 @@ impl Engine {
         let is_late = is_history
             || self.behind.contains(&event.hash())
             || self.is_lost_and_overtaken(event)
+            || self.author(event) == Author::Theirs && self.is_from_a_forsaken_stay(event)?
             || self.progress.log_end > self.progress.floor && self.is_overtaken(event)?;
         Ok(if is_late { Display::Quiet } else { Display::Live })
     }

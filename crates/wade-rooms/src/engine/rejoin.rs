@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ruma::{OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Slot, State};
 use wade_store::rooms::OutboxIndex;
 
 use super::{Engine, intake::Arrival, judge::Basis, lineage::Lineage};
@@ -101,6 +101,29 @@ impl Engine {
             || self.partial.is_some() && (standing.told.is_some() || self.is_guessed(words));
         let is_due = has_state && !self.is_followed(parting)? && !self.is_heard(parting, state)?;
         Ok(is_due.then_some(words))
+    }
+
+    /// Whether the sender of `event` has since come in again, by a way that knew nothing of the
+    /// membership under which it was sent. Nothing that they say now descends from it (journal/303).
+    pub(super) fn is_from_a_forsaken_stay(&self, event: &Event) -> Result<bool> {
+        let (state, slot) = (self.progress.state, Slot::member(event.sender()));
+        let entry = state.get(&self.ledger, slot)?;
+        let Some(entry) = entry.filter(|entry| !event.auth.contains(&entry.event)) else {
+            return Ok(false);
+        };
+        let current = self.ledger.event(entry.event)?;
+        if current.sender() != event.sender()
+            || current.origin_server_ts() <= event.origin_server_ts()
+        {
+            return Ok(false);
+        }
+        let cited = AuthEvents::load(&self.ledger, &event.auth)?;
+        let own = if event.slot() == Some(slot) {
+            Some(event)
+        } else {
+            cited.in_slot(slot).map(|it| &**it)
+        };
+        own.map_or(Ok(false), |own| Ok(!Lineage::of(state, REACH).includes(&self.ledger, own)?))
     }
 
     /// Our events descend only from those of ours that are accepted.

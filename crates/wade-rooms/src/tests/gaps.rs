@@ -168,6 +168,24 @@ fn what_nobody_can_place_is_passed_on_to_those_who_were_there_until_its_ancestor
 }
 
 #[test]
+fn words_from_before_a_join_that_was_made_again_stay_out_of_sync_if_they_turn_up_after_all() {
+    let (mut story, ada) = (Story::with_users(1), "@ada:home");
+    let trunk = story.model.heads();
+    let lost = story.model.add(message(&user(0), "thought to be lost"));
+    let limb =
+        [lost, story.model.add(member(ada, ada, "join")), story.model.add(message(ada, "first"))];
+    let join = story.model.add_after(member(ada, ada, "join"), &trunk, &[]);
+    let later = story.model.add_after(message(ada, "second"), std::slice::from_ref(&join), &[]);
+    story.push(&[join, later.clone()]);
+
+    story.push(&limb);
+
+    assert!(story.server.shown(Display::Live).ends_with(&[later, limb[0].clone()]));
+    assert!(story.server.shown(Display::Quiet).ends_with(&limb));
+    story.server.assert_agrees(&story.model);
+}
+
+#[test]
 fn one_server_cannot_have_much_passed_on_for_it() {
     let mut story = Story::with_users(1);
     story.model.add(message(&user(0), "withheld"));
