@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
-use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
+use anyhow::{Context, Result, ensure};
+use ruma::{
+    OwnedRoomId, ServerName,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth, event::get_event::v1 as get_event,
+    },
+};
 use serde::Deserialize;
-use wade_net::Transport;
+use wade_net::{FederationRequest, Transport};
 
 use super::{
     audit::as_peer,
@@ -22,7 +27,9 @@ pub(super) async fn all(world: &World, members: &[&Person]) -> Result<()> {
     let receipts = world.receipts.take();
     let mut copies = Copies::among(world, members)?;
     // Only another member can ask a server for what it hides.
-    let Some(&other) = copies.members.iter().find(|&&host| host != FOUNDER) else { return Ok(()) };
+    if copies.members.len() < 2 {
+        return Ok(());
+    }
     let mut gone = BTreeSet::new();
     for receipt @ Receipt { event, origin, asked, answered } in &receipts {
         if world.servers[*origin].has_lost(*asked, *answered)
@@ -35,19 +42,15 @@ pub(super) async fn all(world: &World, members: &[&Person]) -> Result<()> {
     for person in members {
         let Some(since) = person.settled_since(world) else { continue };
         let (host, shown) = (person.client.host, shown_to(world, &person.client).await?);
-        let asker = if host == FOUNDER { other } else { FOUNDER };
         for Receipt { event, origin, asked, .. } in &receipts {
             if *asked < since || gone.contains(event) {
                 continue;
             }
-            if shown.contains(event) || copies.serves(host, asker, event).await? {
+            if shown.contains(event) || copies.serves(host, event).await? {
                 world.count("events found where they are owed");
                 continue;
             }
-            // Nobody can ask a server in its own name, so we cannot see what it has had back unplaced.
-            let is_held = copies.holds(host, *origin, event).await?
-                || host == *origin
-                    && (host == FOUNDER || !copies.serves(FOUNDER, host, event).await?);
+            let is_held = copies.holds(host, event).await?;
             ensure!(is_held, "saved: s{host} lacks {event} of s{origin}");
             let is_cut_off = copies.has_lost_an_ancestor(event).await?;
             ensure!(
@@ -68,6 +71,7 @@ async fn shown_to(world: &World, client: &Client) -> Result<BTreeSet<String>> {
 
 /// What the members' servers hold. Whatever they hide from clients, they still show to some peer.
 struct Copies {
+    room: OwnedRoomId,
     members: BTreeSet<Host>,
     as_peer: Vec<Transport>,
     found: BTreeMap<String, Option<Citations>>,
@@ -79,18 +83,16 @@ struct Citations {
     auth_events: Vec<String>,
 }
 
-enum Answer {
-    Served(Citations),
-    /// It has the event, and the asker is not in the room.
-    Refused,
-    Denied,
-}
-
 impl Copies {
     fn among(world: &World, members: &[&Person]) -> Result<Self> {
         let as_peer = world.servers.iter().map(|server| as_peer(world, server.host));
         let members = members.iter().map(|person| person.client.host).collect();
-        Ok(Self { members, as_peer: as_peer.collect::<Result<_>>()?, found: BTreeMap::new() })
+        Ok(Self {
+            room: world.room.parse()?,
+            members,
+            as_peer: as_peer.collect::<Result<_>>()?,
+            found: BTreeMap::new(),
+        })
     }
 
     /// Whether a copy is on a server that was owed it and repairs others.
@@ -99,7 +101,7 @@ impl Copies {
             let host = person.client.host;
             let is_owed = person.settled_since(world).is_some_and(|since| since <= it.asked);
             if (host == FOUNDER || is_owed && world.home_of(person).manner != Manner::Passive)
-                && self.holds(host, it.origin, &it.event).await?
+                && self.holds(host, &it.event).await?
             {
                 return Ok(true);
             }
@@ -107,20 +109,20 @@ impl Copies {
         Ok(false)
     }
 
-    /// A server shows an event that it cannot place only to the event's `origin`.
-    async fn holds(&self, host: Host, origin: Host, event: &str) -> Result<bool> {
-        let asker =
-            Some(origin).into_iter().chain(self.members.iter().copied()).find(|&it| it != host);
-        let asker = asker.context("there is nobody to ask")?;
-        Ok(!matches!(self.ask(host, asker, event).await?, Answer::Denied))
+    /// A server tells any member the auth chain of what it holds, even if it cannot place that.
+    async fn holds(&self, host: Host, event: &str) -> Result<bool> {
+        let request = event_auth::Request::new(self.room.clone(), event.try_into()?);
+        Ok(self.ask(host, self.asker_of(host)?, request).await?.is_some())
     }
 
-    async fn serves(&self, host: Host, asker: Host, event: &str) -> Result<bool> {
-        match self.ask(host, asker, event).await? {
-            Answer::Served(_) => Ok(true),
-            Answer::Denied => Ok(false),
-            Answer::Refused => bail!("s{host} refuses {event} to s{asker}, which is in the room"),
-        }
+    /// It serves a message that it cannot place only to the sender's server.
+    async fn serves(&self, host: Host, event: &str) -> Result<bool> {
+        let request = get_event::Request::new(event.try_into()?);
+        Ok(self.ask(host, self.asker_of(host)?, request).await?.is_some())
+    }
+
+    fn asker_of(&self, host: Host) -> Result<Host> {
+        self.members.iter().copied().find(|&it| it != host).context("there is nobody to ask")
     }
 
     /// Whether `event` descends from one that no member serves to any other, or is such a one.
@@ -146,24 +148,25 @@ impl Copies {
     async fn search(&self, event: &str) -> Result<Option<Citations>> {
         for &host in &self.members {
             for &asker in self.members.iter().filter(|&&asker| asker != host) {
-                if let Answer::Served(citations) = self.ask(host, asker, event).await? {
-                    return Ok(Some(citations));
+                let request = get_event::Request::new(event.try_into()?);
+                if let Some(answer) = self.ask(host, asker, request).await? {
+                    return Ok(Some(serde_json::from_str(answer.pdu.get())?));
                 }
             }
         }
         Ok(None)
     }
 
-    async fn ask(&self, host: Host, asker: Host, event: &str) -> Result<Answer> {
-        let (server, request) =
-            (ServerName::parse(name_of(host))?, get_event::Request::new(event.try_into()?));
-        match self.as_peer[asker].send(&server, request).await {
-            Ok(answer) => Ok(Answer::Served(serde_json::from_str(answer.pdu.get())?)),
-            Err(error) => match error.refusal().map(|refusal| refusal.status.as_u16()) {
-                Some(403) => Ok(Answer::Refused),
-                Some(404) => Ok(Answer::Denied),
-                _ => Err(error).with_context(|| format!("asking {server} for {event}")),
-            },
+    async fn ask<R: FederationRequest>(
+        &self,
+        host: Host,
+        asker: Host,
+        request: R,
+    ) -> Result<Option<R::IncomingResponse>> {
+        match self.as_peer[asker].send(&ServerName::parse(name_of(host))?, request).await {
+            Ok(answer) => Ok(Some(answer)),
+            Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(None),
+            Err(error) => Err(error).with_context(|| format!("asking s{host} as s{asker}")),
         }
     }
 }

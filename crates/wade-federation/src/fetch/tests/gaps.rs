@@ -313,8 +313,10 @@ fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
 #[test]
 fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_asked_again() {
     let mut story = Story::in_a_big_room();
-    let first = only_request(story.want("parent", Need::Hole, "child"));
-    story.step(Input::Ended(first, Outcome::Refused));
+    let mut at_once = story.want("parent", Need::Hole, "child");
+    while !at_once.is_empty() {
+        at_once = story.step(Input::Ended(only_request(at_once), Outcome::Refused));
+    }
 
     let effects = story.frustrate(Duration::from_hours(24), || Outcome::Refused);
     let asked = Vec::from_iter(effects.into_iter().map(|effect| only_request(vec![effect]).server));
