@@ -5,7 +5,7 @@ so it is no head and has no row, and neither the relay nor repair passes it on. 
 
 I took this for a freak, since it had been seen once. The audit was hiding it: an event counted as lost if the *founder* would not serve it, and
 no server serves a third party a message that it cannot place. Now it is lost only if no server that was owed it holds it. Of 700 seeds that were made to lose
-disks, three then failed for this reason.
+disks, three then failed for this reason. With the cure, 800 fresh ones passed.
 
 | who passes it on | |
 |---|---|
