@@ -29,9 +29,9 @@ Full state is bound by the newcomer's two cores ([220](220-where-a-lone-resync-s
 
 ## Three hundred real servers
 
-**`peak-300` itself has still reached no verdict.** At `ced0e14` the lab's relays ran out of files after 23 s. Its servers start with
+**`peak-300` itself had reached no verdict**, until [260](260-a-room-that-starts-cold.md). Later figures are in [262](262-three-hundred-a-second.md). At `ced0e14` the lab's relays ran out of files after 23 s. Its servers start with
 nobody's keys, so presumably they take every peer for plain and connect to all of them. For a while the scenario gave them 15 s to fetch keys first, which hid that.
-That easier form is now `peak-300-warm`. Here it is at `b20d91d`, on seed 501, with builds taking a third of the machine.
+That easier form is gone. Here it is at `b20d91d`, on seed 501, with builds taking a third of the machine.
 
 | | | goal |
 |---|---|---|
@@ -77,5 +77,5 @@ meanwhile, and the last 57% ran on `6d5e42c`. Two seeds failed, for one cause ([
 
 ## Not run
 
-`peak-1000`, `full-rate-300`, `relays-killed`, `chaos` and `storm-resident-dies` at their sizes, and the simulator's 100,000 seeds. `long-history` was stopped after
+`peak-1000`, `chaos` and `storm-resident-dies` at their sizes, and the simulator's 100,000 seeds. `long-history` was stopped after
 13 minutes of import and 3 GB, about a sixth of the way.
