@@ -234,6 +234,7 @@ impl Carriers {
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
         let open = || Line::open(self.transport.clone(), errand.room.id(), carrier);
+        let for_next_agent = matches!(task, Task::ShareOutAllBut(_)).then(|| task.clone());
         let report = self.staff(&errand.room, |Staff { lines, .. }| {
             lines.retain(|_, line| line.is_open());
             lines.entry(carrier.clone()).or_insert_with(open).send(&errand.cargo, task)
@@ -249,8 +250,15 @@ impl Carriers {
                 Some(_) => crew.served(Instant::now(), &carrier),
                 None => crew.failed(Instant::now(), &carrier),
             });
-            match taken {
-                Some(taken) => Fate::where_taken(taken, &Fate::Reported(carrier)),
+            if let Some(taken) = taken {
+                return Fate::where_taken(taken, &Fate::Reported(carrier));
+            }
+            let (room, roster) = (&errand.room, this.rosters.of(&errand.room));
+            let agent = || this.agent(room, &roster, &errand.entitled, peers.len());
+            match for_next_agent.filter(|_| attempts > 1).and_then(|task| Some((task, agent()?))) {
+                Some((task, agent)) => {
+                    this.commission(errand, &agent, task, peers, attempts - 1).await
+                }
                 None => this.share_out(errand, peers, attempts).await.await,
             }
         };

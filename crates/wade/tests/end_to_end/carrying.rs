@@ -196,6 +196,23 @@ async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing(
 }
 
 #[tokio::test]
+async fn a_newcomer_whose_resident_has_died_is_heard_through_its_other_one() {
+    let mut scene = Scene::new().await;
+    let newcomer = wade_in_large_rooms(&scene.world).await;
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
+    [&scene.hub, &scene.carrier].into_iter().for_each(|member| member.gate.hold("/state"));
+    let via = format!("{}&via={}", scene.hub.name(), scene.carrier.name());
+    newcomer.user.join(&scene.room, &via).await;
+    let is_join = |event: &Value| event["sender"] == newcomer.user.id;
+    join_all(scene.crowd.iter().map(|puppet| puppet.is_pushed(is_join))).await;
+    scene.hub.server.kill();
+
+    newcomer.user.say(&scene.room, "Hello").await;
+
+    scene.all_hear("Hello").await;
+}
+
+#[tokio::test]
 async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitled() {
     let scene = Scene::new().await;
     let (asker, outsider) = (Puppet::new(&scene.world).await, Puppet::new(&scene.world).await);
