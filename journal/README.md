@@ -156,6 +156,7 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 281 [A resync that yields](281-a-resync-that-yields.md)
 - 282 [A turnstile for handshakes](282-a-turnstile-for-handshakes.md)
 - 283 [Slow is not false](283-slow-is-not-false.md)
+- 284 [The first storms that ended](284-the-first-storms-that-ended.md)
 
 ## Reaching plain peers
 
