@@ -15,8 +15,20 @@ the newcomer's first message. Time to speak draws one such peer for each join.
 On eight, a resident ran for 4 s and its threads waited 24 s for their two cores, so that column measures the machines ([281](281-a-resync-that-yields.md)).
 The second has 83,000 pairs of a join and a peer, and a later build.
 
-**Neither the 3 s nor the 1.5 s is met.** All seven late joins came in a double clump, twenty within 1.7 s. In the three clumps of ten, every plain peer had every first
-message within 2.8 s. Two of the seven were late at over a tenth of the peers, so such a storm passes or fails by the draw.
+The checker's verdict on the second, at `044b7fd`:
+
+| | | goal |
+|---|---|---|
+| **time to speak** | 1.70 s median, **2.71 s** at worst | 1.5 s |
+| full state | 31 s median, 62 s at worst | 45 s |
+| sent by the busier resident | 276 MB | 400 MB |
+| residents' own sends, p99 | 195 ms of 82, against 11 ms of 12 before | twice |
+| a newcomer's memory until full | 320 MiB median, 360 at worst | 256 |
+
+`join` was kept. **`converge` was broken:** one client's syncs did not add up to its server's state.
+
+**The 3 s was kept by the draw.** All seven late joins came in a double clump, twenty within 1.7 s. In the three clumps of ten, every plain peer had every first
+message within 2.8 s. Two of the seven were late at over a tenth of the peers, so another draw might have failed.
 
 What is left, as far as I can tell:
 
