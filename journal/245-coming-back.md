@@ -22,5 +22,5 @@ that exit descends from the words. Otherwise their next event cites the words, a
 - **Push them to the resident before joining.** That is on the path of the join, and the resident may lack their ancestors.
 - **Cite them, and take the state from the other parents until theirs is known.** Nothing is withdrawn. But if their past is gone for
   good, nobody can place anything that we say from then on, and we would not notice.
-- **Make them an edge.** Chosen. The review waits for their state as for any edge. If every peer denies it, we speak without citing
-  them: a pair out of order is better than a server that nobody can hear.
+- **Make them an edge.** Chosen. The review waits for their state as for any edge. If every peer denies it, whoever has not cited
+  them yet speaks without: a pair out of order is better than a server that nobody can hear.

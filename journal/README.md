@@ -185,6 +185,8 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 242 [A witness may speak for its own edge](242-a-witness-may-speak-for-its-own-edge.md)
 - 245 [Coming back, five ways](245-coming-back.md)
 - 246 [Repair is no extension](246-repair-is-no-extension.md)
+- 247 [What wrong clocks still broke](247-what-wrong-clocks-still-broke.md)
+- 248 [The sweeps, and what a seed costs](248-the-sweeps.md)
 - 300 [A told state fills no gap](300-a-told-state-fills-no-gap.md)
 - 301 [Events adrift](301-events-adrift.md)
 - 302 [A peer cannot choose our rooms](302-a-peer-cannot-choose-our-rooms.md)

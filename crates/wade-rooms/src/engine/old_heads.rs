@@ -1,7 +1,10 @@
 //! Putting right what we presumed of an event that is shallower than our join: that it is no head,
 //! or that it is one (journal/106 and 210).
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use ruma::api::Direction;
 use wade_graph::{Event, EventIndex, Graph, Pdu};
@@ -22,10 +25,28 @@ pub(super) struct Trace {
 }
 
 impl Engine {
-    /// Peers that have all of our heads name this one too.
+    /// Peers that have all of our heads name this one too. A witness's heads can be wrong for a while,
+    /// and backfill will not come by again to [depose](Self::depose) one, so what we hold comes first.
     pub(crate) fn affirm_head(&mut self, index: EventIndex) -> Result<()> {
+        let branch = self.descendants(index)?;
+        if branch.is_empty() {
+            return self.raise(index);
+        }
+        // A branch that ends in an earlier stay has gone further than the peers know.
+        if branch.iter().all(|(place, _)| place.stay() < self.progress.log_end.stay()) {
+            let cited = HashSet::<_>::from_iter(branch.iter().flat_map(|(_, it)| it.prev_events()));
+            for (_, tip) in branch.iter().filter(|(_, it)| !cited.contains(&it.id().to_owned())) {
+                if self.descendants(tip.index)?.is_empty() {
+                    self.raise(tip.index)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn raise(&mut self, index: EventIndex) -> Result<()> {
         let (event, standing) = (self.ledger.event(index)?, self.ledger.standing(index)?);
-        if self.is_head(index) || self.behind.contains(&event.hash()) || self.is_cited(&event)? {
+        if self.is_head(index) || self.behind.contains(&event.hash()) {
             return Ok(());
         }
         let is_judged = self.world().judgement(&standing).is_some();
@@ -55,32 +76,37 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether an accepted event follows it, near our join or in an earlier stay. A witness's heads
-    /// can be wrong for a while, and backfill will not come by again to [depose](Self::depose) one.
-    fn is_cited(&mut self, event: &Event) -> Result<bool> {
-        let (history, place) = (self.backfilled()?, self.ledger.standing(event.index)?.place);
-        let near_join = history.start.max(LogIndex(history.end.0 - MOST_UNASKED));
-        let earlier = place.filter(|place| place.stay() < history.end.stay());
+    /// Those that are accepted, as far as they are near our join, or near it in an earlier stay.
+    fn descendants(&mut self, event: EventIndex) -> Result<Vec<(LogIndex, Arc<Event>)>> {
+        let (stay, place) = (self.progress.log_end.stay(), self.ledger.standing(event)?.place);
+        let earlier = place.filter(|place| place.stay() < stay);
+        // A child comes soon after it, or is the join that began its stay or the next.
+        let stays = earlier.into_iter().flat_map(|place| [place.stay(), place.stay() + 1]);
+        let centres =
+            BTreeSet::from_iter(stays.chain([stay]).map(LogIndex::start_of).chain(earlier));
         let (archive, mut rows) = (self.archive(), Vec::new());
-        for start in earlier.into_iter().chain([near_join]) {
-            let most = 2 * MOST_UNASKED;
-            let stretch = start..LogIndex(start.0 + most);
-            let (forward, all) = (Direction::Forward, Display::Hidden);
-            rows.extend(archive.store.log(archive.number, stretch, forward, all, most as usize)?);
+        for LogIndex(centre) in centres {
+            let near = LogIndex(centre - MOST_UNASKED)..LogIndex(centre + MOST_UNASKED);
+            let (forward, most) = (Direction::Forward, 2 * MOST_UNASKED as usize);
+            rows.extend(archive.store.log(archive.number, near, forward, Display::Hidden, most)?);
         }
-        for row in rows {
-            if self.ledger.event(row.event)?.prev_events().iter().any(|id| id == event.id()) {
-                let standing = self.ledger.standing(row.event)?;
-                let is_accepted = match self.world().judgement(&standing) {
-                    Some(_) => !self.world().rejects(&standing),
+        let rows = rows.into_iter().map(|row| Ok((row, self.ledger.event(row.event)?)));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        rows.sort_by_key(|(_, event)| event.depth());
+        let mut reached = HashSet::from([self.ledger.event(event)?.id().to_owned()]);
+        let mut accepted = Vec::new();
+        for (row, event) in rows {
+            if event.prev_events().iter().any(|id| reached.contains(id)) {
+                reached.insert(event.id().to_owned());
+                let (world, standing) = (self.world(), self.ledger.standing(row.event)?);
+                let is_accepted = match world.judgement(&standing) {
+                    Some(_) => !world.rejects(&standing),
                     None => row.display != Display::Hidden,
                 };
-                if is_accepted {
-                    return Ok(true);
-                }
+                accepted.extend(is_accepted.then_some((row.place, event)));
             }
         }
-        Ok(false)
+        Ok(accepted)
     }
 
     /// Backfill has come to `event`, so it has a descendant. If it is a head for its date alone, it

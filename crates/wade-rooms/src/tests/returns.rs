@@ -213,15 +213,31 @@ fn nor_is_one_that_is_deeper_than_our_return_through_a_resident_far_behind() {
 
 #[test]
 fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
-    let (mut server, mut model, _) = settled();
+    let (mut server, mut model, join) = settled();
     let words = says(&mut server, &mut model, ADA);
     let heard = [leaves(&mut server, &mut model, ADA)];
+    returns(&mut server, &mut model, &heard);
+
+    for old in [&words, &model[&join[0]].event.prev_events()[0]] {
+        server.engine.affirm_head(server.view().find(old).unwrap().unwrap().index).unwrap();
+    }
+    server.resync(&model);
+
+    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+}
+
+#[test]
+fn a_branch_of_an_earlier_stay_counts_though_peers_have_only_its_beginning() {
+    let (mut server, mut model, heard) = settled();
+    let words = says(&mut server, &mut model, ADA);
+    leaves(&mut server, &mut model, ADA);
     returns(&mut server, &mut model, &heard);
 
     server.engine.affirm_head(server.view().find(&words).unwrap().unwrap().index).unwrap();
     server.resync(&model);
 
-    assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+    assert_eq!(server.view().head_ids(10).unwrap().len(), model.heads().len());
+    server.assert_agrees(&model);
 }
 
 #[test]
