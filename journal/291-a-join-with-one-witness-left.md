@@ -14,7 +14,7 @@ With five or six such witnesses, of whom three in ten are dead, I work out that 
 
 A search that a user is waiting for now takes a lone moderator's word a second after the owners' grace, if nobody else has said that it
 knows the server. It takes only keys with the IDs that it was looking for, which the resident's events name. So the moderator cannot add one of its own, and a false
-one does not verify those events.
+one does not verify those events. A lone join into that seed's room took 10.32 s before and 1.73 s after, one run each, at a load of 250 on 32 cores.
 
 **The price.** If every honest witness that knows a dead server is slower than that, a lying moderator's false key stays until
 two others contradict it, and verifies its forgeries meanwhile. Before, they all had to be silent for ten seconds. A resync and live events still wait for all.
