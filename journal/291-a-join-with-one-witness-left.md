@@ -16,5 +16,7 @@ A search that a user is waiting for now takes a lone moderator's word a second a
 knows the server. It takes only keys with the IDs that it was looking for, which the resident's events name. So the moderator cannot add one of its own, and a false
 one does not verify those events. A lone join into that seed's room took 10.32 s before and 1.73 s after, one run each, at a load of 250 on 32 cores.
 
-**The price.** If every honest witness that knows a dead server is slower than that, a lying moderator's false key stays until
-two others contradict it, and verifies its forgeries meanwhile. Before, they all had to be silent for ten seconds. A resync and live events still wait for all.
+I first left it at that, and called it a price that a lying moderator's false key would stay if the honest witnesses were slow. But a fault may
+cost time and never a right answer. So such a key is only *on approval*. The search goes on behind the join until all have answered or failed, and then finds
+what it would have found had we waited. A key that does not stand is dropped and disputed, and the audit withdraws what it let in ([120](120-an-owner-needs-a-witness-to-unsay-an-event.md)).
+A restart does the same to all that are still on approval, true or not. A resync and live events wait for all witnesses as before.

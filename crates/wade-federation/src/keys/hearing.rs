@@ -10,7 +10,7 @@ use super::{
     KeyRing, Need, Pace,
     document::Document,
     fetch::{Answers, GRACE},
-    held::Provenance,
+    held::{HeldKeys, ON_APPROVAL, Provenance},
     owners::Question,
     queries::Busy,
     testimony::Testimony,
@@ -40,6 +40,7 @@ impl KeyRing {
         // The first witness to speak is not believed until the others have had time to differ.
         let mut verdict_due = None;
         let hearing_ends = matches!(pace, Pace::Hasty).then(|| Instant::now() + HASTY_HEARING);
+        let mut on_approval = Vec::new();
         while !needs.is_empty() {
             if answers.is_empty() {
                 let next = if verdict_due.is_some() { &mut verdict_due } else { &mut rest_due };
@@ -80,16 +81,19 @@ impl KeyRing {
                     let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
                     self.believe(&testimony, needs, witnesses, suffices);
                     if hearing_ends.is_some_and(|end| end <= Instant::now()) {
-                        self.believe_what_is_needed(&testimony, needs, witnesses);
+                        on_approval.extend(self.take_on_approval(&testimony, needs, witnesses));
                     } else if !answers.is_empty() {
                         verdict_due = hearing_ends;
                     }
                 }
-                else => return if_unmet,
+                else => break,
             }
             needs.retain(|need| !self.meets(need, &witnesses.room));
         }
-        Ok(())
+        if !on_approval.is_empty() {
+            tokio::spawn(self.clone().hear_out(on_approval, witnesses.clone(), testimony, answers));
+        }
+        if needs.is_empty() { Ok(()) } else { if_unmet }
     }
 
     /// Takes the keys that several witnesses stand for, or a lone one that `suffices`.
@@ -107,13 +111,58 @@ impl KeyRing {
         }
     }
 
-    /// Takes any lone witness's word, but for no key whose ID it has chosen itself.
-    fn believe_what_is_needed(&self, testimony: &Testimony, needs: &[Need], witnesses: &Witnesses) {
-        for Need { server, key_ids, .. } in needs {
-            let findings = testimony.findings(server, |_| true).into_iter();
-            for (word, key) in findings.filter(|(_, key)| key_ids.contains(&key.id)) {
-                self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
+    /// Takes any lone witness's word for now, but for no key whose ID it has chosen itself. Gives the
+    /// needs for which it did, which are then to be [heard out](Self::hear_out).
+    fn take_on_approval(
+        &self,
+        testimony: &Testimony,
+        needs: &[Need],
+        witnesses: &Witnesses,
+    ) -> Vec<Need> {
+        let mut taken = Vec::new();
+        for need in needs {
+            let findings = testimony.findings(&need.server, |_| true).into_iter();
+            for (_, key) in findings.filter(|(_, key)| need.key_ids.contains(&key.id)) {
+                self.0
+                    .ring
+                    .update(&need.server, |held| held.hear(&witnesses.room, ON_APPROVAL, key));
+                taken.push(need.clone());
             }
+        }
+        taken
+    }
+
+    /// Leaves the keys as they would be if we had waited for all `answers`. One that does not stand
+    /// is disputed, so that the [audit](crate::audit) withdraws what it has let in.
+    async fn hear_out(
+        self,
+        needs: Vec<Need>,
+        witnesses: Witnesses,
+        mut testimony: Testimony,
+        mut answers: Answers,
+    ) {
+        while let Some(answer) = answers.join_next().await {
+            if let Ok((source, Ok(documents))) = answer {
+                self.note_answer(&mut testimony, &source, documents);
+            }
+        }
+        self.believe(&testimony, &needs, &witnesses, |_| true);
+        for need in needs {
+            self.0.ring.update(&need.server, HeldKeys::withdraw_unapproved);
+        }
+    }
+
+    /// A notary's word counts at once, and a witness's is kept for weighing.
+    pub(super) fn note_answer(
+        &self,
+        testimony: &mut Testimony,
+        source: &OwnedServerName,
+        documents: Vec<Document>,
+    ) {
+        if self.0.notaries.contains(source) {
+            self.learn_from_notary(documents);
+        } else {
+            documents.into_iter().for_each(|document| testimony.hear(source, document));
         }
     }
 

@@ -29,6 +29,9 @@ pub(super) enum Provenance {
     Owner,
 }
 
+/// A lone witness's word while others are still to be heard. Any other word prevails over it.
+pub(super) const ON_APPROVAL: Provenance = Provenance::SecondHand { witnesses: 0 };
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Validity {
@@ -95,7 +98,7 @@ impl HeldKeys {
     }
 
     pub(super) fn has_any_for(&self, room: &RoomId) -> bool {
-        !self.entries.is_empty() || self.hearsay.contains_key(room)
+        !self.entries.is_empty() || self.hearsay.get(room).is_some_and(|heard| !heard.is_empty())
     }
 
     pub(super) fn for_request(&self, id: &str, now: Timestamp) -> Option<VerifyKey> {
@@ -159,6 +162,11 @@ impl HeldKeys {
                 *self.disputed.entry(room.clone()).or_default() += 1;
             }
         }
+    }
+
+    /// Disputes the keys that are still [`ON_APPROVAL`].
+    pub(super) fn withdraw_unapproved(&mut self) {
+        self.dispute(|provenance, _| provenance == ON_APPROVAL);
     }
 
     pub(super) fn is_only_hearsay(&self) -> bool {

@@ -25,7 +25,10 @@ pub(super) struct Ring {
 impl Ring {
     pub(super) async fn load(store: Store) -> Result<Arc<Self>> {
         let parse = |(server, json): (_, String)| {
-            Ok((server, serde_json::from_str(&json).map_err(Error::damaged)?))
+            let mut held: HeldKeys = serde_json::from_str(&json).map_err(Error::damaged)?;
+            // Nobody is listening any more for the witnesses that were to bear them out.
+            held.withdraw_unapproved();
+            Ok((server, held))
         };
         let load = move |store: &Store| -> Result<HashMap<_, _>> {
             store.server_keys()?.into_iter().map(parse).collect()

@@ -105,12 +105,8 @@ impl KeyRing {
             {
                 let documents = documents.unwrap_or_default();
                 heard += usize::from(!documents.is_empty());
-                if self.0.notaries.contains(&source) {
-                    self.learn_from_notary(documents);
-                } else {
-                    documents.into_iter().for_each(|document| testimony.hear(&source, document));
-                    self.believe(&testimony, &needs, witnesses, |_| false);
-                }
+                self.note_answer(&mut testimony, &source, documents);
+                self.believe(&testimony, &needs, witnesses, |_| false);
                 needs.retain(|need| !self.meets(need, &witnesses.room));
             }
         }

@@ -1,6 +1,7 @@
 //! Finding keys for a whole room, and from servers that are busy.
 
 use std::{
+    collections::BTreeSet,
     future::pending,
     sync::{
         Arc,
@@ -11,7 +12,7 @@ use std::{
 
 use axum::{Json, Router, body::Bytes, http::StatusCode};
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 use wade_graph::Identity;
 
 use super::{World, document, event, identity, is_unavailable, name, via, witnesses};
@@ -78,4 +79,62 @@ async fn a_join_does_not_wait_out_a_silent_moderator_nor_take_more_than_it_needs
     ring.fetch_in_haste(Need::of(&event(&dead)).collect(), &all).await;
     assert!(ring.check(event(&dead)).is_ok());
     assert!(is_unavailable(ring.check(event(&invented))), "the silent one was waited out");
+}
+
+/// A join has taken `forged` and `gone` from a liar. The honest witness knows only the server that
+/// was forged, and answers when it is notified.
+async fn hasty_join(
+    world: &mut World,
+    forged: &Identity,
+    gone: &Identity,
+) -> (KeyRing, Arc<Notify>) {
+    world.settings.hosts.insert(name("gone"), world.settings.hosts[&name("dead")]);
+    world.witness("resident", &[]).await;
+    world.witness("liar", &[forged, gone]).await;
+    let answer = json!({ "server_keys": [document(&identity("dead", "1", 1))] });
+    let at_last = Arc::new(Notify::new());
+    let due = at_last.clone();
+    let slowly = async move |_: Bytes| {
+        due.notified().await;
+        Json(answer)
+    };
+    world.host("honest", Router::new().fallback(slowly)).await;
+
+    let (ring, events) = (world.ring().await, [forged, gone].map(event));
+    let needs = events.iter().flat_map(Need::of).collect();
+    ring.fetch_in_haste(needs, &witnesses(&["resident"], &["liar", "honest"])).await;
+    assert!(events.into_iter().all(|event| ring.check(event).is_ok()));
+    (ring, at_last)
+}
+
+fn disputed(ring: &KeyRing) -> BTreeSet<String> {
+    ring.disputes().iter().map(|dispute| dispute.server.to_string()).collect()
+}
+
+#[tokio::test]
+async fn a_witness_that_was_too_slow_for_a_join_still_has_a_false_key_withdrawn_and_audited() {
+    let (mut world, forged, gone) =
+        (World::new(), identity("dead", "1", 9), identity("gone", "1", 2));
+    let (ring, at_last) = hasty_join(&mut world, &forged, &gone).await;
+
+    at_last.notify_one();
+    ring.contradicted().await;
+    ring.0.ring.save().await.unwrap();
+    for ring in [ring, world.ring().await] {
+        assert!(is_unavailable(ring.check(event(&forged))));
+        assert!(ring.check(event(&gone)).is_ok());
+        assert_eq!(disputed(&ring), ["dead".into()].into());
+    }
+}
+
+#[tokio::test]
+async fn a_restart_before_all_witnesses_were_heard_withdraws_what_a_join_took_on_approval() {
+    let (mut world, forged, gone) =
+        (World::new(), identity("dead", "1", 9), identity("gone", "1", 2));
+    let (ring, _never) = hasty_join(&mut world, &forged, &gone).await;
+    ring.0.ring.save().await.unwrap();
+
+    let restarted = world.ring().await;
+    assert!(is_unavailable(restarted.check(event(&forged))));
+    assert_eq!(disputed(&restarted), ["dead".into(), "gone".into()].into());
 }
