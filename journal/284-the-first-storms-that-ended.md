@@ -25,7 +25,8 @@ The checker's verdict on the second, at `044b7fd`:
 | residents' own sends, p99 | 195 ms of 82, against 11 ms of 12 before | twice |
 | a newcomer's memory until full | 320 MiB median, 360 at worst | 256 |
 
-`join` was kept. **`converge` was broken:** one client's syncs did not add up to its server's state.
+`join` was kept. **`converge` was broken:** one client's syncs did not add up to its server's state. It had asked for all members, its server was the last to turn full,
+and the lab hung up 11 s later, before it had been given the room. The load now goes on until such clients have it. Whether it would have come is not shown.
 
 **The 3 s was kept by the draw.** All seven late joins came in a double clump, twenty within 1.7 s. In the three clumps of ten, every plain peer had every first
 message within 2.8 s. Two of the seven were late at over a tenth of the peers, so another draw might have failed.

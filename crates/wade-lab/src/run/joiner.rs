@@ -73,9 +73,9 @@ impl Arrivals {
 
 /// Opens the user's clients now, and joins when it is `due`.
 pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time) {
-    let mut sight = lab.observers.follow(node, Members::Lazy);
+    let mut sights = vec![lab.observers.follow(node, Members::Lazy)];
     if lab.room_is_small() || plan.joiner.0 % EAGER_EVERY == EAGER_EVERY - 1 {
-        lab.observers.follow(node, Members::All);
+        sights.push(lab.observers.follow(node, Members::All));
     }
     lab.sleep_until(due).await;
 
@@ -84,7 +84,13 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
         joiner.reach(Step::Joining);
         joiner.join().await?;
         joiner.reach(Step::Joined);
-        let full = async { sight.wait_for(|&sight| sight == Sight::Full).await.map(drop).ok() };
+        // A large room takes seconds to reach a client that asks for all members.
+        let full = async {
+            for sight in &mut sights {
+                sight.wait_for(|&sight| sight == Sight::Full).await.ok()?;
+            }
+            Some(())
+        };
         let [listing, member] = joiner.questions().map(|question| joiner.probe(question));
         tokio::join!(joiner.speak(), listing, member, full).3
     };
