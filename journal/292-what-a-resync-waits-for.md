@@ -34,7 +34,7 @@ after its join, and later 4,400. It now closes the connection by which it got a 
 | the same, with stand-ins that answer | 8, saturated | none when I stopped it, at 160 s | a newcomer had half a core, and live events took nearly all |
 | 20 newcomers, 8 founders | 7 | 42 s at the median and 54 s at worst, from the `POST` | 166 MB from the busier resident; 363 MiB at worst |
 | the same, and a resident destroyed | 7 | all, 23 to 55 s after their joins returned | stopped during its audit |
-| **50 newcomers, 20 founders**, seed 9411 | 22 | **all, 16 to 60 s after their joins returned**, 30 s at the median | keys after 2 to 5 s; no teller dropped |
+| **50 newcomers, 20 founders**, seed 9411 | 22 | **all, 16 to 60 s after their joins returned**, 30 s at the median | keys after 2 to 5 s; no teller dropped; its verdict is in [284](284-the-first-storms-that-ended.md) |
 
 The fourth kept all promises but `join`, for the reason in [291](291-a-join-with-one-witness-left.md). Its times include those 6 to 10 s.
 In the last, the newcomers of one machine took much the same time, whatever their clump, so I take the spread to be mostly the machines'.
