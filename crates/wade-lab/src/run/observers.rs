@@ -37,14 +37,7 @@ pub(crate) struct Observers {
     recorder: Recorder,
     ledger: Arc<Ledger>,
     next_id: AtomicU32,
-    clients: Mutex<HashMap<HostId, Clients>>,
-}
-
-/// Those of one server.
-#[derive(Default)]
-struct Clients {
-    tasks: JoinSet<()>,
-    sights: Vec<watch::Receiver<Sight>>,
+    clients: Mutex<HashMap<HostId, JoinSet<()>>>,
 }
 
 impl Observers {
@@ -61,19 +54,8 @@ impl Observers {
         let (sight, seen) = watch::channel(Sight::Nothing);
         let (recorder, ledger) = (self.recorder.clone(), self.ledger.clone());
         let observer = Observer { id, host, user, members, sight, recorder, ledger };
-        let mut all = self.clients.lock();
-        let clients = all.entry(host).or_default();
-        clients.tasks.spawn(observer.run());
-        clients.sights.push(seen.clone());
+        self.clients.lock().entry(host).or_default().spawn(observer.run());
         seen
-    }
-
-    /// How many servers have shown full state to one client, and nothing yet to another. The first
-    /// answer with all the members of a large room takes seconds to write.
-    pub(crate) fn awaiting_members(&self) -> u64 {
-        let has = |clients: &Clients, sight| clients.sights.iter().any(|it| *it.borrow() == sight);
-        let all = self.clients.lock();
-        all.values().filter(|it| has(it, Sight::Full) && has(it, Sight::Nothing)).count() as u64
     }
 
     /// Ends the clients of a server whose accounts are gone.

@@ -124,7 +124,6 @@ pub(super) async fn settle(
     };
     let made = wait_for("machines still sending", &|| (!senders.is_finished()).into()).await?;
     drop(senders);
-    wait_for("clients awaiting all members", &|| lab.observers.awaiting_members()).await?;
 
     // What seems lost is not waited for. If it turns up, the audit must still find who lacks it.
     let mut made = made.concat();
