@@ -13,6 +13,7 @@ mod sighting;
 mod stages;
 mod state;
 mod strain;
+mod window;
 
 use std::path::Path;
 

@@ -20,6 +20,7 @@ use super::{
     download::Download,
     stages::{Stage, Stages},
     state::KEY_PATIENCE,
+    window::{self, Window},
 };
 use crate::{
     bulk::{BATCH, sort_out},
@@ -30,8 +31,6 @@ use crate::{
     witnesses::Witnesses,
 };
 
-/// Enough to fill a small server's link, and so little that live events hardly queue behind them.
-const FETCHED_AT_ONCE: usize = 12;
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
 /// spend as long in waiting for commits as in being checked (journal/292).
 const LOADED_AT_ONCE: usize = 6;
@@ -90,11 +89,17 @@ impl Source {
             let _expecting = download.stock.expect(wanted.iter().map(|chunk| chunk.digest));
             // A place is taken before the request, which would time out unread while it waited.
             let places = &Arc::new(Semaphore::new(AWAITING_KEYS_AT_ONCE));
+            // A busy teller's chunks are slow too, and hundreds must not then come one by one.
+            let window = &(wanted.len() < MANY_CHUNKS).then(Window::new);
             let fetch = |chunk: Subtree| async move {
                 let place = places.clone().acquire_owned().await;
-                Ok::<_, Failure>((chunk, download.fetch(chunk.digest).await?, place))
+                let needs = match window {
+                    Some(window) => window.pass(download.fetch(chunk.digest)).await,
+                    None => download.fetch(chunk.digest).await,
+                };
+                Ok::<_, Failure>((chunk, needs?, place))
             };
-            let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(FETCHED_AT_ONCE);
+            let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(window::WIDEST);
             let mut searches = JoinSet::new();
             loop {
                 let (chunk, needs, place) = match fetched.try_next().await {
