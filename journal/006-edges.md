@@ -34,7 +34,7 @@ keep a hostile server from using edges against us:
   room cannot turn full without them. It can, when told the state at the join itself, and a review
   found the story in which that cost a message.
 - Guessing stops once the join itself is settled. Otherwise a stream of invented edges could keep the
-  room partial for ever.
+  room partial for ever. (It now goes on [a little longer](272-guessing-for-two-more-rounds.md).)
 - An edge that nobody vouches for is set aside: it and its descendants are withdrawn and wait, and
   the room turns full without them.
 

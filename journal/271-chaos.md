@@ -34,6 +34,8 @@ Before its collapse, four joins of 9101 took 3.1 to 5.0 s and one 11.8 s, on a m
   that falls silent just then stops the timeline until it times out.
 - **A slow link.** The resync's chunks seem to fill it. The checker allows no excuse, though the guarantees assume 100 Mbit/s.
 
+[272](272-guessing-for-two-more-rounds.md) and [273](273-a-window-for-chunks.md) take these up.
+
 ## What the checker let through
 
 A retry that makes a second event; a join that never succeeds, if an outage touched its first three seconds; and any event that

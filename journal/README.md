@@ -87,6 +87,8 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 136 [A server that dies for good is a lost disk](136-a-server-that-dies-for-good.md)
 - 270 [Stand-ins resolve what is contested](270-stand-ins-resolve-what-is-contested.md)
 - 271 [The first runs of `chaos`](271-chaos.md)
+- 272 [Guessing goes on for two more rounds](272-guessing-for-two-more-rounds.md)
+- 273 [A window for chunks](273-a-window-for-chunks.md)
 - 091 [What a merge really cost](091-what-a-merge-really-cost.md)
 - 092 [Carrying on through an upset](092-carrying-on-through-an-upset.md)
 - 225 [Leave out only the losers](225-leave-out-only-the-losers.md)

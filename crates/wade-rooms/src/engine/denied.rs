@@ -14,7 +14,7 @@ impl Engine {
         let Some(index) = self.ledger.find(id)? else { return Ok(()) };
         let edge = self.ledger.event(index)?;
         // Once the join is settled, its parents are edges like any other.
-        if self.is_guessed(index) && !(self.may_guess() && self.is_join_parent(&edge)) {
+        if self.is_guessed(index) && (self.is_join_settled() || !self.is_join_parent(&edge)) {
             self.close_edge(index, id);
         }
         if let Some(origin) = self.suspects.get(&index).cloned()

@@ -10,6 +10,7 @@ use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
 use super::{
     Engine,
     adrift::Adrift,
+    guessing::Rounds,
     heads::{Author, Heads},
     horizon::Horizon,
     intake::Arrival,
@@ -45,6 +46,8 @@ pub(super) struct PartialJoin {
     pub(super) confirmed: State,
     /// The edges that were placed by a guess and still await their state, with their origins.
     pub(super) guessed: BTreeMap<EventIndex, OwnedServerName>,
+    #[serde(skip)]
+    pub(super) rounds: Rounds,
     pub(super) last_told: State,
     /// See [`super::gather`].
     pub(super) gathered: State,
@@ -86,6 +89,7 @@ impl Engine {
             guess: state,
             confirmed: state,
             guessed: BTreeMap::new(),
+            rounds: Rounds::default(),
             last_told: State::EMPTY,
             gathered: State::EMPTY,
             unverified: match &members {
@@ -193,13 +197,6 @@ impl Engine {
             partial.guessed.remove(&index);
         }
         self.unblock_review();
-    }
-
-    /// Guessing ends once the join is settled, or a stream of new edges could keep the room
-    /// partial for ever.
-    pub(super) fn may_guess(&self) -> bool {
-        self.partial.is_some()
-            && self.reviewed_until.is_none_or(|until| until == self.progress.floor)
     }
 
     /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy

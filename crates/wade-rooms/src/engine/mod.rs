@@ -12,6 +12,7 @@ mod current;
 mod denied;
 mod forgery;
 mod gather;
+mod guessing;
 mod heads;
 mod hindsight;
 mod history;

@@ -149,7 +149,10 @@ impl Engine {
                 }
                 return Ok(());
             }
-            Err(_) => {
+            Err(before) => {
+                if matches!(before, Before::Unknown) && !is_first {
+                    self.await_guess(row.place);
+                }
                 review.is_blocked = true;
                 return Ok(());
             }

@@ -10,6 +10,7 @@ mod gaps;
 mod hindsight;
 mod hostile;
 mod import;
+mod late_edges;
 mod latecomers;
 mod model;
 mod oracle;
