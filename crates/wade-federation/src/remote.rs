@@ -42,6 +42,7 @@ pub struct Remote {
     retrieval: Retrieval,
     joins: Joins,
     backfills: Turns,
+    silent: backfill::Silent,
     rejoin_after: Duration,
 }
 
@@ -54,7 +55,8 @@ impl Remote {
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
-        Self { identity, store, rooms, retrieval, joins, backfills: Turns::default(), rejoin_after }
+        let (backfills, silent) = (Turns::default(), backfill::Silent::new());
+        Self { identity, store, rooms, retrieval, joins, backfills, silent, rejoin_after }
     }
 
     /// Before the first question on who is in a room. By default it is that of ruling 10.

@@ -1,10 +1,11 @@
 //! Fetching the history before a stay, when a user scrolls back to it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName, UInt};
-use tokio::time;
+use tokio::time::{self, Instant};
 use wade_net::Limits;
 use wade_rooms::{History, Room, Stop};
 
@@ -28,6 +29,29 @@ const EVENTS: u32 = 100;
 /// They go in the URL.
 const MAX_STARTING_POINTS: usize = 10;
 const SERVERS_TO_TRY: usize = 5;
+
+const ASKED_LAST_FOR: Duration = Duration::from_mins(5);
+const MAX_SILENT: usize = 256;
+
+/// The servers that have lately given no answer. Or each page would wait for a dead resident anew.
+#[derive(Clone)]
+pub(super) struct Silent(Arc<Cache<OwnedServerName, Instant>>);
+
+impl Silent {
+    pub(super) fn new() -> Self {
+        Self(Cache::new(MAX_SILENT).into())
+    }
+
+    fn note(&self, server: &OwnedServerName, error: &wade_net::Error) {
+        if error.refusal().is_none() {
+            self.0.insert(server.clone(), Instant::now());
+        }
+    }
+
+    fn includes(&self, server: &OwnedServerName) -> bool {
+        self.0.get(server).is_some_and(|since| since.elapsed() < ASKED_LAST_FOR)
+    }
+}
 
 impl Remote {
     /// Tries to extend the history before `stay`, and says whether it has grown. When no server
@@ -54,15 +78,18 @@ impl Remote {
         frontier[..less_promising].shuffle(&mut rand::rng());
         frontier.drain(..frontier.len().saturating_sub(MAX_STARTING_POINTS));
         let mut sources = Sources::new(&room.status());
-        let mut tried = Vec::new();
-        while let Some(server) = sources.next(&tried).filter(|_| tried.len() < SERVERS_TO_TRY) {
+        let mut servers = Vec::new();
+        for _ in 0..SERVERS_TO_TRY {
+            servers.extend(sources.next(&servers));
+        }
+        servers.sort_by_cached_key(|server| self.silent.includes(server));
+        for server in servers {
             match self.fill_from(room, stay, frontier.clone(), &server).await {
                 Ok(0) => {}
                 Ok(_) => break,
                 Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
                 Err(failure) => tracing::debug!(room = %room.id(), "no backfill: {failure}"),
             }
-            tried.push(server);
         }
         Ok(())
     }
@@ -78,6 +105,7 @@ impl Remote {
         let (transport, examiner) = (&self.retrieval.transport, &self.retrieval.examiner);
         let request = backfill::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
         let answer = transport.send_within(server, request, LIMITS).await;
+        let answer = answer.inspect_err(|error| self.silent.note(server, error));
         let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
             answer.map_err(Failure::at(server))?;
         events.truncate(2 * EVENTS as usize);

@@ -58,6 +58,26 @@ async fn scrolling_back_fetches_as_much_history_as_the_room_shares() {
     assert_eq!(scroll_back(&bob, &room).await, said);
 }
 
+#[tokio::test]
+async fn scrolling_back_waits_for_a_silent_resident_once_and_not_at_every_page() {
+    let world = World::new();
+    let ((hub, gate), other, newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let ((ada, room), cleo, bob) =
+        tokio::join!(public_room(&hub), other.user("cleo"), newcomer.user("bob"));
+    cleo.join(&room, hub.name()).await;
+    let (said, last) = count_to(350, &ada, &room).await;
+    cleo.sees(&room, &last).await;
+    gate.hold("/backfill/");
+    let asked = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
+    let before = asked();
+
+    bob.join(&room, hub.name()).await;
+
+    assert_eq!(scroll_back(&bob, &room).await, said);
+    assert_eq!(asked() - before, 1);
+}
+
 /// Mallory claims a depth from before her ban, so only the state before the event gives it away.
 #[tokio::test]
 async fn a_wade_peer_says_which_of_its_history_it_rejected() {
