@@ -15,7 +15,8 @@ Every witness is still heard before the room turns full, so a silent one now cos
 more waits for denials, of a minute each, or of five if fewer than three servers will deny them.
 
 The same run afterwards had no silence over 1.0 s. But that is one run, on a less busy machine, and three other seeds had none over 1.3 s before the change.
+The dense seeds 9004, 9105, 9106 and 9108, which had broken `join`, now kept it, at loads of 30 to 100. A seed fixes the faults and not the races.
 
 **What is left.** Once the room is full nothing is guessed. An old event that turns up then still holds up its descendants for as long as a witness is silent,
-up to 10 s; I saw 9.8 s, with two witnesses behind a partition. The third silence above was the feed's, while the resident took in the other side's backlog,
+up to 10 s. That is not rare: four of the 52 newcomers in two dense runs stood still for 6 to 10 s in this way, soon after they had full state. The third silence above was the feed's, while the resident took in the other side's backlog,
 and I have not found where a second of it went.
