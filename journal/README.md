@@ -191,6 +191,7 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 248 [The sweeps, and what a seed costs](248-the-sweeps.md)
 - 300 [A told state fills no gap](300-a-told-state-fills-no-gap.md)
 - 301 [Events adrift](301-events-adrift.md)
+- 311 [An edge may be the only copy](311-an-edge-may-be-the-only-copy.md)
 - 302 [A peer cannot choose our rooms](302-a-peer-cannot-choose-our-rooms.md)
 - 303 [Words from a forsaken stay](303-words-from-a-forsaken-stay.md)
 - 310 [A witness that is behind keeps a stray out](310-a-witness-that-is-behind.md)

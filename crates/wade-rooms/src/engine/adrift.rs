@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use ruma::OwnedServerName;
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Body, Event, EventIndex, Graph};
 
 use super::{Engine, pending::weight};
 use crate::Result;
@@ -52,11 +52,13 @@ impl Engine {
         unvisited.extend(lacking.cloned());
         let mut seen = HashSet::<_>::from_iter(unvisited.clone());
         while let Some(id) = unvisited.pop_front() {
-            if self.pending.get(&id).is_some()
+            if let Some(waiting) = self.pending.get(&id)
                 && let Some((index, standing)) = self.ledger.find_standing(&id)?
                 && let event = self.ledger.event(index)?
                 && !standing.unsound
-                && !self.is_edge(&event)
+                // Ours may be the only copy even of what came before our stay (journal/311). But
+                // what we were not allowed to read must not reach its readers without its words.
+                && (!self.is_edge(&event) || waiting.event.body() == Body::Intact)
             {
                 self.adrift.add(&event);
             }

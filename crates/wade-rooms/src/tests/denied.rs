@@ -1,6 +1,7 @@
 //! An edge whose state every peer denies, as Synapse does for an event that it has rejected.
 
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, UserId};
+use wade_graph::Body;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room},
@@ -62,4 +63,37 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_
     follow(&mut server, &model, start);
     server.resync(&model);
     server.assert_agrees(&model);
+}
+
+#[test]
+fn it_is_passed_on_with_its_child_to_those_who_were_there_unless_our_copy_is_stripped() {
+    for body in [Body::Intact, Body::Stripped] {
+        let mut model = room();
+        let edge = model.add(message(MALLORY, "lost with a disk"));
+        let branch = model.order.split_off(model.order.len() - 1);
+        chatter(&mut model);
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        model.order.extend(branch);
+        let child = model.add(message(MALLORY, "lost with it"));
+        match body {
+            Body::Intact => server.push(&model, &edge),
+            Body::Stripped => server.push_stripped(&model, &edge),
+        }
+        server.push(&model, &child);
+        assert!(server.engine.status().edges.contains_key(&edge));
+
+        server.engine.set_aside(&edge).unwrap();
+        server.run();
+
+        let view = server.view();
+        let adrift = Vec::from_iter(view.status().adrift.iter().copied());
+        let founder = <&UserId>::try_from(FOUNDER).unwrap().server_name();
+        let owed = view.adrift_for(founder, &adrift).unwrap();
+        let owed = Vec::from_iter(owed.iter().map(|event| event.id().to_owned()));
+        match body {
+            Body::Intact => assert_eq!(owed, [edge, child]),
+            Body::Stripped => assert_eq!(owed, [child]),
+        }
+    }
 }
