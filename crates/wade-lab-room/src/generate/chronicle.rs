@@ -10,7 +10,7 @@ use rand::{RngExt, distr::weighted::WeightedIndex, rngs::Xoshiro256PlusPlus, seq
 use ruma::events::StateEventType;
 
 use super::{
-    CALM_GAP, gap,
+    calm_gap, gap,
     plot::{FOUNDER, Person, Plot, Step, Who},
     staff::Staff,
 };
@@ -72,7 +72,7 @@ impl<'a> Chronicle<'a> {
         });
         let graph = Graph::new(rules, room_id, Frontier::new(servers.len(), delay, &mut rng));
 
-        let calm_gap = CALM_GAP.max(delay * 16);
+        let calm_gap = calm_gap(spec);
         let peak_gap = Duration::from_secs_f64(1.0 / spec.messages_per_s).min(calm_gap);
         let era =
             |steps, messages, mean_gap, age| Era { steps, messages, mean_gap, lull: calm_gap, age };

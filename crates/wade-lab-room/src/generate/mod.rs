@@ -17,9 +17,6 @@ use crate::{Form, RoomSpec, Server, SpecError, graph::Graph, pdu::Unsigned, serv
 /// About when every history ends: the start of 2026. A clock would make rooms differ.
 const END: Duration = Duration::from_secs(1_767_225_600);
 
-/// The mean time between events before the peak: 60 million messages took three years.
-const CALM_GAP: Duration = Duration::from_millis(1600);
-
 /// How many events wait to be signed, which bounds the memory that a long history takes.
 const BATCH: usize = 8192;
 
@@ -37,7 +34,7 @@ impl<'a> Script<'a> {
         spec.validate()?;
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(spec.seed);
         let calm_events = spec.state_events + spec.history_messages - spec.recent_messages;
-        let start = END.saturating_sub(CALM_GAP * calm_events as u32);
+        let start = END.saturating_sub(calm_gap(spec) * calm_events as u32);
         let servers = cast::servers(spec, start..END, &mut rng)?;
         let plot = Plot::new(spec, &servers, &mut rng);
         Ok(Self { spec, servers, plot, start, rng })
@@ -68,6 +65,11 @@ impl<'a> Script<'a> {
         let graph = chronicle.finish(&mut servers);
         Ok((graph, servers))
     }
+}
+
+/// The mean time between events before the peak, which is long beside the time that one takes to spread.
+fn calm_gap(spec: &RoomSpec) -> Duration {
+    Duration::from_millis(spec.propagation_ms.max(100).into()) * 16
 }
 
 /// The time until the next event, `mean` on average.

@@ -153,3 +153,15 @@ fn the_least_room_can_be_made_and_a_lesser_one_is_refused() {
     let lesser = Room::generate(RoomSpec { members: 2, ..least });
     assert!(matches!(lesser, Err(SpecError::TooFewStateEvents(8))));
 }
+
+/// No key is valid for an event of the future, so nobody could join a room that ended there.
+#[test]
+fn a_long_history_begins_earlier_and_ends_no_later() {
+    let end_s = |history_messages| {
+        let spec = small_room(1, RoomVersionId::V12, names(12));
+        let room = Room::generate(RoomSpec { history_messages, propagation_ms: 150, ..spec });
+        let last = lines(&room.unwrap(), Form::Short).pop().unwrap();
+        serde_json::from_str::<Value>(&last).unwrap()["origin_server_ts"].as_u64().unwrap() / 1000
+    };
+    assert!(end_s(20_000).abs_diff(end_s(2_000)) < 3600);
+}
