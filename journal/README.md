@@ -202,3 +202,4 @@ For where Wade stands against its promises, read [230](230-where-the-speed-work-
 - 260 [A room that starts cold](260-a-room-that-starts-cold.md)
 - 261 [A delivery costs what the caches have forgotten](261-what-a-delivery-costs.md)
 - 262 [Three hundred servers at 300 a second](262-three-hundred-a-second.md)
+- 320 [Seven storms, and sixty million messages](320-seven-storms-and-sixty-million-messages.md)
