@@ -68,6 +68,8 @@ async fn scrolling_back_waits_for_a_silent_resident_once_and_not_at_every_page()
     cleo.join(&room, hub.name()).await;
     let (said, last) = count_to(350, &ada, &room).await;
     cleo.sees(&room, &last).await;
+    // Or only the resident would have the room's first events.
+    assert_eq!(scroll_back(&cleo, &room).await, said);
     gate.hold("/backfill/");
     let asked = || gate.requests().iter().filter(|it| it.contains("/backfill/")).count();
     let before = asked();
