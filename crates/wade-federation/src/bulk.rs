@@ -127,13 +127,13 @@ impl Bulk {
         while let Some(batch) = batches.next().await {
             let (new, listed) = batch?;
             state.extend(listed);
-            early.extend(room.hold(new).await?);
+            early.extend(room.store_outliers(new).await?);
             early.truncate(MAX_EARLY);
             progress.advance(BATCH);
         }
         // Only a lie about depth, or an auth event that did not verify, leaves any.
         if !early.is_empty() {
-            room.hold(early).await?;
+            room.store_outliers(early).await?;
         }
         Ok(state)
     }
@@ -148,7 +148,7 @@ pub(crate) fn sort_out(
     for event in events {
         let (listing, event) = event?;
         state.extend((listing == Listing::State).then(|| event.listed()).flatten());
-        new.extend((!view.holds(event.id())?).then_some(event));
+        new.extend((!view.has_intact(event.id())?).then_some(event));
     }
     Ok((new, state))
 }

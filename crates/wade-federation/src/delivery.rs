@@ -112,8 +112,8 @@ async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Se
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
             let (route, carriage) = (relay.route(&room), carriers.carriage(&room, &status));
-            let Status { outbox_end: end, repeated, audience, .. } = status;
-            let news = News { end, repeated, audience, route, carriage };
+            let Status { outbox_end: end, repeated, destinations, .. } = status;
+            let news = News { end, repeated, destinations, route, carriage };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }

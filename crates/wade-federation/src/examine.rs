@@ -118,7 +118,7 @@ impl Examiner {
         let (view, id) = (room.view(), room.id().to_owned());
         let unless_held = move |json: Box<RawValue>| {
             let event = usable(parse(view.version(), &id, &json))?;
-            view.holds(event.id()).map(|is_held| (!is_held).then_some(event)).transpose()
+            view.has_intact(event.id()).map(|is_held| (!is_held).then_some(event)).transpose()
         };
         let new = self.map(answer, unless_held).await.into_iter().flatten();
         let verified = self.verify(new.collect::<Result<_, _>>()?, search).await;

@@ -132,7 +132,7 @@ impl Inbox {
         let room = self.rooms.get(&id);
         if room.as_ref().is_none_or(|room| room.watch().borrow().local_members == 0)
             && !self.reminders.find_in(&pdus, &id, origin)
-            && let Some(room) = room.filter(|room| room.status().audience.contains(origin))
+            && let Some(room) = room.filter(|room| room.status().destinations.contains(origin))
         {
             self.reminders.infer(&room, origin).await?;
         }
@@ -184,7 +184,7 @@ impl Inbox {
             };
             report.insert(id, taken);
         }
-        if verified.iter().any(|copy| copy.body() == Body::Stripped) {
+        if verified.iter().any(|copy| copy.body() == Body::Redacted) {
             let source = self.retrieval.source(room, origin.clone());
             verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }

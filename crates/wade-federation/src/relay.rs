@@ -86,7 +86,7 @@ impl Relay {
     pub(crate) async fn supervise(self) {
         let mut survey = Survey::new(self.means.rosters.clone(), self.means.rooms.clone());
         loop {
-            for room in self.means.rooms.awaiting_roll_call().await {
+            for room in self.means.rooms.awaiting_destination_changes().await {
                 survey.cover(&room);
                 if self.means.rosters.of(&room).is_large {
                     self.hub(&room);

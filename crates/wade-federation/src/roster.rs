@@ -11,7 +11,7 @@ use imbl::{OrdSet, ordmap::DiffItem};
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::watch;
-use wade_rooms::{Audience, Room, Status};
+use wade_rooms::{Destinations, Room, Status};
 
 pub(crate) use self::survey::Survey;
 use crate::{Dialect, KeyRing, extension::Extension, keys::Announced};
@@ -49,7 +49,7 @@ pub(crate) struct Rosters {
 #[derive(Default)]
 struct Kept {
     roster: Roster,
-    audience: Audience,
+    destinations: Destinations,
     announced: Announced,
 }
 
@@ -62,7 +62,7 @@ impl Rosters {
     /// The roster as of now.
     pub(crate) fn of(&self, room: &Room) -> Roster {
         let mut rooms = self.rooms.lock();
-        let (Status { audience, via, .. }, announced) =
+        let (Status { destinations, via, .. }, announced) =
             (room.status(), self.announced.borrow().clone());
         let kept = rooms
             .entry(room.id().to_owned())
@@ -74,10 +74,10 @@ impl Rosters {
         });
         let Roster { wade, plain, unknown, likely_wade, is_surveyed, is_large, has_many_plain } =
             &mut kept.roster;
-        for server in audience.changed_since(&kept.audience).chain(heard) {
+        for server in destinations.changed_since(&kept.destinations).chain(heard) {
             let mut lists = [&mut *wade, &mut *plain, &mut *unknown];
             lists.iter_mut().for_each(|list| drop(list.remove(server)));
-            if audience.contains(server) {
+            if destinations.contains(server) {
                 let [wade, plain, unknown] = lists;
                 let speaks_wade = announced.get(server).map(|all| all.contains(&Extension::Relay));
                 speaks_wade
@@ -90,7 +90,7 @@ impl Rosters {
         // A server that has joined need not guess: its resident knows the room, and is its agent.
         let is_guessing = !*is_surveyed && via.is_empty() && plain.len() <= wade.len();
         *likely_wade = if is_guessing { unknown.clone() } else { Servers::new() };
-        (kept.audience, kept.announced) = (audience, announced);
+        (kept.destinations, kept.announced) = (destinations, announced);
         kept.roster.clone()
     }
 

@@ -48,7 +48,7 @@ impl From<serde_json::Error> for Malformed {
 pub enum Body {
     Intact,
     /// Redacted, by the sending server or by us. A later copy may still bring the content.
-    Stripped,
+    Redacted,
 }
 
 /// An event that a peer lists as state. It may not verify, but its hash covers the rest.
@@ -106,7 +106,7 @@ impl Unverified {
         // Who must sign depends on the content, so it is the copy we keep that decides.
         let pdu = match body {
             Body::Intact => pdu,
-            Body::Stripped => pdu.redacted(version),
+            Body::Redacted => pdu.redacted(version),
         };
         let signers = required_signers(&pdu)?;
         let required = signers.iter().map(|server| Signatures::of(server, object)).collect();
@@ -272,7 +272,7 @@ fn body_of(object: &Object) -> Result<Body, Malformed> {
         .and_then(|hashes| Base64::<Standard>::parse(&*hashes.string("sha256")?).ok())
         .ok_or_else(|| Malformed::because("`hashes.sha256` is missing"))?;
     let actual = Sha256::digest(object.without(&["hashes", "signatures", "unsigned"]));
-    Ok(if claimed.as_bytes() == &actual[..] { Body::Intact } else { Body::Stripped })
+    Ok(if claimed.as_bytes() == &actual[..] { Body::Intact } else { Body::Redacted })
 }
 
 /// The servers that must have signed. ruma asks for the authorizing server's signature on

@@ -94,7 +94,7 @@ fn altered_content_leaves_a_stripped_copy_with_the_same_id() {
     altered["content"]["body"] = json!("goodbye");
     let copy = verify(parse(&altered).unwrap(), Some(identity(1).verify_key())).unwrap();
     assert_eq!(copy.id(), parse(&message("hello")).unwrap().id());
-    assert_eq!((copy.body(), copy.content().get()), (Body::Stripped, "{}"));
+    assert_eq!((copy.body(), copy.content().get()), (Body::Redacted, "{}"));
 }
 
 #[test]

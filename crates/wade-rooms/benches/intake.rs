@@ -103,10 +103,10 @@ async fn main() -> Result<()> {
 
     // Without it, every state since is another.
     let forged = room.view().find(first_change.id())?.context("it was taken in")?.index;
-    let review = async {
+    let reauth = async {
         room.authenticate(forged, Authenticity::Forged).await?;
         room.until(|status| status.is_steady).await;
         Ok(())
     };
-    measure("review", review).await
+    measure("review", reauth).await
 }

@@ -85,7 +85,7 @@ impl<K> Weighter<K, Arc<Node>> for BySize {
 }
 
 #[derive(Clone)]
-pub(crate) struct Archive {
+pub(crate) struct ReadCache {
     pub(crate) number: RoomNumber,
     pub(crate) id: OwnedRoomId,
     pub(crate) version: RoomVersion,
@@ -93,7 +93,7 @@ pub(crate) struct Archive {
     pub(crate) caches: Arc<Caches>,
 }
 
-impl Archive {
+impl ReadCache {
     pub(crate) fn find(&self, id: &EventId) -> Result<Option<EventIndex>> {
         let Some(hash) = EventHash::of(id) else { return Ok(None) };
         Ok(self.store.index_of(self.number, hash)?)
@@ -101,7 +101,7 @@ impl Archive {
 
     pub(crate) fn body(&self, index: EventIndex) -> Result<Body> {
         let is_intact = self.store.summary(self.number, index)?.intact;
-        Ok(if is_intact { Body::Intact } else { Body::Stripped })
+        Ok(if is_intact { Body::Intact } else { Body::Redacted })
     }
 
     /// Reads in one go those of some committed events that are not at hand.
@@ -131,7 +131,7 @@ impl Archive {
     }
 }
 
-impl Graph for Archive {
+impl Graph for ReadCache {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {

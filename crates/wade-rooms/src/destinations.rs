@@ -8,9 +8,9 @@ use wade_store::rooms::{OutboxIndex, Span};
 
 /// Other servers only. Cloning it costs nothing.
 #[derive(Clone, Debug, Default)]
-pub struct Audience(imbl::OrdMap<OwnedServerName, Vec<Span>>);
+pub struct Destinations(imbl::OrdMap<OwnedServerName, Vec<Span>>);
 
-impl Audience {
+impl Destinations {
     /// Whether `server` is in the room. During partial state that is the resident's word, and
     /// no server is struck off.
     pub fn contains(&self, server: &ServerName) -> bool {
@@ -77,7 +77,7 @@ fn is_open(spans: &[Span]) -> bool {
     spans.last().is_some_and(|span| span.end.is_none())
 }
 
-impl FromIterator<(OwnedServerName, Vec<Span>)> for Audience {
+impl FromIterator<(OwnedServerName, Vec<Span>)> for Destinations {
     fn from_iter<I: IntoIterator<Item = (OwnedServerName, Vec<Span>)>>(servers: I) -> Self {
         Self(servers.into_iter().collect())
     }

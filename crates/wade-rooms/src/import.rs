@@ -10,7 +10,7 @@ use wade_store::{Limits, Store};
 
 use crate::{
     Error, Result,
-    archive::{Archive, Caches},
+    cache::{Caches, ReadCache},
     engine::{Engine, Loader},
 };
 
@@ -25,7 +25,7 @@ const EVENTS_PER_COMMIT: u64 = 4096;
 /// operator vouches for the file.
 pub struct Import {
     loader: Loader,
-    archive: Archive,
+    cache: ReadCache,
     events: u64,
 }
 
@@ -56,7 +56,7 @@ impl Import {
         });
         outcome.and_then(|()| import.finish()).map_err(|error| {
             // If this fails too, what is left belongs to no room and harms none.
-            let _ = import.archive.store.erase_unannounced_room(import.archive.number);
+            let _ = import.cache.store.erase_unannounced_room(import.cache.number);
             (import.events, error)
         })
     }
@@ -83,14 +83,14 @@ impl Import {
             return Err(Error::invalid(format!("this server already knows {id}")));
         }
         let number = store.unused_room_number()?;
-        let archive =
-            Archive { number, id, version, store, caches: Arc::new(Caches::for_import()) };
-        let loader = Loader::new(Engine::load(archive.clone(), identity)?);
-        Ok(Self { loader, archive, events: 0 })
+        let cache =
+            ReadCache { number, id, version, store, caches: Arc::new(Caches::for_import()) };
+        let loader = Loader::new(Engine::load(cache.clone(), identity)?);
+        Ok(Self { loader, cache, events: 0 })
     }
 
     fn add(&mut self, json: &str) -> Result<()> {
-        self.loader.add(parse(self.archive.version, json)?.vouch())?;
+        self.loader.add(parse(self.cache.version, json)?.vouch())?;
         if self.events.is_multiple_of(EVENTS_PER_COMMIT) {
             self.loader.commit()?;
         }
@@ -99,10 +99,10 @@ impl Import {
 
     fn finish(&mut self) -> Result<Imported> {
         self.loader.commit()?;
-        self.archive.store.tidy()?;
+        self.cache.store.tidy()?;
         let (state, rejected) = self.loader.finish()?;
-        let joined_members = state.tally(&self.archive, Prefix::MEMBERS)?.joined;
-        let room_id = self.archive.id.clone();
+        let joined_members = state.tally(&self.cache, Prefix::MEMBERS)?.joined;
+        let room_id = self.cache.id.clone();
         Ok(Imported { room_id, events: self.events, rejected, joined_members })
     }
 }

@@ -20,16 +20,16 @@
 //! An event's state comes from its parents, except at an *edge*: an event from before our join,
 //! whose parents we do not follow. There a peer must tell us the state.
 
-mod archive;
-mod audience;
-mod doubt;
+mod cache;
+mod destinations;
 mod engine;
 mod error;
 mod import;
-mod news;
+mod notifier;
 mod room;
 mod rooms;
 mod scratch;
+mod send_gate;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -41,15 +41,18 @@ pub use wade_store::rooms::{
 };
 
 pub use self::{
-    audience::Audience,
-    doubt::Doubt,
-    engine::{Arrival, Authenticity, Backfilled, Gap, Haul, History, Horizon, Members, Stop},
+    destinations::Destinations,
+    engine::{
+        Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members, Stop,
+    },
     error::{Error, Result},
     import::{Import, Imported},
-    room::{Comparison, JoinAnswer, Room, Told},
+    room::{Comparison, JoinAnswer, Room, SuppliedState},
     rooms::Rooms,
-    status::{Need, Resync, Status, Unchecked, Want},
+    send_gate::SendBlock,
+    status::{MissingEvent, NeededAs, Resync, Status, Unchecked},
     view::{
-        Acquaintance, Confluence, Farewell, Lacking, LogEntry, Missed, Pupil, Shown, StateIds, View,
+        CommonDescendant, Farewell, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown,
+        StateIds, View,
     },
 };

@@ -13,19 +13,19 @@ use wade_store::StreamPosition;
 use crate::Status;
 
 #[derive(Default)]
-pub(crate) struct News {
+pub(crate) struct Notifier {
     /// When each local user's memberships last changed.
     users: Mutex<HashMap<OwnedUserId, watch::Sender<StreamPosition>>>,
-    pub(crate) deliveries: Attention,
-    pub(crate) fetches: Attention,
-    pub(crate) repairs: Attention,
-    pub(crate) checks: Attention,
-    pub(crate) audiences: Attention,
-    pub(crate) backfills: Attention,
-    pub(crate) receptions: Attention,
+    pub(crate) deliveries: DirtyRooms,
+    pub(crate) fetches: DirtyRooms,
+    pub(crate) repairs: DirtyRooms,
+    pub(crate) checks: DirtyRooms,
+    pub(crate) destination_changes: DirtyRooms,
+    pub(crate) backfills: DirtyRooms,
+    pub(crate) join_confirmations: DirtyRooms,
 }
 
-impl News {
+impl Notifier {
     /// Tells those who wait that a room's status is no longer `before`.
     pub(crate) fn report(
         &self,
@@ -37,26 +37,27 @@ impl News {
         concerned.iter().for_each(|user| self.membership_changed(user, now.position));
         // A change of state may have changed the audience or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
-            self.deliveries.draw(room);
+            self.deliveries.mark(room);
         }
         if before.is_none_or(|before| before.state != now.state) {
-            self.audiences.draw(room);
+            self.destination_changes.mark(room);
         }
-        if now.audience.has_any() && before.is_none_or(|before| !before.audience.has_any()) {
-            self.repairs.draw(room);
+        if now.destinations.has_any() && before.is_none_or(|before| !before.destinations.has_any())
+        {
+            self.repairs.mark(room);
         }
-        if !now.wants.is_empty() || !now.edges.is_empty() || now.resync.is_some() {
-            self.fetches.draw(room);
+        if !now.missing.is_empty() || !now.boundary_events.is_empty() || now.resync.is_some() {
+            self.fetches.mark(room);
         }
         if now.is_due_for_backfill() && !before.is_some_and(Status::is_due_for_backfill) {
-            self.backfills.draw(room);
+            self.backfills.mark(room);
         }
         if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
-            self.receptions.draw(room);
+            self.join_confirmations.mark(room);
         }
         let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
         if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
-            self.checks.draw(room);
+            self.checks.mark(room);
         }
     }
 
@@ -77,13 +78,13 @@ impl News {
 /// The rooms that one worker should look at. A room is listed once however often it asks, so
 /// this is bounded, and nothing is lost when the worker lags.
 #[derive(Default)]
-pub(crate) struct Attention {
+pub(crate) struct DirtyRooms {
     rooms: Mutex<HashSet<OwnedRoomId>>,
     added: Notify,
 }
 
-impl Attention {
-    pub(crate) fn draw(&self, room: &RoomId) {
+impl DirtyRooms {
+    pub(crate) fn mark(&self, room: &RoomId) {
         self.rooms.lock().insert(room.to_owned());
         self.added.notify_one();
     }

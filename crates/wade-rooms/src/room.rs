@@ -13,12 +13,12 @@ use wade_store::rooms::ClientTransaction;
 use crate::{
     Arrival, Authenticity, Backfilled, Error, History, Lacking, Members, Result, StateIds, Status,
     View,
-    archive::Archive,
-    doubt::Confidence,
-    engine::{Demand, Engine, Haul},
-    news::News,
+    cache::ReadCache,
+    engine::{Demand, Engine, MemberBatch},
+    notifier::Notifier,
+    send_gate::SendGate,
     view::Reconciled,
-    writer::{Haste, Queue, Writer},
+    writer::{Queue, Urgency, Writer},
 };
 
 /// How many entries of a large state are written in one turn, so that live events pass between.
@@ -30,15 +30,15 @@ const WORTH_A_COMMIT: usize = 20;
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Room {
-    archive: Arc<Archive>,
+    cache: Arc<ReadCache>,
     writer: Queue,
     status: watch::Receiver<Status>,
     /// Held during a costly merge for [`Self::admit`], so that those take one thread between them.
     admitting: Arc<Mutex<()>>,
-    pub(crate) confidence: watch::Sender<Confidence>,
+    pub(crate) send_gate: watch::Sender<SendGate>,
 }
 
-/// A resident's answer to `send_join`, whose events have been given to [`Room::hold`].
+/// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
 pub struct JoinAnswer {
     pub join: Verified,
     pub resident: OwnedServerName,
@@ -50,10 +50,10 @@ pub struct JoinAnswer {
 }
 
 /// A peer's word that one state is that before each of some events.
-pub struct Told {
+pub struct SuppliedState {
     pub before: Vec<OwnedEventId>,
     pub state: FullState,
-    pub teller: OwnedServerName,
+    pub source: OwnedServerName,
 }
 
 /// What came of comparing a witness's state with the one that we were told.
@@ -68,24 +68,24 @@ pub struct Comparison {
 }
 
 impl Room {
-    pub(crate) fn start(engine: Engine, news: Arc<News>) -> Self {
-        let archive = Arc::new(engine.archive().clone());
+    pub(crate) fn start(engine: Engine, news: Arc<Notifier>) -> Self {
+        let cache = Arc::new(engine.cache().clone());
         let (writer, status) = Writer::spawn(engine, news);
         Self {
-            archive,
+            cache,
             writer,
             status,
             admitting: Arc::default(),
-            confidence: watch::Sender::default(),
+            send_gate: watch::Sender::default(),
         }
     }
 
     pub fn id(&self) -> &RoomId {
-        &self.archive.id
+        &self.cache.id
     }
 
     pub fn version(&self) -> RoomVersion {
-        self.archive.version
+        self.cache.version
     }
 
     pub fn status(&self) -> Status {
@@ -120,8 +120,8 @@ impl Room {
     /// A view for a thread that may block.
     pub fn view(&self) -> View {
         // In this order, since the status must be at least as new.
-        let current_until = self.writer.published_until(&self.archive.store);
-        View::new(self.archive.clone(), self.status(), current_until)
+        let current_until = self.writer.published_until(&self.cache.store);
+        View::new(self.cache.clone(), self.status(), current_until)
     }
 
     /// Runs `read` away from the async threads.
@@ -130,11 +130,11 @@ impl Room {
         read: impl FnOnce(&View) -> Result<T, E> + Send + 'static,
     ) -> Result<T, E> {
         let view = self.view();
-        self.archive.store.read(move |_| read(&view)).await
+        self.cache.store.read(move |_| read(&view)).await
     }
 
-    pub(crate) fn archive(&self) -> &Archive {
-        &self.archive
+    pub(crate) fn cache(&self) -> &ReadCache {
+        &self.cache
     }
 
     /// Makes, saves and queues for delivery an event of one of our own users. A transaction that
@@ -178,8 +178,8 @@ impl Room {
             Ok(admitted) => return Ok(admitted),
             Err(merge) => merge,
         };
-        let (inputs, archive) = (merge.clone(), self.archive.clone());
-        let resolution = self.archive.store.read(move |_| inputs.work_out(&archive)).await?;
+        let (inputs, cache) = (merge.clone(), self.cache.clone());
+        let resolution = self.cache.store.read(move |_| inputs.work_out(&cache)).await?;
         let admit = move |engine: &mut Engine| {
             engine.merged(&merge, resolution)?;
             engine.admit(event)
@@ -187,7 +187,7 @@ impl Room {
         self.writer.call(admit).await
     }
 
-    /// Takes events from a peer. Those that must wait for others show up in [`Status::wants`].
+    /// Takes events from a peer. Those that must wait for others show up in [`Status::missing`].
     /// A rejected event is not an error.
     pub async fn receive(
         &self,
@@ -205,18 +205,18 @@ impl Room {
         events: Vec<Verified>,
         origin: OwnedServerName,
     ) -> Result<()> {
-        let haste = match events.len() {
-            ..WORTH_A_COMMIT => Haste::InCompany(origin.clone()),
-            _ => Haste::AtOnce,
+        let urgency = match events.len() {
+            ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
+            _ => Urgency::AtOnce,
         };
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, Arrival::Pushed);
-        self.writer.call_with(haste, receive).await
+        self.writer.call_with(urgency, receive).await
     }
 
     /// Stores events as outliers, in any order, and gives back those whose auth events are
     /// neither held nor among them. Live events wait meanwhile, so give about a thousand at most.
-    pub async fn hold(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
-        self.writer.call(move |engine| engine.hold_all(events, Demand::Soon)).await
+    pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
+        self.writer.call(move |engine| engine.store_outliers(events, Demand::Soon)).await
     }
 
     /// Begins a stay in the room. If one of our users is in it already, the join is instead
@@ -231,20 +231,22 @@ impl Room {
         self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
     }
 
-    /// [`Self::hold`], and then adds the `listed` members to `haul`.
-    pub async fn hold_listed(
+    /// [`Self::store_outliers`], and then adds the `listed` members to `members`.
+    pub async fn store_listed(
         &self,
         events: Vec<Verified>,
         listed: Vec<Listed>,
-        mut haul: Haul,
-    ) -> Result<(Vec<Verified>, Haul)> {
-        self.writer.call(|engine| Ok((engine.hold_listed(events, listed, &mut haul)?, haul))).await
+        mut members: MemberBatch,
+    ) -> Result<(Vec<Verified>, MemberBatch)> {
+        self.writer
+            .call(|engine| Ok((engine.store_listed(events, listed, &mut members)?, members)))
+            .await
     }
 
-    /// Puts `haul` in place of the [gathered](Self::gathered) members under `within`. Gives back
+    /// Puts `members` in place of the [gathered](Self::gathered) members under `within`. Gives back
     /// those that are not held.
-    pub async fn gather(&self, within: Prefix, haul: Haul) -> Result<Vec<EventHash>> {
-        self.writer.call(move |engine| engine.gather(within, haul)).await
+    pub async fn gather(&self, within: Prefix, members: MemberBatch) -> Result<Vec<EventHash>> {
+        self.writer.call(move |engine| engine.gather(within, members)).await
     }
 
     /// The members that the present resync has gathered, before and after any restart.
@@ -280,41 +282,42 @@ impl Room {
         })
     }
 
-    /// Takes `teller`'s word for the state before `event`, which must be held: an edge, or an event
+    /// Takes `source`'s word for the state before `event`, which must be held: an edge, or an event
     /// whose parent nobody serves.
-    pub async fn tell(
+    pub async fn supply_state(
         &self,
         event: &EventId,
         state: FullState,
-        teller: OwnedServerName,
+        source: OwnedServerName,
     ) -> Result<()> {
-        self.tell_all(vec![Told { before: vec![event.to_owned()], state, teller }]).await
+        self.supply_states(vec![SuppliedState { before: vec![event.to_owned()], state, source }])
+            .await
     }
 
-    /// [`Self::tell`] for many events, in one commit.
-    pub async fn tell_all(&self, told: Vec<Told>) -> Result<()> {
-        let tell = move |engine: &mut Engine| {
-            told.iter().try_for_each(|Told { before, state, teller }| {
-                before.iter().try_for_each(|event| engine.tell(event, state.0, teller))
+    /// [`Self::supply_state`] for many events, in one commit.
+    pub async fn supply_states(&self, supplied_state: Vec<SuppliedState>) -> Result<()> {
+        let supply_state = move |engine: &mut Engine| {
+            supplied_state.iter().try_for_each(|SuppliedState { before, state, source }| {
+                before.iter().try_for_each(|event| engine.supply_state(event, state.0, source))
             })
         };
-        self.writer.call(tell).await
+        self.writer.call(supply_state).await
     }
 
-    /// Takes `anchors` off [`Status::unchecked`].
-    pub async fn mark_checked(&self, anchors: Vec<EventIndex>) -> Result<()> {
+    /// Takes `supplied` off [`Status::unchecked`].
+    pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
         let mark = move |engine: &mut Engine| {
-            anchors.into_iter().for_each(|anchor| engine.mark_checked(anchor));
+            supplied.into_iter().for_each(|supplied_at| engine.mark_checked(supplied_at));
             Ok(())
         };
         self.writer.call(mark).await
     }
 
-    /// Checks the state that we were told before one of [`View::anchors`] against a second
+    /// Checks the state that we were told before one of [`View::supplied`] against a second
     /// server's, and corrects ours where that proves it wrong (ruling 9).
     pub async fn compare(
         &self,
-        anchor: EventIndex,
+        supplied_at: EventIndex,
         state: Arc<StateIds>,
         trust: Trust,
     ) -> Result<Result<Comparison, Lacking>> {
@@ -322,9 +325,9 @@ impl Room {
             self.until(|status| status.is_steady).await;
             let events = state.clone();
             let reconcile = move |view: &View| {
-                let told = view.standing(anchor)?.told;
-                let ours = told.ok_or_else(|| Error::invalid("that is no anchor"))?;
-                view.reconcile(anchor, ours, &events, trust)
+                let supplied_state = view.meta(supplied_at)?.supplied_state;
+                let ours = supplied_state.ok_or_else(|| Error::invalid("that is no anchor"))?;
+                view.reconcile(supplied_at, ours, &events, trust)
             };
             let Reconciled { ours, differing, edits, surplus } = match self.read(reconcile).await? {
                 Ok(reconciled) => reconciled,
@@ -334,7 +337,10 @@ impl Room {
             let new = self.write_state(ours, edits).await?;
             // Another comparison may have corrected it meanwhile.
             if new == ours
-                || self.writer.call(move |engine| engine.retell(anchor, ours, new)).await?
+                || self
+                    .writer
+                    .call(move |engine| engine.replace_supplied_state(supplied_at, ours, new))
+                    .await?
             {
                 return Ok(Ok(Comparison { differing, corrected, surplus }));
             }
@@ -348,22 +354,22 @@ impl Room {
 
     /// Lets the room turn full without an edge whose state nobody will tell. The edge and its
     /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
-    pub async fn set_aside(&self, edge: OwnedEventId) -> Result<()> {
-        self.writer.call(move |engine| engine.set_aside(&edge)).await
+    pub async fn set_aside(&self, boundary_event: OwnedEventId) -> Result<()> {
+        self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
     /// Takes peers' word that they have placed the [unconfirmed](Status::unconfirmed) `event`.
-    pub async fn confirm_reception(&self, event: EventIndex) -> Result<()> {
+    pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
         let confirm = move |engine: &mut Engine| {
-            engine.confirm_reception(event);
+            engine.confirm_join(event);
             Ok(())
         };
         self.writer.call(confirm).await
     }
 
     /// Takes their word that they cannot. The next [join](Self::join) then begins a new stay.
-    pub async fn deny_reception(&self, event: EventIndex) -> Result<()> {
-        self.writer.call(move |engine| engine.deny_reception(event)).await
+    pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
+        self.writer.call(move |engine| engine.refute_join(event)).await
     }
 
     /// Takes peers' word that an event which was presumed past has no descendants.
@@ -372,8 +378,8 @@ impl Room {
     }
 
     /// Extends a stay's history with those events of `history` that continue it.
-    pub async fn backfill(&self, stay: u32, history: History) -> Result<Backfilled> {
-        self.writer.call(move |engine| engine.backfill(stay, &history)).await
+    pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
+        self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }
 
     /// The state that consists of `events`, sharing all it can with `reference`.

@@ -16,9 +16,9 @@ use wade_store::{
 
 use crate::{
     Error, Result, Room,
-    archive::{Archive, Caches},
+    cache::{Caches, ReadCache},
     engine::{Engine, create_event},
-    news::{Attention, News},
+    notifier::{DirtyRooms, Notifier},
 };
 
 /// Cheap to clone. Which rooms a user has to do with is [`Store::memberships`].
@@ -29,7 +29,7 @@ struct Shared {
     store: Store,
     identity: Arc<Identity>,
     caches: Arc<Caches>,
-    news: Arc<News>,
+    news: Arc<Notifier>,
     /// More than one for an ID only if a resident lied about the version.
     by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
     by_number: RwLock<HashMap<RoomNumber, Room>>,
@@ -120,7 +120,7 @@ impl Rooms {
         .await
     }
 
-    /// The room to [hold](Room::hold) a resident's answer in and to [join](Room::join). Until
+    /// The room to [hold](Room::store_outliers) a resident's answer in and to [join](Room::join). Until
     /// that succeeds, nobody else can find it.
     pub async fn prepare(&self, id: &RoomId, version: RoomVersion) -> Result<Room> {
         if self.get(id).is_some_and(|room| room.version() != version) {
@@ -179,7 +179,7 @@ impl Rooms {
 
     /// Has [`Self::awaiting_delivery`] report `room`, for a reason that the room does not know.
     pub fn reconsider_delivery(&self, room: &Room) {
-        self.0.news.deliveries.draw(room.id());
+        self.0.news.deliveries.mark(room.id());
     }
 
     /// Waits for rooms that have wants, edges or partial state. For one caller only.
@@ -200,8 +200,8 @@ impl Rooms {
 
     /// Waits for rooms whose audience may have changed. For one caller only. Every room is
     /// reported once at the start.
-    pub async fn awaiting_roll_call(&self) -> Vec<Room> {
-        self.attend(&self.0.news.audiences).await
+    pub async fn awaiting_destination_changes(&self) -> Vec<Room> {
+        self.attend(&self.0.news.destination_changes).await
     }
 
     /// Waits for rooms that have become [due for backfill](crate::Status::is_due_for_backfill). For
@@ -211,12 +211,12 @@ impl Rooms {
     }
 
     /// Waits for rooms with a new [unconfirmed](crate::Status::unconfirmed) join. For one caller only.
-    pub async fn awaiting_reception(&self) -> Vec<Room> {
-        self.attend(&self.0.news.receptions).await
+    pub async fn awaiting_join_confirmation(&self) -> Vec<Room> {
+        self.attend(&self.0.news.join_confirmations).await
     }
 
-    async fn attend(&self, attention: &Attention) -> Vec<Room> {
-        attention.take().await.iter().filter_map(|id| self.get(id)).collect()
+    async fn attend(&self, dirty: &DirtyRooms) -> Vec<Room> {
+        dirty.take().await.iter().filter_map(|id| self.get(id)).collect()
     }
 
     async fn blocking<T: Send + 'static>(
@@ -232,8 +232,8 @@ impl Shared {
     fn load_the_rest(&self) -> Result<()> {
         for RoomRecord { number, id, version } in self.store.rooms()? {
             if !self.by_number.read().contains_key(&number) {
-                let archive = self.archive(number, id, version);
-                self.start(Engine::load(archive, self.identity.clone())?, &[]);
+                let cache = self.cache(number, id, version);
+                self.start(Engine::load(cache, self.identity.clone())?, &[]);
             }
         }
         Ok(())
@@ -257,20 +257,20 @@ impl Shared {
         Ok(self.start(engine, &concerned))
     }
 
-    fn archive(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> Archive {
-        Archive { number, id, version, store: self.store.clone(), caches: self.caches.clone() }
+    fn cache(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> ReadCache {
+        ReadCache { number, id, version, store: self.store.clone(), caches: self.caches.clone() }
     }
 
     fn add(&self, id: &RoomId, version: RoomVersion) -> Result<Engine> {
-        let archive = self.archive(self.store.unused_room_number()?, id.to_owned(), version);
-        let mut engine = Engine::load(archive, self.identity.clone())?;
+        let cache = self.cache(self.store.unused_room_number()?, id.to_owned(), version);
+        let mut engine = Engine::load(cache, self.identity.clone())?;
         engine.register();
         Ok(engine)
     }
 
     fn start(&self, engine: Engine, concerned: &[OwnedUserId]) -> Room {
         let room = Room::start(engine, self.news.clone());
-        self.by_number.write().insert(room.archive().number, room.clone());
+        self.by_number.write().insert(room.cache().number, room.clone());
         self.by_id.write().entry(room.id().to_owned()).or_default().push(room.clone());
         self.news.report(room.id(), None, &room.status(), concerned);
         room

@@ -5,43 +5,43 @@ use tokio::sync::watch;
 use crate::Room;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Confidence {
+pub(crate) enum SendGate {
     #[default]
-    Sure,
-    Unsure,
+    Open,
+    Blocked,
     /// And somebody is waiting.
-    Asked,
+    Awaited,
 }
 
 /// The room makes no event for as long as this lives.
-pub struct Doubt(watch::Sender<Confidence>);
+pub struct SendBlock(watch::Sender<SendGate>);
 
-impl Doubt {
+impl SendBlock {
     /// Waits until somebody needs the room.
     pub async fn matters(&self) {
-        self.0.subscribe().wait_for(|&now| now == Confidence::Asked).await.ok();
+        self.0.subscribe().wait_for(|&now| now == SendGate::Awaited).await.ok();
     }
 }
 
-impl Drop for Doubt {
+impl Drop for SendBlock {
     fn drop(&mut self) {
-        self.0.send_replace(Confidence::Sure);
+        self.0.send_replace(SendGate::Open);
     }
 }
 
 impl Room {
-    pub fn doubt(&self) -> Doubt {
-        self.confidence.send_replace(Confidence::Unsure);
-        Doubt(self.confidence.clone())
+    pub fn block_sends(&self) -> SendBlock {
+        self.send_gate.send_replace(SendGate::Blocked);
+        SendBlock(self.send_gate.clone())
     }
 
-    /// Waits until there is no [`Doubt`]. Whoever answers a user about the room calls this first.
+    /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.
     pub async fn caught_up(&self) {
-        self.confidence.send_if_modified(|now| {
-            let is_first = *now == Confidence::Unsure;
-            *now = if is_first { Confidence::Asked } else { *now };
+        self.send_gate.send_if_modified(|now| {
+            let is_first = *now == SendGate::Blocked;
+            *now = if is_first { SendGate::Awaited } else { *now };
             is_first
         });
-        self.confidence.subscribe().wait_for(|&now| now == Confidence::Sure).await.ok();
+        self.send_gate.subscribe().wait_for(|&now| now == SendGate::Open).await.ok();
     }
 }

@@ -9,7 +9,7 @@ use wade_store::{
     rooms::{LogIndex, Mark, OutboxIndex},
 };
 
-use crate::{Audience, Horizon};
+use crate::{Destinations, JoinBoundary};
 
 /// Anchors, each with the server that told us its state.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
@@ -26,33 +26,33 @@ pub struct Status {
     /// Accepted events with no accepted descendant, oldest first.
     pub heads: Vec<EventIndex>,
     /// Where this stay began. Little from before it is ever wanted.
-    pub horizon: Horizon,
+    pub join_boundary: JoinBoundary,
     /// The resident of this stay, and then the other servers that its first user named.
     pub via: Arc<[OwnedServerName]>,
-    /// Our join, until others have [shown](crate::Room::confirm_reception) that they can place it.
+    /// Our join, until others have [shown](crate::Room::confirm_join) that they can place it.
     pub unconfirmed: Option<EventIndex>,
     /// The end of the stay before this one, if our users never left it: its join was denied.
-    pub forsaken: Option<Mark>,
+    pub abandoned: Option<Mark>,
 
     pub outbox_end: OutboxIndex,
     /// A stretch of the outbox that others cannot place, and so will not pass on.
     pub repeated: Range<OutboxIndex>,
-    pub audience: Audience,
+    pub destinations: Destinations,
     /// That of `state`.
     pub acl: Arc<ServerAcl>,
 
     /// Events to fetch and give to [`crate::Room::receive`].
-    pub wants: imbl::OrdMap<OwnedEventId, Want>,
-    /// Events before which a peer must [tell](crate::Room::tell) us the state, each with the
+    pub missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
+    /// Events before which a peer must [tell](crate::Room::supply_state) us the state, each with the
     /// server that it came from.
-    pub edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     /// Held events that nobody can place, and that go no further unless they are
     /// [passed on](crate::View::adrift_for).
     pub adrift: imbl::OrdSet<EventIndex>,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
     /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
-    pub has_loose_ends: bool,
+    pub needs_backfill: bool,
     /// How many held events have proved to be forged.
     pub forgeries: usize,
     /// How many events wait for others.
@@ -86,7 +86,7 @@ impl Status {
 
     /// Loose ends wait for the resync, which brings most of what their events cite.
     pub fn is_due_for_backfill(&self) -> bool {
-        self.has_loose_ends && self.is_comparable()
+        self.needs_backfill && self.is_comparable()
     }
 
     /// Whether there is a full state to compare with other servers', and a stake in it.
@@ -96,19 +96,19 @@ impl Status {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Want {
-    pub need: Need,
+pub struct MissingEvent {
+    pub needed_as: NeededAs,
     /// One of the events that cite it.
-    pub wanted_by: OwnedEventId,
-    /// The server that gave us `wanted_by`, which ought to have it.
+    pub cited_by: OwnedEventId,
+    /// The server that gave us `cited_by`, which ought to have it.
     pub origin: OwnedServerName,
-    /// The server that made `wanted_by`, which did have it. We may not know that it is in the room.
+    /// The server that made `cited_by`, which did have it. We may not know that it is in the room.
     /// If we made it, this is the origin again.
     pub author: OwnedServerName,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Need {
+pub enum NeededAs {
     /// As an auth event. It is not placed, so its own parents will not be wanted.
     Auth,
     /// As the parent of an event that was placed by a told state, and so waits for nothing.

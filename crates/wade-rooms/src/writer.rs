@@ -18,12 +18,12 @@ use wade_graph::Identity;
 use wade_store::Batch;
 
 use self::queue::{Arrivals, Job, Queued};
-pub(crate) use self::queue::{Haste, Queue};
+pub(crate) use self::queue::{Queue, Urgency};
 use crate::{
     Error, Result, Status,
-    archive::Archive,
-    engine::{Engine, Errand},
-    news::News,
+    cache::ReadCache,
+    engine::{Engine, MergeJob},
+    notifier::Notifier,
 };
 
 /// For how long a turn may review, and then move pending events on, before it commits. What an
@@ -37,9 +37,9 @@ fn slice() -> impl Fn() -> bool {
 }
 
 pub(crate) struct Writer {
-    archive: Archive,
+    cache: ReadCache,
     identity: Arc<Identity>,
-    news: Arc<News>,
+    news: Arc<Notifier>,
     status: watch::Sender<Status>,
     is_status_behind: Arc<AtomicBool>,
     /// For handing back what was worked out elsewhere.
@@ -47,11 +47,11 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub(crate) fn spawn(engine: Engine, news: Arc<News>) -> (Queue, watch::Receiver<Status>) {
+    pub(crate) fn spawn(engine: Engine, news: Arc<Notifier>) -> (Queue, watch::Receiver<Status>) {
         let (queue, arrivals) = Queue::new();
         let (status, watcher) = watch::channel(engine.status());
         let writer = Self {
-            archive: engine.archive().clone(),
+            cache: engine.cache().clone(),
             identity: engine.identity().clone(),
             news,
             status,
@@ -83,12 +83,12 @@ impl Writer {
         let outcome = self.commit(engine, &mut group);
         let committed = outcome.as_ref().map(drop).map_err(Error::clone);
         group.into_iter().for_each(|job| job.answer(committed.clone()));
-        outcome.inspect_err(|error| tracing::error!(room = %self.archive.id, "{error}")).ok()
+        outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}")).ok()
     }
 
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Engine> {
         let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
-        engine.review_while(slice())?;
+        engine.reauthorize_while(slice())?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
         self.is_status_behind.store(true, Ordering::SeqCst);
@@ -99,7 +99,7 @@ impl Writer {
             std::mem::swap(status, &mut before);
             self.is_status_behind.store(false, Ordering::SeqCst);
         });
-        self.news.report(&self.archive.id, Some(&before), &self.status.borrow(), &concerned);
+        self.news.report(&self.cache.id, Some(&before), &self.status.borrow(), &concerned);
         engine.merges_to_start().into_iter().for_each(|merge| self.start(merge));
         Ok(engine)
     }
@@ -107,8 +107,8 @@ impl Writer {
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
     /// one has succeeded, and nobody knows any more whose memberships it changed.
     fn reload(&self) -> Result<Engine> {
-        let engine = Engine::load(self.archive.clone(), self.identity.clone())?;
-        let (store, position) = (&self.archive.store, engine.status().position);
+        let engine = Engine::load(self.cache.clone(), self.identity.clone())?;
+        let (store, position) = (&self.cache.store, engine.status().position);
         if position > self.status.borrow().position {
             store.commit_blocking(Batch::default())?;
             self.news.any_membership_may_have_changed(position);
@@ -116,12 +116,12 @@ impl Writer {
         Ok(engine)
     }
 
-    fn start(&self, merge: Errand) {
-        let (archive, Some(jobs)) = (self.archive.clone(), self.jobs.upgrade()) else { return };
+    fn start(&self, merge: MergeJob) {
+        let (cache, Some(jobs)) = (self.cache.clone(), self.jobs.upgrade()) else { return };
         let queue = Queue { jobs, is_status_behind: self.is_status_behind.clone() };
         tokio::spawn(async move {
-            let (store, inputs) = (archive.store.clone(), merge.clone());
-            let resolution = store.read(move |_| inputs.work_out(&archive)).await;
+            let (store, inputs) = (cache.store.clone(), merge.clone());
+            let resolution = store.read(move |_| inputs.work_out(&cache)).await;
             // A failure reloads the engine, which then asks again.
             queue.call(move |engine| engine.merged(&merge, resolution?)).await
         });

@@ -5,7 +5,7 @@ use wade_graph::EventHash;
 use crate::{
     Error, Result, StreamPosition, Transaction, Value,
     rooms::RoomNumber,
-    shelves::{Changes, Shelf},
+    tables::{Changes, Table},
 };
 
 /// Each table's module adds the methods that write to it.
@@ -50,7 +50,7 @@ impl Batch {
         let Self { statements, mut changes, marks, .. } = self;
         marks
             .into_iter()
-            .for_each(|(room, mark)| changes.put(Shelf::Marks, room, position.0, mark));
+            .for_each(|(room, mark)| changes.put(Table::Marks, room, position.0, mark));
         if statements.is_empty() {
             return Ok(changes);
         }

@@ -16,7 +16,7 @@ use crate::{
     Batch, Database, Error, Limits, Result,
     rooms::Targets,
     runs::{Run, last_position},
-    shelves::{Changes, Memory},
+    tables::{Changes, Memory},
     value::column_type,
 };
 

@@ -4,7 +4,7 @@
 //! [`Database`] trait. Reads are blocking methods of [`Store`]. Writes are methods of [`Batch`],
 //! and a batch is visible to nobody until it is on disk (ruling 8).
 //!
-//! The busiest tables are behind `shelves`, which make a commit one row and write the tables later
+//! The busiest tables are behind `tables`, which make a commit one row and write the tables later
 //! in bulk. So only this crate's methods can say what a room has, and never SQL alone.
 //!
 //! This crate knows what the records are, and never what they mean for a room or a user.
@@ -23,9 +23,9 @@ pub mod parked;
 pub mod rooms;
 mod runs;
 mod schema;
-mod shelves;
 mod sqlite;
 mod store;
+mod tables;
 mod value;
 
 pub use self::{
@@ -35,8 +35,8 @@ pub use self::{
     delivery::Cursors,
     error::{Error, Result},
     runs::Moment,
-    shelves::Limits,
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,
+    tables::Limits,
     value::Value,
 };

@@ -13,7 +13,7 @@ use crate::{
     rooms::RoomNumber,
     runs::{Run, last_position},
     schema,
-    shelves::Memory,
+    tables::Memory,
     value::{Column, Row},
 };
 

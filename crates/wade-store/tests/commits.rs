@@ -6,9 +6,9 @@ use ruma::room_id;
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 use wade_store::{Batch, Database, Error, Sqlite, Store, rooms::RoomNumber};
 
-fn adding(number: u32, note: u32) -> Batch {
+fn adding(number: u32, field: u32) -> Batch {
     let mut batch = Batch::default();
-    batch.set_room_note(RoomNumber(note), "note", &note);
+    batch.set_room_field(RoomNumber(field), "note", &field);
     batch.add_room(
         RoomNumber(number),
         &ruma::RoomId::parse(format!("!{number}:hub")).unwrap(),
@@ -30,8 +30,8 @@ async fn a_conflict_undoes_its_own_batch_and_no_other() {
     assert!(matches!(clash, Err(Error::Conflict)));
     assert!(first.unwrap() < *last.as_ref().unwrap());
     assert_eq!(store.position(), last.unwrap());
-    let notes = [1, 2, 3].map(|n| store.room_note::<u32>(RoomNumber(n), "note").unwrap());
-    assert_eq!(notes, [Some(1), None, Some(3)]);
+    let fields = [1, 2, 3].map(|n| store.room_field::<u32>(RoomNumber(n), "note").unwrap());
+    assert_eq!(fields, [Some(1), None, Some(3)]);
 }
 
 #[test]

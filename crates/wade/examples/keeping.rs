@@ -87,7 +87,7 @@ async fn hold(events: Vec<Verified>, folder: &Path) -> Result<()> {
 
     let (meter, count, mut events) = (Meter::start()?, events.len(), events.into_iter());
     while events.len() > 0 {
-        let left = room.hold(events.by_ref().take(1000).collect()).await?;
+        let left = room.store_outliers(events.by_ref().take(1000).collect()).await?;
         ensure!(left.is_empty(), "an event came before its auth events");
     }
     meter.report("hold", count)?;

@@ -36,7 +36,7 @@ impl Viewer {
             let rows = self.view.log(range.clone(), scan.direction, scan.display, wanted)?;
             let is_last = rows.len() < wanted;
             for entry in rows {
-                let place = entry.place;
+                let place = entry.log_index;
                 if skipped == MAX_SKIPPED || bytes > MAX_BYTES {
                     return Ok(Page { entries, rest: Some(range) });
                 } else if !allows_event(scan.filter, &entry.event) || !self.may_see(&entry)? {

@@ -61,7 +61,7 @@ impl Viewer {
 
     fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
         let Some(slot) = event.slot() else { return Ok(None) };
-        let before = self.view.standing(event.index)?.state_before();
+        let before = self.view.meta(event.index)?.state_before();
         match before.map(|state| state.known().event(&self.view, slot)).transpose()?.flatten() {
             Some(replaced) if replaced.index != event.index => Ok(Some(replaced)),
             _ => self.cited(event, slot),

@@ -132,7 +132,7 @@ impl Directory {
         }
         let room_id = self.own(alias).await?.ok_or_else(no_such_alias)?.room_id;
         let status = self.rooms.get(&room_id).map(|room| room.status());
-        let others = status.iter().flat_map(|status| status.audience.servers());
+        let others = status.iter().flat_map(|status| status.destinations.servers());
         let servers = [&self.server_name].into_iter().chain(others);
         Ok(Location {
             room_id,

@@ -136,7 +136,7 @@ impl Pager {
     ) -> Result<Page> {
         let (mut entries, mut backfills) = (Vec::new(), 0);
         while !rest.is_empty() {
-            let stay = rest.end.previous().stay();
+            let stay = rest.end.previous().participation();
             let gap = self.room.read(move |view| view.gap(stay)).await?;
             let floor = gap.as_ref().map_or(LogIndex::floor_of(stay), |gap| gap.oldest);
             let floor = floor.clamp(rest.start, rest.end);
@@ -163,8 +163,8 @@ impl Pager {
     fn render(&self, start: Token, Page { entries, rest }: Page, now: Moment) -> Result<Messages> {
         let (viewer, direction) = (&self.viewer, self.request.dir);
         let past = |last: &LogEntry| match direction {
-            Direction::Forward => last.place.next(),
-            Direction::Backward => last.place,
+            Direction::Forward => last.log_index.next(),
+            Direction::Backward => last.log_index,
         };
         let end = rest.map(|rest| near_end(&rest, direction)).or(entries.last().map(past));
         let is_lazy = !self.request.filter.lazy_load_options.is_disabled();

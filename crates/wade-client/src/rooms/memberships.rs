@@ -228,5 +228,5 @@ fn servers_with_power(view: &View) -> Result<Vec<OwnedServerName>> {
     let listed = levels["users"].as_object().into_iter().flat_map(|users| users.keys());
     let listed = listed.filter_map(|user| <&UserId>::try_from(user.as_str()).ok());
     let servers = create.iter().map(|event| event.sender()).chain(listed).map(UserId::server_name);
-    Ok(servers.filter(|server| status.audience.contains(server)).map(Into::into).collect())
+    Ok(servers.filter(|server| status.destinations.contains(server)).map(Into::into).collect())
 }

@@ -148,7 +148,7 @@ fn settled_at(view: &View, place: LogIndex) -> Result<FullState, Error> {
         let Some(entry) = view.log(range, direction, Display::Live, 1)?.pop() else {
             return Ok(None);
         };
-        Ok(view.standing(entry.event.index)?.settled)
+        Ok(view.meta(entry.event.index)?.under_full_state)
     };
     let state = match settled(LogIndex::MIN..place, Direction::Backward)? {
         Some(previous) => Some(previous.after),

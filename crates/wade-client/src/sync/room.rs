@@ -132,8 +132,9 @@ pub(super) fn left(
         // What the state said of the user at their departure is out of date.
         let outdated = window.end.state.known().get(view, Slot::member(&ask.session.user_id))?;
         state.events.retain(|&event| outdated.is_none_or(|outdated| outdated.event != event));
-        let entry = view.log_entry(last.index)?.filter(|entry| entry.place >= window.end.log_end);
-        let entry = entry.filter(|entry| entry.place >= seen);
+        let entry =
+            view.log_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
+        let entry = entry.filter(|entry| entry.log_index >= seen);
         let entry = entry.filter(|entry| allows_event(&ask.filter.timeline, &entry.event));
         if entry.is_none() || ask.style != Style::StateBefore {
             state.events.push(last.index);

@@ -25,7 +25,8 @@ impl StateUpdate {
         let mut plan = Plan::new(window, timeline)?;
         let ask = window.ask;
         let (start, end) = (window.start.followed(), window.end);
-        let same_stay = start.filter(|start| start.log_end.stay() == end.log_end.stay());
+        let same_stay =
+            start.filter(|start| start.log_end.participation() == end.log_end.participation());
         // Only then do the two states differ by what happened, and not by every omitted member.
         let is_comparable = match end.state.is_partial() {
             true => same_stay.is_some_and(|start| start.state.is_partial()),
@@ -39,10 +40,10 @@ impl StateUpdate {
         if ask.is_lazy() {
             if let Some(start) = start.filter(|start| start.state.is_partial() && !is_comparable) {
                 plan.correct_members(start)?;
-                if let Some(forsaken) =
-                    plan.view.status().forsaken.filter(|_| !end.state.is_partial())
+                if let Some(abandoned) =
+                    plan.view.status().abandoned.filter(|_| !end.state.is_partial())
                 {
-                    plan.correct_members(forsaken)?;
+                    plan.correct_members(abandoned)?;
                 }
             }
             let mut wanted = Vec::from_iter(heroes);
@@ -77,7 +78,7 @@ impl<'w> Plan<'w> {
                 let Some(slot) = event.slot() else { continue };
                 let before = state.known().get(view, slot)?.map(|entry| entry.event);
                 // The log remembers provisional states too.
-                let standing = before.map(|event| view.standing(event)).transpose()?;
+                let standing = before.map(|event| view.meta(event)).transpose()?;
                 let is_sound = standing.is_some_and(|standing| !standing.is_rejected());
                 in_timeline.insert(slot, before.filter(|_| is_sound));
             }
@@ -127,7 +128,7 @@ impl<'w> Plan<'w> {
         if !start.state.is_partial() {
             return self.add_changes(base, Prefix::MEMBERS);
         }
-        let stay = LogIndex::start_of(start.log_end.stay())..start.log_end;
+        let stay = LogIndex::start_of(start.log_end.participation())..start.log_end;
         let mut suspects = Vec::new();
         for (slot, event) in self.view.cited_members(stay)? {
             // Where the partial state had an entry, the client was given that one.

@@ -36,7 +36,7 @@ impl Timeline {
             _ => wanted_from,
         };
         // Whatever happened between two stays is not in the log, so no timeline spans both.
-        let stay = end.log_end.stay();
+        let stay = end.log_end.participation();
         let floor = shown_until.max(LogIndex::start_of(stay));
 
         let filter = &ask.filter.timeline;
@@ -50,7 +50,7 @@ impl Timeline {
             && (viewer.view.gap(stay)?.is_some()
                 || !viewer.view.log(wanted_from..floor, direction, Display::Quiet, 1)?.is_empty());
 
-        let start = entries.first().map_or(end.log_end, |first| first.place);
+        let start = entries.first().map_or(end.log_end, |first| first.log_index);
         let mut timeline = Self { entries, limited: rest.is_some() || has_earlier, start };
         timeline.cut_after(timeline.last_farewell(window));
         if ask.style == Style::StateBefore {
@@ -65,14 +65,14 @@ impl Timeline {
 
     fn cut_after(&mut self, at: Option<usize>) {
         if let Some(last) = at.and_then(|at| self.entries.drain(..=at).next_back()) {
-            (self.limited, self.start) = (true, last.place.next());
+            (self.limited, self.start) = (true, last.log_index.next());
         }
     }
 
     /// A room that the user left was shown up to their leave or ban, if that came before `since`.
     fn last_farewell(&self, window: &Window) -> Option<usize> {
         let Start::Returning { log_end, .. } = window.start else { return None };
-        self.entries.iter().rposition(|LogEntry { place, event, .. }| {
+        self.entries.iter().rposition(|LogEntry { log_index: place, event, .. }| {
             *place < log_end
                 && event.target() == Some(&window.ask.session.user_id)
                 && matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
@@ -88,7 +88,7 @@ impl Timeline {
             if let Some(slot) = entry.event.slot().filter(|slot| !won_later.contains(slot)) {
                 let winner = window.end.state.known().get(&window.viewer.view, slot)?;
                 if winner.is_none_or(|winner| winner.event != entry.event.index) {
-                    (self.limited, self.start) = (true, self.start.max(entry.place.next()));
+                    (self.limited, self.start) = (true, self.start.max(entry.log_index.next()));
                     continue;
                 }
                 won_later.insert(slot);

@@ -123,8 +123,8 @@ impl Driver {
         let witnesses = Witnesses::of(&self.room).await?;
         let mut senders = self.room.read(recent_senders).await?;
         senders.shuffle(&mut rand::rng());
-        let audience = self.room.status().audience;
-        let listed = audience.servers().cloned().sample(&mut rand::rng(), LISTED_CANDIDATES);
+        let destinations = self.room.status().destinations;
+        let listed = destinations.servers().cloned().sample(&mut rand::rng(), LISTED_CANDIDATES);
 
         let all = (witnesses.all().cloned().map(|server| (server, Role::Vouched)))
             .chain(senders.into_iter().map(|server| (server, Role::Sender)))
@@ -144,7 +144,7 @@ impl Driver {
 /// Those whose events a lie has made us reject are among them.
 fn recent_senders(view: &View) -> Result<Vec<OwnedServerName>> {
     let end = view.status().log_end;
-    let stay = LogIndex::start_of(end.stay())..end;
+    let stay = LogIndex::start_of(end.participation())..end;
     let recent = view.log(stay, Direction::Backward, Display::Hidden, RECENT_EVENTS)?;
     let mut servers =
         Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().to_owned()));

@@ -9,7 +9,7 @@ use http::StatusCode;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventIndex, Trust};
-use wade_rooms::{Comparison, Confluence, Room, StateIds, View};
+use wade_rooms::{CommonDescendant, Comparison, Room, StateIds, View};
 
 use crate::{
     failure::{Failure, Result},
@@ -84,17 +84,23 @@ impl Hearing {
     async fn by_confluences(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
         while self.fruitless < MAX_FRUITLESS {
             let these = rest.clone();
-            let Some(confluence) = self.room.read(move |view| view.confluence(&these)).await?
+            let Some(common_descendant) =
+                self.room.read(move |view| view.common_descendant(&these)).await?
             else {
                 break;
             };
-            rest.retain(|&index| confluence.anchors.iter().all(|anchor| anchor.index != index));
-            self.at_confluence(confluence).await?;
+            rest.retain(|&index| {
+                common_descendant.supplied.iter().all(|anchor| anchor.index != index)
+            });
+            self.at_confluence(common_descendant).await?;
         }
         Ok(())
     }
 
-    async fn at_confluence(&mut self, Confluence { event, anchors }: Confluence) -> Result<()> {
+    async fn at_confluence(
+        &mut self,
+        CommonDescendant { event, supplied: anchors }: CommonDescendant,
+    ) -> Result<()> {
         let is_lone = anchors.iter().any(|anchor| anchor.index == event.index);
         let theirs = if is_lone { None } else { self.ask(&event).await? };
         let mut compared_with = None;
@@ -119,8 +125,8 @@ impl Hearing {
     }
 
     async fn one_by_one(&mut self) -> Result<()> {
-        let anchors = self.room.read(View::anchors).await?;
-        for anchor in anchors.iter().take(View::MAX_CONFLUENT) {
+        let anchors = self.room.read(View::events_with_supplied_state).await?;
+        for anchor in anchors.iter().take(View::MAX_ANCESTORS) {
             self.compare(anchor).await?;
         }
         Ok(())
@@ -156,7 +162,7 @@ impl Hearing {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
         // We cannot drop what only our teller had, but the rest of the room can take it up.
-        if self.trust == Trust::Vouched && self.room.status().audience.contains(witness) {
+        if self.trust == Trust::Vouched && self.room.status().destinations.contains(witness) {
             self.source.hand_over(surplus).await?;
         }
         self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));

@@ -174,7 +174,7 @@ impl Machine {
             let others = self.cases.iter_mut().filter(|(anchor, case)| {
                 **anchor != first && case.still_to_hear(candidates).contains(&witness)
             });
-            let others = others.take(View::MAX_CONFLUENT - 1).map(|(&anchor, case)| {
+            let others = others.take(View::MAX_ANCESTORS - 1).map(|(&anchor, case)| {
                 case.due = case.due.min(now);
                 anchor
             });

@@ -104,7 +104,7 @@ impl Carriers {
             self.rooms.lock().remove(room.id());
             return Carriage::ForNobody;
         }
-        self.staff(room, |staff| staff.crew.watch(Instant::now(), &status.audience));
+        self.staff(room, |staff| staff.crew.watch(Instant::now(), &status.destinations));
         if roster.wade.is_empty() { Carriage::ForNobody } else { Carriage::ForAllBut(roster.wade) }
     }
 
@@ -127,7 +127,7 @@ impl Carriers {
         let (roster, status) = (self.rosters.of(room), room.status());
         let is_entitled = |server: &ServerName| {
             stretch.acl.allows(server)
-                && status.audience.owed(server, range.clone()).as_ref() == Some(range)
+                && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
         let entitled = only(&roster.wade, is_entitled);
         let agent = self.agent(room, &roster, &entitled, peers.len());
@@ -160,7 +160,7 @@ impl Carriers {
                 _ if has_a_setting => self.push(errand.cargo, rest).await,
                 Some(agent) => {
                     let included = HashSet::<_>::from_iter(&rest);
-                    let others = status.audience.servers().filter(|it| !included.contains(it));
+                    let others = status.destinations.servers().filter(|it| !included.contains(it));
                     let task = Task::ShareOutAllBut(others.cloned().collect());
                     self.commission(errand, agent, task, rest, ATTEMPTS)
                 }

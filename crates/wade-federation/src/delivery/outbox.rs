@@ -8,7 +8,7 @@ use std::{
 
 use imbl::ordset::DiffItem;
 use ruma::{OwnedServerName, ServerName};
-use wade_rooms::{Audience, OutboxIndex};
+use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::Cursors;
 
 use super::link::MAX_PDUS;
@@ -23,7 +23,7 @@ pub(super) struct News {
     pub(super) end: OutboxIndex,
     /// Neither the relay nor a carrier would pass this on.
     pub(super) repeated: Range<OutboxIndex>,
-    pub(super) audience: Audience,
+    pub(super) destinations: Destinations,
     pub(super) route: Route,
     pub(super) carriage: Carriage,
 }
@@ -106,9 +106,9 @@ impl Outbox {
     /// Gives the peers that the news concerns.
     pub(super) fn hear(&mut self, news: News) -> Vec<OwnedServerName> {
         let old = mem::replace(&mut self.news, news);
-        let News { end, repeated, audience, route, .. } = &self.news;
-        self.is_small = audience.servers().nth(SMALL_ROOM).is_none();
-        let mut concerned = Vec::from_iter(audience.changed_since(&old.audience).cloned());
+        let News { end, repeated, destinations, route, .. } = &self.news;
+        self.is_small = destinations.servers().nth(SMALL_ROOM).is_none();
+        let mut concerned = Vec::from_iter(destinations.changed_since(&old.destinations).cloned());
         if *end != old.end {
             concerned.extend(self.caught_up.drain());
         }
@@ -137,7 +137,7 @@ impl Outbox {
             Some(_) if self.consigned.contains_key(peer) => Need::Nothing,
             Some(_) => Need::Transaction,
             None => {
-                if self.news.audience.contains(peer) && !self.news.route.reaches(peer) {
+                if self.news.destinations.contains(peer) && !self.news.route.reaches(peer) {
                     self.caught_up.insert(peer.clone());
                 }
                 Need::Nothing
@@ -171,7 +171,8 @@ impl Outbox {
     pub(super) fn was_taken(&mut self, peer: &OwnedServerName, range: Range<OutboxIndex>) {
         let is_relayed =
             self.news.route.relayed.contains(peer) && self.news.repeated.contains(&range.start);
-        if is_relayed || self.news.audience.owed(peer, self.cursor(peer)..range.start).is_none() {
+        if is_relayed || self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none()
+        {
             self.advance(peer, range.end);
         }
         if self.recalled.get(peer).is_some_and(|&until| until <= self.cursor(peer)) {
@@ -212,7 +213,7 @@ impl Outbox {
     pub(super) fn doubt(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = *self.cursors.hearsay.get(peer)?;
         // A Wade server compares heads, and misses nothing for long.
-        let doubt = self.news.audience.owed(peer, start..self.cursor(peer));
+        let doubt = self.news.destinations.owed(peer, start..self.cursor(peer));
         let doubt = doubt.filter(|_| !self.news.route.relayed.contains(peer));
         if doubt.is_none() {
             self.confirm(peer, self.cursor(peer));
@@ -245,12 +246,12 @@ impl Outbox {
             return self.repeated_for(peer);
         }
         let is_ours_to_send = !self.news.route.reaches(peer);
-        self.news.audience.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
+        self.news.destinations.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
     }
 
     fn repeated_for(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let Range { start, end } = self.news.repeated;
-        self.news.audience.owed(peer, start.max(self.cursor(peer))..end)
+        self.news.destinations.owed(peer, start.max(self.cursor(peer))..end)
     }
 
     /// Carriers take only what is new. A backlog, and a farewell, are ours to deliver.
@@ -259,7 +260,7 @@ impl Outbox {
             && unsent.start >= self.news.repeated.end
             && unsent.end == self.news.end
             && unsent.end.0 - unsent.start.0 <= MAX_PDUS
-            && self.news.audience.contains(peer)
+            && self.news.destinations.contains(peer)
             && !self.recalled.contains_key(peer)
     }
 

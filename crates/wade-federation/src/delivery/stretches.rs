@@ -67,7 +67,7 @@ impl Stretches {
         let sift = move |view: &View| {
             let mut events = Vec::new();
             for event in &stretch.events {
-                let Some(then) = view.standing(event.index)?.state_before() else { continue };
+                let Some(then) = view.meta(event.index)?.state_before() else { continue };
                 events
                     .extend(ServerAcl::in_state(view, then)?.allows(&peer).then(|| event.clone()));
             }

@@ -67,14 +67,14 @@ impl Story {
 
     /// The outbox of `room` ends at `end`, and each peer is entitled from a start to an end.
     fn room(&mut self, room: &str, end: u32, peers: &[(&str, u32, Option<u32>)]) {
-        let audience = peers.iter().map(|&(peer, start, end)| {
+        let destinations = peers.iter().map(|&(peer, start, end)| {
             (name(peer), vec![Span { start: OutboxIndex(start), end: end.map(OutboxIndex) }])
         });
         let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
         let news = News {
             end,
             repeated: self.repeated.clone(),
-            audience: audience.collect(),
+            destinations: destinations.collect(),
             route: self.route.clone(),
             carriage: self.carriage.clone(),
         };

@@ -120,7 +120,7 @@ impl Difference {
         state: FullState,
     ) -> Result<Option<Self>> {
         let Some(event) = view.find(&landmark.event)? else { return Ok(None) };
-        let base = view.standing(event.index)?.state_before().and_then(|base| base.full());
+        let base = view.meta(event.index)?.state_before().and_then(|base| base.full());
         let Some(base) = base else { return Ok(None) };
         if Encoded::of(view, base)? != landmark.digest {
             return Ok(None);

@@ -8,7 +8,7 @@ use ruma::{
     metadata,
 };
 use serde_json::value::RawValue;
-use wade_rooms::Horizon;
+use wade_rooms::JoinBoundary;
 
 pub(crate) const MAX_EVENTS: usize = 500;
 
@@ -26,11 +26,11 @@ pub struct Request {
     /// The asker has these events and their ancestors.
     pub known: Vec<OwnedEventId>,
     /// It wants nothing from before this.
-    pub horizon: Horizon,
+    pub horizon: JoinBoundary,
 }
 
 impl Request {
-    pub fn new(room_id: OwnedRoomId, known: Vec<OwnedEventId>, horizon: Horizon) -> Self {
+    pub fn new(room_id: OwnedRoomId, known: Vec<OwnedEventId>, horizon: JoinBoundary) -> Self {
         Self { room_id, known, horizon }
     }
 }

@@ -14,7 +14,7 @@ use tokio::{
     time,
 };
 use wade_graph::Verified;
-use wade_rooms::{Arrival, Need, Resync, Room, Status, Want};
+use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status};
 
 use super::{
     Sources,
@@ -38,7 +38,9 @@ const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 /// Once our users have left, nobody would answer.
 pub(super) fn lacks_something(status: &Status) -> bool {
     status.is_live()
-        && (!status.wants.is_empty() || !status.edges.is_empty() || status.resync.is_some())
+        && (!status.missing.is_empty()
+            || !status.boundary_events.is_empty()
+            || status.resync.is_some())
 }
 
 pub(super) struct Driver {
@@ -54,7 +56,7 @@ pub(super) struct Driver {
     sources_listed: Instant,
 
     /// What the machines have been told of the room's status.
-    wants: OrdMap<OwnedEventId, Want>,
+    wants: OrdMap<OwnedEventId, MissingEvent>,
     open_edges: OrdMap<OwnedEventId, OwnedServerName>,
     resync: Option<Resync>,
 
@@ -138,9 +140,9 @@ impl Driver {
     /// Tells the machines what has changed, which costs time in proportion to that alone.
     fn observe(&mut self, mut status: Status) {
         if !lacks_something(&status) {
-            (status.wants, status.edges) = Default::default();
+            (status.missing, status.boundary_events) = Default::default();
         }
-        if status.edges.is_empty() && status.resync.is_none() {
+        if status.boundary_events.is_empty() && status.resync.is_none() {
             self.precedent.forget();
         }
         if status.resync != self.resync {
@@ -154,16 +156,16 @@ impl Driver {
         }
         if lacks_something(&status) && self.sources_listed.elapsed() >= SERVERS_STAY_FRESH {
             self.sources_listed = Instant::now();
-            self.sources.list(status.audience.servers());
+            self.sources.list(status.destinations.servers());
         }
 
-        let wants = std::mem::replace(&mut self.wants, status.wants.clone());
-        for change in wants.diff(&status.wants) {
+        let wants = std::mem::replace(&mut self.wants, status.missing.clone());
+        for change in wants.diff(&status.missing) {
             if let DiffItem::Remove(_, old) | DiffItem::Update { old: (_, old), .. } = change
-                && old.need == Need::Parent
-                && !status.edges.contains_key(&old.wanted_by)
+                && old.needed_as == NeededAs::Parent
+                && !status.boundary_events.contains_key(&old.cited_by)
             {
-                self.step_edges(edges::Input::Closed(old.wanted_by.clone()));
+                self.step_edges(edges::Input::Closed(old.cited_by.clone()));
             }
             self.step_gaps(match change {
                 DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
@@ -172,8 +174,8 @@ impl Driver {
                 DiffItem::Remove(event, _) => gaps::Input::Met(event.clone()),
             });
         }
-        let open_edges = std::mem::replace(&mut self.open_edges, status.edges.clone());
-        for change in open_edges.diff(&status.edges) {
+        let open_edges = std::mem::replace(&mut self.open_edges, status.boundary_events.clone());
+        for change in open_edges.diff(&status.boundary_events) {
             if let DiffItem::Add(edge, _) = change {
                 self.unasked = Some(edge.clone());
             }
@@ -313,7 +315,7 @@ async fn inquire(
             }
         };
         let state = opinions.improve(&request.event, hearsay, &request.server).await?;
-        room.tell(&request.event, state, request.server.clone()).await?;
+        room.supply_state(&request.event, state, request.server.clone()).await?;
         Ok::<_, Failure>(edges::Outcome::Told)
     };
     let outcome = match learn.await {

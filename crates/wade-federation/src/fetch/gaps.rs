@@ -12,7 +12,7 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
-use wade_rooms::{Need, Want};
+use wade_rooms::{MissingEvent, NeededAs};
 
 use self::hunt::{FIRST_PAGE, Hunt};
 use super::{agenda::Agenda, sources::Sources};
@@ -43,7 +43,7 @@ const REMEMBERED: usize = 4096;
 
 #[derive(Debug)]
 pub(super) enum Input {
-    Wanted(OwnedEventId, Want),
+    Wanted(OwnedEventId, MissingEvent),
     /// The room has the event, or no longer needs it.
     Met(OwnedEventId),
     /// The parents of our join are from before our time, so there is no gap to fill behind it.
@@ -87,7 +87,7 @@ pub(super) struct Request {
 /// How many events in a row, each cited by the last in the same way, we have had to ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Trail {
-    need: Need,
+    need: NeededAs,
     steps: u32,
     /// After this many steps, the rest is asked for in one request.
     longest_walk: u32,
@@ -104,7 +104,7 @@ pub(super) struct Gaps {
 
     trails: Cache<OwnedEventId, Trail>,
     /// The events for which all that they lack has been asked in one request.
-    asked_for_all: Cache<(OwnedEventId, Need), ()>,
+    asked_for_all: Cache<(OwnedEventId, NeededAs), ()>,
     join: Option<OwnedEventId>,
     backlog_until: Option<Instant>,
 
@@ -172,8 +172,9 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
-            let may_wait =
-                |hunt: &Hunt| hunt.want.need == Need::Parent && now < hunt.since + LONGEST_DEFERRAL;
+            let may_wait = |hunt: &Hunt| {
+                hunt.want.needed_as == NeededAs::Parent && now < hunt.since + LONGEST_DEFERRAL
+            };
             if let Some(until) = self.backlog_until.filter(|&until| now < until)
                 && self.hunts.get(&event).is_some_and(may_wait)
             {
@@ -186,12 +187,12 @@ impl Gaps {
         effects
     }
 
-    fn begin(&mut self, now: Instant, event: OwnedEventId, want: Want) {
-        let trail = self.trails.get(&want.wanted_by).filter(|trail| trail.need == want.need);
+    fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {
+        let trail = self.trails.get(&want.cited_by).filter(|trail| trail.need == want.needed_as);
         let is_before_join =
-            want.need == Need::Parent && self.join.as_ref() == Some(&want.wanted_by);
+            want.needed_as == NeededAs::Parent && self.join.as_ref() == Some(&want.cited_by);
         let trail = trail.copied().unwrap_or(Trail {
-            need: want.need,
+            need: want.needed_as,
             steps: is_before_join.into(),
             longest_walk: STEPS_BEFORE_ASKING_FOR_ALL,
         });
@@ -202,10 +203,8 @@ impl Gaps {
 
     fn strand(&self, now: Instant, parent: &EventId) -> Option<Effect> {
         let want = &self.hunts.get(parent).filter(|hunt| hunt.is_hopeless(now))?.want;
-        (want.need == Need::Parent).then(|| Effect::Stranded {
-            event: want.wanted_by.clone(),
-            origin: want.origin.clone(),
-        })
+        (want.needed_as == NeededAs::Parent)
+            .then(|| Effect::Stranded { event: want.cited_by.clone(), origin: want.origin.clone() })
     }
 
     fn attempt(
@@ -216,7 +215,7 @@ impl Gaps {
     ) -> Option<Request> {
         let hunt = self.hunts.get_mut(&wanted)?;
         let mut question = hunt.question(&wanted);
-        let for_all = (hunt.want.wanted_by.clone(), hunt.want.need);
+        let for_all = (hunt.want.cited_by.clone(), hunt.want.needed_as);
         let least = if self.total_in_flight < CROWD { Duration::ZERO } else { HEDGE_IN_A_CROWD };
         self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0).max(least));
         match question {

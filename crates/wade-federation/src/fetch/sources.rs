@@ -22,7 +22,7 @@ impl Sources {
     pub(crate) fn new(status: &Status) -> Self {
         // Newcomers must not all turn to the same server.
         let mut sources = Self::starting_at(rand::random(), status.via.to_vec());
-        sources.list(status.audience.servers());
+        sources.list(status.destinations.servers());
         sources
     }
 

@@ -92,7 +92,7 @@ impl Link {
         let events = copies.iter().filter_map(|(_, event)| event.as_ref());
         self.find_keys(events.flat_map(Need::of).collect()).await;
         let is_stripped = |(_, event): &mut (_, Option<Unverified>)| {
-            event.as_ref().is_some_and(|event| event.body() == Body::Stripped)
+            event.as_ref().is_some_and(|event| event.body() == Body::Redacted)
         };
         let stripped = copies.extract_if(.., is_stripped).filter_map(|(_, event)| event);
         let stripped = Vec::from_iter(stripped.map(|event| event.json().to_owned()));
@@ -131,8 +131,10 @@ impl Link {
     }
 
     fn may_ask(&self, stranger: &ServerName) -> bool {
-        let audience = self.room.status().audience;
-        self.strangers.lock().may_ask(Instant::now().into(), stranger, |it| audience.contains(it))
+        let destinations = self.room.status().destinations;
+        self.strangers
+            .lock()
+            .may_ask(Instant::now().into(), stranger, |it| destinations.contains(it))
     }
 
     /// Asks an unknown server for its keys, and has our neighbours do so too. Otherwise each hop

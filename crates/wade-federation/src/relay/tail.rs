@@ -104,7 +104,7 @@ impl Tail {
             let (status, mut portions) = (view.status(), Vec::new());
             let news = news(view, start..status.log_end, &keys, &seen)?;
             for (server, is_behind) in readers {
-                let is_last = !status.audience.contains(&server) || !status.acl.allows(&server);
+                let is_last = !status.destinations.contains(&server) || !status.acl.allows(&server);
                 let frame = match news.as_deref().filter(|_| !is_behind) {
                     Some(news) if is_last => {
                         frame(view, up_to_exit(news, &server), &server, &seen)?

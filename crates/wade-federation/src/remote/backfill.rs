@@ -129,9 +129,9 @@ impl Remote {
             }
             let state = source.learn_state(&event, &Precedent::default(), STATE_PATIENCE).await;
             match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
-                Ok(state) => room.tell(&event, state, server.clone()).await?,
+                Ok(state) => room.supply_state(&event, state, server.clone()).await?,
                 // Synapse tells no state at an event that it has rejected.
-                Err(failure) if stop == Stop::Doubt && failure.refusal().is_some() => {
+                Err(failure) if stop == Stop::UnconfirmedAuth && failure.refusal().is_some() => {
                     history.disowned.push(event);
                 }
                 Err(failure) => return Err(failure),

@@ -115,14 +115,14 @@ async fn pour(
     room: &Room,
     resident: &OwnedServerName,
 ) -> wade_rooms::Result<()> {
-    let (stay, mut events) = (room.status().log_end.stay(), 0);
+    let (stay, mut events) = (room.status().log_end.participation(), 0);
     let source = retrieval.source(room, resident.clone());
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
         // Where history is not shared they are all stripped, and the join must not wait for authors.
         join_all(news.iter().map(|copy| source.mend_later(copy))).await;
-        room.hold(support).await?;
+        room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {
             room.backfill(stay, history).await?;

@@ -126,7 +126,7 @@ impl Remote {
         servers.extend(outside.map(|(_, event)| event.sender().server_name().to_owned()));
         if let Some(status) = self.rooms.get(&wish.room).map(|room| room.status()) {
             servers.extend(status.resync.map(|resync| resync.resident));
-            servers.extend(status.audience.servers().take(MAX_SERVERS).cloned());
+            servers.extend(status.destinations.servers().take(MAX_SERVERS).cloned());
         }
         let mut seen = HashSet::from([self.identity.server_name.clone()]);
         servers.retain(|server| seen.insert(server.clone()));

@@ -38,7 +38,7 @@ impl Remote {
 
     /// Says whether the frontier has moved.
     async fn walk_on(&self, room: &Room) -> Result<bool, RemoteError> {
-        let stay = room.status().log_end.stay();
+        let stay = room.status().log_end.participation();
         let frontier = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|g| g.frontier)));
         let before = frontier().await?;
         self.backfill(room, stay).await?;

@@ -51,7 +51,7 @@ enum Test {
 impl Remote {
     pub(crate) async fn watch_receptions(self) {
         loop {
-            for room in self.rooms.awaiting_reception().await {
+            for room in self.rooms.awaiting_join_confirmation().await {
                 let Some(event) = room.status().unconfirmed else { continue };
                 let remote = self.clone();
                 tokio::spawn(async move {
@@ -83,7 +83,7 @@ impl Remote {
             let outcome = if denied_for.is_some_and(|time| time >= patience) {
                 self.join_afresh(room, event, deniers.clone()).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
-                room.confirm_reception(event).await.map_err(Into::into)
+                room.confirm_join(event).await.map_err(Into::into)
             } else {
                 Ok(())
             };
@@ -165,7 +165,7 @@ impl Remote {
             return Ok(());
         }
         tracing::warn!(room = %room.id(), ?deniers, "nobody has placed our join");
-        room.deny_reception(event).await?;
+        room.refute_join(event).await?;
         // The user's own choice of witnesses holds for the new stay too.
         let via = [&deniers, &*room.status().via].concat();
         let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
@@ -222,8 +222,8 @@ impl Remote {
 /// Witnesses first. One that came after `event` may have come through us, and share our fate.
 fn panel(view: &View, event: EventIndex, witnesses: &Witnesses) -> Result<Vec<OwnedServerName>> {
     let status = view.status();
-    let before = view.standing(event)?.state_before().filter(|state| !state.is_partial());
-    let others = status.audience.servers().sample(&mut rand::rng(), 4 * PANEL);
+    let before = view.meta(event)?.state_before().filter(|state| !state.is_partial());
+    let others = status.destinations.servers().sample(&mut rand::rng(), 4 * PANEL);
     let mut panel = Vec::<OwnedServerName>::new();
     for server in witnesses.all().chain(others) {
         let was_in = before.map(|state| state.known_on(view, server)).transpose()?;

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use ruma::{OwnedEventId, OwnedServerName, api::federation::backfill::get_backfill};
 use tokio::time;
 use wade_graph::{Body, Unverified};
-use wade_rooms::{Arrival, Need, Room, Status};
+use wade_rooms::{Arrival, NeededAs, Room, Status};
 
 use crate::{
     examine::{KeySearch, joined, parse, usable},
@@ -35,7 +35,8 @@ const KEY_PATIENCE: Duration = Duration::from_secs(2);
 pub(super) async fn sweep(retrieval: Retrieval, room: Room, resident: OwnedServerName) {
     let lacks_parents = room.until(|status| wanted_parents(status).next().is_some());
     let Ok(status) = time::timeout(FIRST_PUSHES, lacks_parents).await else { return };
-    let unseen = wanted_parents(&status).map(|id| (status.horizon.depth, id.clone())).collect();
+    let unseen =
+        wanted_parents(&status).map(|id| (status.join_boundary.depth, id.clone())).collect();
     let walk = Walk {
         retrieval: retrieval.clone(),
         room: room.clone(),
@@ -64,9 +65,9 @@ pub(super) async fn sweep(retrieval: Retrieval, room: Room, resident: OwnedServe
 /// Leaves out the join's own, which are always lacking.
 fn wanted_parents(status: &Status) -> impl Iterator<Item = &OwnedEventId> {
     let join = status.resync.as_ref().map(|resync| &resync.join);
-    let wants = status.wants.iter();
+    let wants = status.missing.iter();
     wants
-        .filter(move |(_, want)| want.need == Need::Parent && Some(&want.wanted_by) != join)
+        .filter(move |(_, want)| want.needed_as == NeededAs::Parent && Some(&want.cited_by) != join)
         .map(|(id, _)| id)
 }
 
@@ -93,7 +94,7 @@ impl Walk {
         let parse = move |json: Box<_>| usable(parse(version, &room, &json));
         let events = self.retrieval.examiner.map(pdus, parse).await.into_iter().flatten();
 
-        let horizon = self.room.status().horizon;
+        let horizon = self.room.status().join_boundary;
         let new = Vec::from_iter(events.filter(|event| self.seen.insert(event.id().to_owned())));
         for event in &new {
             // Its signature is still to be checked, so this decides only what we ask for.

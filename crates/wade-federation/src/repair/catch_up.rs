@@ -28,7 +28,7 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 pub(super) fn start(rooms: Vec<Room>, means: &Arc<Means>, patience: Duration) {
     let turns = Arc::new(Semaphore::new(ROOMS_AT_ONCE));
     for room in rooms {
-        let (doubt, means, turns) = (room.doubt(), means.clone(), turns.clone());
+        let (doubt, means, turns) = (room.block_sends(), means.clone(), turns.clone());
         tokio::spawn(async move {
             doubt.matters().await;
             if let Err(error) = catch_up(&room, &means, &turns, patience).await {

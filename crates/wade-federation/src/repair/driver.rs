@@ -50,7 +50,7 @@ impl Driver {
                         continue;
                     }
                     // A new stay owes plain peers the same patience as the first.
-                    if before.stay() != end.stay() {
+                    if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
                     }
                     Input::Grew(end)
@@ -111,7 +111,7 @@ pub(super) async fn peers_of(room: &Room, means: &Means) -> Result<Peers> {
     let list = move |view: &View| {
         let status = view.status();
         let acl = status.acl.clone();
-        let members = status.audience.servers().filter(|_| status.local_members > 0);
+        let members = status.destinations.servers().filter(|_| status.local_members > 0);
         let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
         servers.shuffle(&mut rand::rng());
         let (wade, plain) =

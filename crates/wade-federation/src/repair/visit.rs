@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
 use wade_graph::{Event, EventIndex, Graph};
-use wade_rooms::{Acquaintance, Arrival, Horizon, LogIndex, Missed, Pupil, Room, View};
+use wade_rooms::{Arrival, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View};
 
 use super::{
     Means,
@@ -167,10 +167,10 @@ impl Visit {
             }
             let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
             for head in heads {
-                match view.acquaintance(&head)? {
-                    Acquaintance::Known => {}
-                    Acquaintance::Lacking => lacking.push(head),
-                    Acquaintance::PresumedPast(event) => presumed_past.push(event),
+                match view.head_status(&head)? {
+                    HeadStatus::Known => {}
+                    HeadStatus::Lacking => lacking.push(head),
+                    HeadStatus::PresumedPast(event) => presumed_past.push(event),
                 }
             }
             presumed_past.retain(|event| event.depth() >= depth_to_reach);
@@ -215,7 +215,7 @@ impl Visit {
                 Err(failure) if failure.refusal().is_some() => continue,
                 Err(failure) => return Err(failure),
             };
-            let (horizon, depth) = (self.room.status().horizon, difference.depth_to_reach);
+            let (horizon, depth) = (self.room.status().join_boundary, difference.depth_to_reach);
             events.retain(|event| event.depth() >= depth || !horizon.is_after(event));
             if !events.is_empty() {
                 self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
@@ -268,7 +268,11 @@ impl Visit {
                 if !view.is_open_to(&server)? {
                     return Ok(Missed::default());
                 }
-                let pupil = Pupil { server: &server, known: &known, horizon: Horizon::default() };
+                let pupil = LaggingPeer {
+                    server: &server,
+                    known: &known,
+                    join_boundary: JoinBoundary::default(),
+                };
                 view.missed_by(&pupil, within, MAX_PDUS as usize)
             };
             let Missed { events, end, has_more } = self.room.read(find).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::future;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_rooms::{Error, StateIds, Told};
+use wade_rooms::{Error, StateIds, SuppliedState};
 
 use super::{CATCHING_UP, FIRST_BYTE, SecondOpinions};
 use crate::{extension::states, failure::Result, source::Accounts, witnesses::Witnesses};
@@ -14,11 +14,11 @@ impl SecondOpinions {
     /// Puts the room's edges to all the witnesses, and tells it the states that none disputes.
     /// Says whether `edge` has been dealt with. The rest need an inquiry each.
     pub(crate) async fn settle_undisputed(&self, edge: &OwnedEventId) -> Result<bool> {
-        if !self.room.status().edges.contains_key(edge) {
+        if !self.room.status().boundary_events.contains_key(edge) {
             return Ok(false);
         }
         let _turn = self.settling.lock().await;
-        let open = self.room.status().edges;
+        let open = self.room.status().boundary_events;
         let Some(first) = open.get_key_value(edge) else { return Ok(true) };
         let edges = [first].into_iter().chain(open.iter().filter(|(other, _)| *other != edge));
         let edges = Vec::from_iter(edges.take(states::MAX_EVENTS));
@@ -51,7 +51,7 @@ impl SecondOpinions {
             return Ok(false);
         }
         tracing::info!(%room, edges, states = told.len(), "the witnesses agree");
-        match self.room.tell_all(told).await {
+        match self.room.supply_states(told).await {
             // An inquiry of its own will find somebody with a better answer.
             Err(Error::Invalid(_)) => Ok(false),
             outcome => Ok(outcome.map(|()| is_settled)?),
@@ -87,10 +87,10 @@ impl SecondOpinions {
         teller: &OwnedServerName,
         state: &Arc<StateIds>,
         before: Vec<OwnedEventId>,
-    ) -> Result<Option<Told>> {
+    ) -> Result<Option<SuppliedState>> {
         let source = self.retrieval.source(&self.room, teller.clone());
         let state = self.within_allowance(teller, source.assemble(&before[0], state, FIRST_BYTE));
         let state = state.await?.and_then(|state| state.ok());
-        Ok(state.map(|state| Told { before, state, teller: teller.clone() }))
+        Ok(state.map(|state| SuppliedState { before, state, source: teller.clone() }))
     }
 }

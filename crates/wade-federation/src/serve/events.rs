@@ -82,7 +82,7 @@ pub(crate) async fn backfill(
     let read = move |view: &View, server: &_| {
         let (mut pdus, mut rejected) = (Vec::new(), Vec::new());
         for event in walk_back(view, &from, HashSet::new(), limit)? {
-            if hears_verdicts && view.standing(event.index)?.is_rejected() {
+            if hears_verdicts && view.meta(event.index)?.is_rejected() {
                 rejected.push(event.id().to_owned());
             }
             pdus.extend(as_seen_by(view, server, event)?);
@@ -126,7 +126,8 @@ pub(super) fn as_seen_by(
     if view.server_may_see(server, &event)? {
         return Ok(Some(view.shown(event)?.event.json().to_owned()));
     }
-    let standing = view.standing(event.index)?;
-    let is_judged = standing.place.is_some() || standing.told.is_some() || standing.is_rejected();
+    let standing = view.meta(event.index)?;
+    let is_judged =
+        standing.log_index.is_some() || standing.supplied_state.is_some() || standing.is_rejected();
     Ok(is_judged.then(|| event.redacted(view.version()).json().to_owned()))
 }

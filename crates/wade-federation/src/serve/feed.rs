@@ -9,7 +9,7 @@ use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
 use tokio::time;
 use wade_graph::{Event, EventIndex, Graph};
 use wade_http::{JsonStream, MatrixError};
-use wade_rooms::{Display, Horizon, LogIndex, Rooms, View};
+use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
 
 use super::{
     Streams,
@@ -46,7 +46,7 @@ pub(crate) async fn feed(
     Request { room_id, join, from, .. }: Request,
 ) -> wade_http::Result<JsonStream> {
     if let Some(room) = rooms.get(&room_id).filter(|_| from == 0) {
-        let is_in = room.until(|status| status.audience.contains(&origin));
+        let is_in = room.until(|status| status.destinations.contains(&origin));
         time::timeout(JOIN_PATIENCE, is_in).await.ok();
     }
     let read = move |view: &View, server: &_| page(view, server, &join, from);
@@ -57,14 +57,14 @@ pub(crate) async fn feed(
 
 fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result<Page> {
     let join = held(view, join)?;
-    let place = view.standing(join.index)?.place.filter(|_| join.sender().server_name() == server);
+    let place = view.meta(join.index)?.log_index.filter(|_| join.sender().server_name() == server);
     let place = place.ok_or_else(|| MatrixError::not_found("That is no join of yours"))?;
     let mut walk = Walk::new(view, server, &join);
 
     walk.is_for_this_page = from == 0;
     for event in walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())? {
         if walk.is_for_this_page {
-            let is_rejected = view.standing(event.index)?.is_rejected();
+            let is_rejected = view.meta(event.index)?.is_rejected();
             walk.page.history.push(event.id().to_owned());
             walk.page.rejected.extend(is_rejected.then(|| event.id().to_owned()));
         }
@@ -86,7 +86,7 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
             after_join.insert(event.id().to_owned());
             builders.insert(event.sender().server_name().to_owned());
-        } else if !walk.is_edge(&event) && !view.standing(event.index)?.is_rejected() {
+        } else if !walk.is_edge(&event) && !view.meta(event.index)?.is_rejected() {
             walk.news(event)?;
         }
     }
@@ -97,7 +97,7 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
 fn start(view: &View, join: &Event, place: LogIndex) -> Result<LogIndex> {
     let mut last = None;
     for parent in join.prev_events() {
-        last = last.max(view.standing(held(view, parent)?.index)?.place);
+        last = last.max(view.meta(held(view, parent)?.index)?.log_index);
     }
     let earliest = LogIndex(place.0.saturating_sub(MAX_ROWS as u64 / 2));
     Ok(last.map_or(place, |last| last.next().clamp(earliest, place)))
@@ -131,7 +131,7 @@ impl<'a> Walk<'a> {
     }
 
     fn is_edge(&self, event: &Event) -> bool {
-        Horizon::at(self.join).is_after(event)
+        JoinBoundary::at(self.join).is_after(event)
             || self.join.prev_events().iter().any(|parent| parent == event.id())
     }
 

@@ -51,7 +51,7 @@ pub(crate) async fn read_as_member<T: Send + 'static>(
     read: impl FnOnce(&View, &ServerName) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let read = move |view: &View, server: &ServerName| {
-        if !view.status().audience.contains(server) {
+        if !view.status().destinations.contains(server) {
             return Err(outsider(view));
         }
         check_acl(view, server)?;
@@ -68,7 +68,7 @@ pub(super) async fn read_up_to_farewell<T: Send + 'static>(
     read: impl FnOnce(&View, &ServerName, Option<Farewell>) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let read = move |view: &View, server: &ServerName| {
-        let is_gone = !view.status().audience.contains(server);
+        let is_gone = !view.status().destinations.contains(server);
         let farewell = is_gone.then(|| view.farewell(server)?.ok_or_else(|| outsider(view)));
         let farewell = farewell.transpose()?;
         check_acl(view, server)?;

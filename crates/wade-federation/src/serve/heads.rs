@@ -4,7 +4,7 @@
 //! still catch up as far as the event that took it out (journal/131).
 
 use ruma::{OwnedEventId, ServerName};
-use wade_rooms::{Acquaintance, Farewell, LogIndex, Missed, Pupil, Rooms, View};
+use wade_rooms::{Farewell, HeadStatus, LaggingPeer, LogIndex, Missed, Rooms, View};
 
 use super::{
     favours::{Favour, Favours},
@@ -50,7 +50,7 @@ fn news(
 ) -> Result<Option<Vec<OwnedEventId>>> {
     let mut has_news = false;
     for head in &heads {
-        has_news |= !matches!(view.acquaintance(head)?, Acquaintance::Known);
+        has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
     }
     let is_heard = has_news && view.status().acl.allows(server);
     Ok(is_heard.then_some(heads))
@@ -63,7 +63,7 @@ pub(crate) async fn missed(
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
     let read = move |view: &View, server: &_, farewell: Option<Farewell>| {
-        let pupil = Pupil { server, known: &known, horizon };
+        let pupil = LaggingPeer { server, known: &known, join_boundary: horizon };
         let log = LogIndex::MIN..farewell.map_or(view.status().log_end, |last| last.log_end);
         let Missed { events, has_more, .. } = view.missed_by(&pupil, log, missed::MAX_EVENTS)?;
         let mut size = 0;

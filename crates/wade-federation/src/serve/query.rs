@@ -25,8 +25,9 @@ pub(crate) async fn directory(
     let alias = alias.await.map_err(MatrixError::internal)?;
     let room_id = alias.ok_or_else(|| MatrixError::not_found("No such alias"))?.room_id;
 
-    let audience = rooms.get(&room_id).map(|room| room.status().audience).unwrap_or_default();
-    let servers = [&us.server_name].into_iter().chain(audience.servers());
+    let destinations =
+        rooms.get(&room_id).map(|room| room.status().destinations).unwrap_or_default();
+    let servers = [&us.server_name].into_iter().chain(destinations.servers());
     Ok(directory::Response::new(room_id, servers.take(MAX_SERVERS).cloned().collect()))
 }
 

@@ -87,7 +87,7 @@ pub(crate) async fn states(
         view.status().state.full().ok_or(Error::PartialState)?;
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for id in events.into_iter().take(states::MAX_EVENTS) {
-            let standing = view.find(&id)?.map(|event| view.standing(event.index)).transpose()?;
+            let standing = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
             if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
                 alike.entry(state.0).or_default().push(id);
             }
@@ -143,7 +143,7 @@ pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> 
     if view.status().state.is_partial() {
         return Err(Error::PartialState.into());
     }
-    let state = view.standing(event)?.state_before().and_then(|state| state.full());
+    let state = view.meta(event)?.state_before().and_then(|state| state.full());
     Ok(state.ok_or_else(|| MatrixError::not_found("The state at that event is not known here"))?)
 }
 

@@ -87,7 +87,7 @@ impl Welcome {
     ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
         let joiner = self.join.sender().server_name();
         let was_in = self.before.0.tally(&self.view, Prefix::server(joiner))?.joined > 0;
-        let others = self.view.status().audience.servers().filter(|&s| was_in || s != joiner);
+        let others = self.view.status().destinations.servers().filter(|&s| was_in || s != joiner);
         Ok(others.chain([us]).collect())
     }
 

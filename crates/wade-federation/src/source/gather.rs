@@ -13,7 +13,7 @@ use tokio::{
     time,
 };
 use wade_graph::{Body, EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
-use wade_rooms::{Haul, StateIds, View};
+use wade_rooms::{MemberBatch, StateIds, View};
 
 use super::{
     Source,
@@ -59,7 +59,7 @@ impl Source {
         }
         let witnesses = Witnesses::of(&self.room).await?;
         let search = KeySearch::among(witnesses.clone(), KEY_PATIENCE).insisting(Pace::Thrifty);
-        let servers = self.room.status().audience;
+        let servers = self.room.status().destinations;
         let wholesale = self.means.keys.fetch_wholesale(servers.servers().cloned(), witnesses);
         let download = Download::new(self, &manifest, patience).await?;
         let mut added =
@@ -141,15 +141,16 @@ impl Source {
         let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
         let reader = self.means.examiner.run_in_background(open).await?;
         let reader = reader.ok_or_else(|| malformed(&self.server))?;
-        let (mut haul, mut next) = (Haul::default(), self.check_batch(reader, search).await?);
+        let (mut haul, mut next) =
+            (MemberBatch::default(), self.check_batch(reader, search).await?);
         while let Some(Batch { new, members, rest }) = next {
             let as_shown = |event: Verified| match redacted.contains(event.id()) {
-                true => Verified::from_storage(event.redacted(self.room.version()), Body::Stripped),
+                true => Verified::from_storage(event.redacted(self.room.version()), Body::Redacted),
                 false => event,
             };
             let holding = async {
                 let new = new.into_iter().map(as_shown).collect();
-                let (early, haul) = self.room.hold_listed(new, members, haul).await?;
+                let (early, haul) = self.room.store_listed(new, members, haul).await?;
                 if !early.is_empty() {
                     self.hold(early).await?;
                 }

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use wade_graph::{MAX_PDU_BYTES, Unverified};
 use wade_net::Limits;
-use wade_rooms::{Acquaintance, View};
+use wade_rooms::{HeadStatus, View};
 
 use super::Source;
 use crate::{
@@ -62,13 +62,13 @@ impl Source {
         let list = move |view: &View| -> Result<_> {
             let mut known = [view.head_ids(MAX_HEADS)?, view.milestones()?].concat();
             for event in last.iter().filter_map(|pdu| Unverified::parse(view.version(), pdu).ok()) {
-                if matches!(view.acquaintance(event.id())?, Acquaintance::Known) {
+                if matches!(view.head_status(event.id())?, HeadStatus::Known) {
                     known.push(event.id().to_owned());
                 }
             }
             Ok(known)
         };
-        let (known, horizon) = (self.room.read(list).await?, self.room.status().horizon);
+        let (known, horizon) = (self.room.read(list).await?, self.room.status().join_boundary);
         let request = missed::Request::new(self.room.id().to_owned(), known, horizon);
         let mut page = self.send(request).await?;
         page.pdus.truncate(missed::MAX_EVENTS);

@@ -158,11 +158,11 @@ fn full_state_near(
     event: Arc<Event>,
 ) -> Result<Option<(Arc<Event>, FullState)>, Error> {
     let mut candidates = vec![event.clone()];
-    candidates.extend(view.anchors()?);
+    candidates.extend(view.events_with_supplied_state()?);
     candidates.extend(view.status().heads.last().map(|&head| view.event(head)).transpose()?);
     candidates.sort_by_key(|candidate| candidate.depth().abs_diff(event.depth()));
     for candidate in candidates {
-        if let Some(state) = view.standing(candidate.index)?.state_before().and_then(|s| s.full()) {
+        if let Some(state) = view.meta(candidate.index)?.state_before().and_then(|s| s.full()) {
             return Ok(Some((candidate, state)));
         }
     }

@@ -86,7 +86,7 @@ impl Source {
 
     fn better_source(&self, copy: &Verified) -> Option<Self> {
         let author = copy.sender().server_name();
-        (copy.body() == Body::Stripped && self.is_third_party_to(author))
+        (copy.body() == Body::Redacted && self.is_third_party_to(author))
             .then(|| self.means.source(&self.room, author.into()))
     }
 
@@ -107,7 +107,7 @@ impl Source {
             let mut found = Vec::new();
             for entry in view.status().state.known().entries(view, Prefix::NOT_MEMBERS) {
                 let entry = entry?;
-                if !view.holds(&entry.hash.event_id())? {
+                if !view.has_intact(&entry.hash.event_id())? {
                     found.push(view.event(entry.event)?);
                 }
             }
@@ -160,7 +160,8 @@ impl Source {
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
-            let is_fine = view.holds(&id)? || view.shown(event.clone())?.redacted_because.is_some();
+            let is_fine =
+                view.has_intact(&id)? || view.shown(event.clone())?.redacted_because.is_some();
             Ok(if is_fine { Err(true) } else { Ok(event) })
         };
         let author = match self.room.read(unless_fine).await? {
@@ -170,13 +171,14 @@ impl Source {
         let ask =
             async |server| self.means.source(&self.room, server).ask_only(question.clone()).await;
         if let Ok(answer) = ask(author.clone()).await {
-            self.room.hold(answer.events).await?;
+            self.room.store_outliers(answer.events).await?;
             return Ok(true);
         }
         let status = self.room.status();
-        let others = status.audience.servers().filter(|&it| *it != author && *it != self.server);
+        let others =
+            status.destinations.servers().filter(|&it| *it != author && *it != self.server);
         let other = others.choose(&mut rand::rng()).ok_or(Failure::NoServers)?;
-        self.room.hold(ask(other.clone()).await?.events).await?;
+        self.room.store_outliers(ask(other.clone()).await?.events).await?;
         Ok(false)
     }
 }

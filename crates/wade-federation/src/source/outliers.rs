@@ -19,7 +19,7 @@ impl Source {
 
     /// Has the room hold those of `events` whose auth chains it has or the server gives us.
     pub(crate) async fn hold(&self, events: Vec<Verified>) -> Result<()> {
-        let mut early = self.room.hold(events).await?;
+        let mut early = self.room.store_outliers(events).await?;
         for step in 0..=STEPS_BEFORE_ASKING_FOR_ALL {
             if early.is_empty() {
                 break;
@@ -33,7 +33,7 @@ impl Source {
                 _ => self.fetch(cited).await?,
             };
             early.extend(more);
-            early = self.room.hold(early).await?;
+            early = self.room.store_outliers(early).await?;
         }
         Ok(())
     }

@@ -96,8 +96,9 @@ impl Source {
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
         request.limit = UInt::new_saturating(limit as u64);
-        request.min_depth =
-            UInt::new_saturating(self.room.status().horizon.depth.saturating_sub(BELOW_HORIZON));
+        request.min_depth = UInt::new_saturating(
+            self.room.status().join_boundary.depth.saturating_sub(BELOW_HORIZON),
+        );
         Ok(self.send(request).await?.events)
     }
 

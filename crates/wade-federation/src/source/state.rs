@@ -54,7 +54,7 @@ impl Source {
         let wanted = self.room.read(move |view| -> Result<_> {
             let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
             let parents = event.prev_events().iter().cloned();
-            Ok(parents.filter(|parent| view.status().wants.contains_key(parent)).collect())
+            Ok(parents.filter(|parent| view.status().missing.contains_key(parent)).collect())
         });
         let parents = self.fetch(wanted.await?).await?;
         if parents.is_empty() {

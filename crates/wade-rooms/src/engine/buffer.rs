@@ -14,28 +14,28 @@ use wade_graph::{
 };
 use wade_store::{
     Batch, StreamPosition,
-    rooms::{LogIndex, LogRow, Standing},
+    rooms::{EventMeta, LogIndex, LogRow},
 };
 
-use super::note::Note;
-use crate::{Error, Result, archive::Archive};
+use super::saved::Saved;
+use crate::{Error, Result, cache::ReadCache};
 
 /// A waiting event is compared with the held copy each time that it is looked at.
 const RECENT_BODIES: usize = 1024;
-const RECENT_SPEAKERS: usize = 4096;
+const RECENT_SENDERS: usize = 4096;
 const RECENT_NODES: usize = 8192;
 
-pub(super) struct Ledger {
-    pub(super) archive: Archive,
+pub(crate) struct WriteBuffer {
+    pub(super) cache: ReadCache,
     /// Writes that nothing reads back before the commit.
     pub(super) batch: Batch,
     /// Spares a sender's next message the rules, and the loading of the sender's member event.
     pub(super) allowed: Cache<Standpoint, ()>,
-    counters: Note<Counters>,
+    counters: Saved<Counters>,
     draft: Uncommitted,
     recent_ids: Cache<EventHash, EventIndex>,
     recent_bodies: Cache<EventIndex, Body>,
-    recent_standings: Cache<EventIndex, Standing>,
+    recent_metas: Cache<EventIndex, EventMeta>,
     /// The merges of a wide graph make the same subtrees again and again.
     recent_nodes: Cache<Digest, NodeId>,
 }
@@ -61,22 +61,22 @@ struct Uncommitted {
     events: HashMap<EventIndex, (Arc<Event>, Body)>,
     auth_edges: BTreeSet<(EventIndex, EventIndex)>,
     nodes: BTreeMap<NodeId, Arc<Node>>,
-    standings: BTreeMap<EventIndex, Standing>,
+    metas: BTreeMap<EventIndex, EventMeta>,
     log: BTreeMap<LogIndex, LogRow>,
 }
 
-impl Ledger {
-    pub(super) fn load(archive: Archive) -> Result<Self> {
-        let recent = archive.caches.recent_events();
+impl WriteBuffer {
+    pub(super) fn load(cache: ReadCache) -> Result<Self> {
+        let recent = cache.caches.recent_events();
         Ok(Self {
-            counters: Note::load(&archive, "counters")?,
-            archive,
+            counters: Saved::load(&cache, "counters")?,
+            cache,
             batch: Batch::default(),
-            allowed: Cache::new(RECENT_SPEAKERS),
+            allowed: Cache::new(RECENT_SENDERS),
             draft: Uncommitted::default(),
             recent_ids: Cache::new(recent),
             recent_bodies: Cache::new(RECENT_BODIES),
-            recent_standings: Cache::new(recent),
+            recent_metas: Cache::new(recent),
             recent_nodes: Cache::new(RECENT_NODES),
         })
     }
@@ -89,7 +89,7 @@ impl Ledger {
         if let Some(index) = self.at_hand(hash) {
             return Ok(Some(index));
         }
-        let found = self.archive.store.index_of(self.archive.number, hash)?;
+        let found = self.cache.store.index_of(self.cache.number, hash)?;
         Ok(found.inspect(|&index| self.recent_ids.insert(hash, index)))
     }
 
@@ -103,7 +103,7 @@ impl Ledger {
         if let Some(&body) = drafted.or_else(|| self.recent_bodies.get(&index)) {
             return Ok(Some((index, body)));
         }
-        let body = self.archive.body(index)?;
+        let body = self.cache.body(index)?;
         self.recent_bodies.insert(index, body);
         Ok(Some((index, body)))
     }
@@ -114,35 +114,35 @@ impl Ledger {
     }
 
     /// The event's number and standing, if it is held.
-    pub(super) fn find_standing(&mut self, id: &EventId) -> Result<Option<(EventIndex, Standing)>> {
-        EventHash::of(id).map_or(Ok(None), |hash| self.find_standing_of(hash))
+    pub(super) fn find_meta(&mut self, id: &EventId) -> Result<Option<(EventIndex, EventMeta)>> {
+        EventHash::of(id).map_or(Ok(None), |hash| self.find_meta_of(hash))
     }
 
-    pub(super) fn find_standing_of(
+    pub(super) fn find_meta_of(
         &mut self,
         hash: EventHash,
-    ) -> Result<Option<(EventIndex, Standing)>> {
-        self.find_hash(hash)?.map(|index| Ok((index, self.standing(index)?))).transpose()
+    ) -> Result<Option<(EventIndex, EventMeta)>> {
+        self.find_hash(hash)?.map(|index| Ok((index, self.meta(index)?))).transpose()
     }
 
-    pub(super) fn standing(&mut self, index: EventIndex) -> Result<Standing> {
-        let known = self.draft.standings.get(&index).or_else(|| self.recent_standings.get(&index));
-        if let Some(&standing) = known {
-            return Ok(standing);
+    pub(super) fn meta(&mut self, index: EventIndex) -> Result<EventMeta> {
+        let known = self.draft.metas.get(&index).or_else(|| self.recent_metas.get(&index));
+        if let Some(&meta) = known {
+            return Ok(meta);
         }
-        let standing = self.archive.store.standing(self.archive.number, index)?;
-        self.recent_standings.insert(index, standing);
-        Ok(standing)
+        let meta = self.cache.store.meta(self.cache.number, index)?;
+        self.recent_metas.insert(index, meta);
+        Ok(meta)
     }
 
     pub(super) fn amend(
         &mut self,
         index: EventIndex,
-        change: impl FnOnce(&mut Standing),
+        change: impl FnOnce(&mut EventMeta),
     ) -> Result<()> {
-        let mut standing = self.standing(index)?;
-        change(&mut standing);
-        self.draft.standings.insert(index, standing);
+        let mut meta = self.meta(index)?;
+        change(&mut meta);
+        self.draft.metas.insert(index, meta);
         Ok(())
     }
 
@@ -159,12 +159,11 @@ impl Ledger {
             Demand::Seldom => Ok(EventHash::of(parent).and_then(|hash| self.at_hand(hash))),
         });
         let parents = parents.collect::<Result<Vec<_>>>()?;
-        let (room, index) = (self.archive.number, EventIndex(self.counters.events));
+        let (room, index) = (self.cache.number, EventIndex(self.counters.events));
         self.counters.events += 1;
         let event = Arc::new(Event::new(index, pdu, auth));
         self.batch.add_event(room, &event, body, &parents);
-        if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
-        {
+        if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
             self.batch.add_redaction(room, target, index);
         }
         // Only state events are ever in an auth chain.
@@ -174,7 +173,7 @@ impl Ledger {
         self.draft.ids.insert(event.hash(), index);
         self.draft.seldom_read.extend((demand == Demand::Seldom).then_some(index));
         self.draft.events.insert(index, (event.clone(), body));
-        self.recent_standings.insert(index, Standing::default());
+        self.recent_metas.insert(index, EventMeta::default());
         Ok(event)
     }
 
@@ -183,66 +182,65 @@ impl Ledger {
         let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
         // The rules may read what was stripped.
         self.allowed.clear();
-        self.batch.restore_event(self.archive.number, &event);
-        if let Some(target) = event.redacts(self.archive.version).and_then(|id| EventHash::of(&id))
-        {
-            self.batch.add_redaction(self.archive.number, target, index);
+        self.batch.restore_event(self.cache.number, &event);
+        if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
+            self.batch.add_redaction(self.cache.number, target, index);
         }
         self.draft.events.insert(index, (event, Body::Intact));
         Ok(())
     }
 
-    pub(super) fn log_row(&self, place: LogIndex) -> Result<Option<LogRow>> {
-        match self.draft.log.get(&place) {
+    pub(super) fn log_row(&self, log_index: LogIndex) -> Result<Option<LogRow>> {
+        match self.draft.log.get(&log_index) {
             Some(&row) => Ok(Some(row)),
-            None => Ok(self.archive.store.log_row(self.archive.number, place)?),
+            None => Ok(self.cache.store.log_row(self.cache.number, log_index)?),
         }
     }
 
     pub(super) fn set_log_row(&mut self, row: LogRow) {
-        self.draft.log.insert(row.place, row);
+        self.draft.log.insert(row.log_index, row);
     }
 
     /// Returns once everything is on disk, with its position if there was anything.
     pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
-        self.counters.save(&self.archive, &mut self.batch);
-        let (room, mut batch) = (self.archive.number, std::mem::take(&mut self.batch));
+        self.counters.save(&self.cache, &mut self.batch);
+        let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
         draft.auth_edges.iter().for_each(|&(cited, citer)| batch.add_auth_edge(room, cited, citer));
         draft.nodes.iter().for_each(|(&id, node)| batch.add_state_node(room, id, node));
-        draft.standings.iter().for_each(|(&at, standing)| batch.set_standing(room, at, standing));
+        draft.metas.iter().for_each(|(&at, meta)| batch.set_event_meta(room, at, meta));
         draft.log.values().for_each(|row| batch.set_log_row(room, row));
         if batch.is_empty() {
             return Ok(None);
         }
-        let position = self.archive.store.commit_blocking(batch)?;
+        let position = self.cache.store.commit_blocking(batch)?;
 
-        draft.standings.into_iter().for_each(|(at, new)| self.recent_standings.insert(at, new));
+        draft.metas.into_iter().for_each(|(at, new)| self.recent_metas.insert(at, new));
         draft.seldom_read.iter().for_each(|index| drop(draft.events.remove(index)));
         for (event, body) in draft.events.into_values() {
             self.recent_ids.insert(event.hash(), event.index);
             self.recent_bodies.insert(event.index, body);
-            self.archive.remember_event(event);
+            self.cache.remember_event(event);
         }
-        draft.nodes.into_iter().for_each(|(id, node)| self.archive.remember_node(id, node));
+        draft.nodes.into_iter().for_each(|(id, node)| self.cache.remember_node(id, node));
         Ok(Some(position))
     }
 }
 
-impl Graph for Ledger {
+impl Graph for WriteBuffer {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
         let uncommitted = self.draft.events.get(&index).map(|(event, _)| event.clone());
-        uncommitted.map_or_else(|| self.archive.event(index), Ok)
+        uncommitted.map_or_else(|| self.cache.event(index), Ok)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {
-        self.draft.nodes.get(&id).cloned().map_or_else(|| self.archive.node(id), Ok)
+        self.draft.nodes.get(&id).cloned().map_or_else(|| self.cache.node(id), Ok)
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {
-        let committed = self.archive.citers(cited, after)?;
+        let committed = self.cache.citers(cited, after)?;
         if !committed.is_empty() {
             return Ok(committed);
         }
@@ -251,7 +249,7 @@ impl Graph for Ledger {
     }
 }
 
-impl GraphMut for Ledger {
+impl GraphMut for WriteBuffer {
     fn add_node(&mut self, node: Node) -> NodeId {
         if let Some(&id) = self.recent_nodes.get(&node.digest()) {
             return id;

@@ -9,9 +9,11 @@ use wade_store::rooms::{LogIndex, OutboxIndex, Verdict};
 
 use super::{
     Engine,
-    heads::Heads,
-    intake::Arrival,
-    judge::{Basis, World},
+    receive::{
+        authorize::{AuthMode, Basis},
+        heads::Heads,
+        intake::Arrival,
+    },
 };
 use crate::Result;
 
@@ -35,33 +37,33 @@ impl Loader {
     }
 
     pub(crate) fn add(&mut self, event: Verified) -> Result<()> {
-        if self.engine.ledger.find(event.id())?.is_some() {
+        if self.engine.buffer.find(event.id())?.is_some() {
             return Ok(());
         }
-        let event = self.engine.hold(event)?;
+        let event = self.engine.store_outlier(event)?;
         let is_in_run = |id| self.run.iter().any(|earlier| earlier.id() == id);
         if !event.prev_events().iter().any(is_in_run) {
             if has_rivals(&self.run) {
-                self.place_run()?
+                self.add_run()?
             } else {
                 self.skip_run()?
             }
             if self.skipped.is_empty() && self.is_rooted(&event)? {
-                return self.place(&event);
+                return self.add_to_graph(&event);
             }
         }
         let may_be_skipped = event.state_key().is_some();
         self.run.push(event);
-        if !may_be_skipped || self.run.len() == RUN_LIMIT { self.place_run() } else { Ok(()) }
+        if !may_be_skipped || self.run.len() == RUN_LIMIT { self.add_run() } else { Ok(()) }
     }
 
     fn is_rooted(&mut self, event: &Event) -> Result<bool> {
-        Ok(!event.prev_events().is_empty() && self.engine.parents(World::Settled, event)?.is_some())
+        Ok(!event.prev_events().is_empty() && self.engine.parents(AuthMode::Full, event)?.is_some())
     }
 
     fn skip_run(&mut self) -> Result<()> {
         for event in std::mem::take(&mut self.run) {
-            if self.engine.ledger.standing(event.index)?.is_rejected() {
+            if self.engine.buffer.meta(event.index)?.is_rejected() {
                 self.rejected += 1;
             } else {
                 self.skipped.extend(event.entry().map(|entry| (entry.slot, Some(entry))));
@@ -70,13 +72,13 @@ impl Loader {
         Ok(())
     }
 
-    fn place_run(&mut self) -> Result<()> {
-        std::mem::take(&mut self.run).iter().try_for_each(|event| self.place(event))
+    fn add_run(&mut self) -> Result<()> {
+        std::mem::take(&mut self.run).iter().try_for_each(|event| self.add_to_graph(event))
     }
 
-    fn place(&mut self, event: &Event) -> Result<()> {
+    fn add_to_graph(&mut self, event: &Event) -> Result<()> {
         let engine = &mut self.engine;
-        let derived = engine.derive_now(World::Settled, event)?.filter(|_| self.skipped.is_empty());
+        let derived = engine.derive_now(AuthMode::Full, event)?.filter(|_| self.skipped.is_empty());
         let is_first = engine.progress.log_end == LogIndex::MIN;
         let basis = match derived.filter(|_| !is_first) {
             Some(basis) => basis,
@@ -88,39 +90,39 @@ impl Loader {
                 };
                 let so_far = engine.edit_state(current, std::mem::take(&mut self.skipped))?;
                 if is_first {
-                    engine.begin_stay(event, so_far)?;
+                    engine.begin_participation(event, so_far)?;
                 }
                 engine.set_current(so_far);
-                engine.progress.horizon.reach(event);
+                engine.progress.join_boundary.reach(event);
                 *engine.heads = Heads::default();
                 engine.behind.clear();
                 if !is_first {
-                    engine.note_leap(event);
+                    engine.record_skip(event);
                 }
                 Basis::firm(so_far)
             }
         };
-        let judgement = engine.place(event, basis, Arrival::Pushed)?;
-        self.rejected += u64::from(judgement.verdict == Verdict::Rejected);
+        let auth_result = engine.add_to_graph(event, basis, Arrival::Pushed)?;
+        self.rejected += u64::from(auth_result.verdict == Verdict::Rejected);
         Ok(())
     }
 
     /// Writes out events and states, but nothing that would make the room appear.
     pub(crate) fn commit(&mut self) -> Result<()> {
-        self.engine.file_speakers_if_due();
-        self.engine.ledger.commit().map(drop)
+        self.engine.flush_sender_order_if_due();
+        self.engine.buffer.commit().map(drop)
     }
 
     /// Makes the room appear, and gives its state and how many events were rejected.
     pub(crate) fn finish(&mut self) -> Result<(State, u64)> {
-        self.place_run()?;
+        self.add_run()?;
         let engine = &mut self.engine;
         let state = engine.resolve_now(&engine.heads.merge())?;
         engine.set_current(state);
         engine.progress.floor = engine.progress.log_end;
-        (engine.progress.review_start, engine.rewind) = (None, None);
+        (engine.progress.reauth_start, engine.rewind) = (None, None);
         engine.checkpoint_if_due(engine.progress.floor, None);
-        engine.replace_audience(engine.servers_in(state)?, |_| OutboxIndex::default());
+        engine.replace_destinations(engine.servers_in(state)?, |_| OutboxIndex::default());
         engine.announce()?;
         engine.register();
         engine.commit()?;

@@ -1,43 +1,16 @@
 //! The logic of one room. It has no clock, socket or task: it is called, and then told to commit.
 //!
-//! Follow a peer's event through [`intake`], [`hold`], [`judge`] and [`place`]. Our own users'
-//! start in [`local`]. A stay begins in [`join`] and turns full in [`review`].
+//! A peer's event goes through [`receive`], and our own users' events start in [`send`].
+//! [`partial_state`] covers a join until the room has full state, and [`backfill`] what came before it.
 
-mod adrift;
-mod ancestry;
-mod announce;
-mod bridges;
-mod cascade;
-mod current;
-mod denied;
-mod forgery;
-mod gather;
-mod guessing;
-mod heads;
-mod hindsight;
-mod history;
-mod hold;
-mod horizon;
-mod intake;
-mod join;
-mod judge;
-mod ledger;
-mod lineage;
+mod backfill;
+mod buffer;
 mod loader;
-mod local;
-mod merge;
-mod note;
-mod old_heads;
-mod orphans;
-mod pending;
-mod place;
-mod reception;
-mod redaction;
-mod rejoin;
-mod review;
-mod speakers;
-mod suspects;
-mod witness;
+mod partial_state;
+mod receive;
+mod recovery;
+mod saved;
+mod send;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -53,81 +26,80 @@ use wade_store::{
 };
 
 use self::{
-    adrift::Adrift,
-    announce::Acl,
-    bridges::Bridges,
-    current::Chase,
-    heads::{Behind, Heads},
-    join::PartialJoin,
-    judge::World,
-    ledger::Ledger,
-    merge::Merges,
-    note::Note,
-    orphans::Adopted,
-    pending::Pending,
-    reception::Reception,
-    redaction::LevelsInForce,
-    rejoin::Partings,
-    review::Review,
-    speakers::{Leaps, Signed, Speakers},
-    suspects::Suspects,
-};
-pub use self::{
-    forgery::Authenticity,
-    gather::Haul,
-    history::{Backfilled, Gap, History, Stop},
-    horizon::Horizon,
-    intake::Arrival,
-    join::Members,
+    backfill::redaction::LevelsInForce,
+    buffer::WriteBuffer,
+    partial_state::{
+        bridges::Bridges, join::PartialJoin, reauthorize::Reauthorization,
+        unconfirmed_auth::UnconfirmedAuth,
+    },
+    receive::{
+        adrift::Adrift,
+        authorize::AuthMode,
+        current_state::BackgroundMerge,
+        heads::{Behind, Heads},
+        pending::Pending,
+        resolve::Merges,
+        sender_order::{LastShownBySender, Signed, Skips},
+    },
+    recovery::{join_confirmation::JoinConfirmation, orphans::Adopted},
+    saved::Saved,
+    send::{announce::Acl, rejoin::LastSentByUser},
 };
 pub(crate) use self::{
-    history::gap_note,
-    ledger::Demand,
+    backfill::{history::gap_field, redaction::too_late_field},
+    buffer::Demand,
     loader::Loader,
-    local::create_event,
-    merge::Errand,
-    redaction::too_late_note,
-    witness::{ANCHORS_NOTE, Anchors},
+    partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
+    receive::resolve::MergeJob,
+    send::local::create_event,
 };
-use crate::{Audience, Result, Resync, Status, Unchecked, archive::Archive};
+pub use self::{
+    backfill::{
+        history::{Backfilled, Gap, History, Stop},
+        join_boundary::JoinBoundary,
+    },
+    partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
+    receive::intake::Arrival,
+};
+use crate::{Destinations, Result, Resync, Status, Unchecked, cache::ReadCache};
 
 pub(crate) struct Engine {
     version: RoomVersion,
     identity: Arc<Identity>,
-    ledger: Ledger,
+    buffer: WriteBuffer,
 
-    progress: Note<Progress>,
-    heads: Note<Heads>,
-    behind: Note<Behind>,
-    bridges: Note<Bridges>,
-    leaps: Note<Option<Leaps>>,
-    partings: Note<Partings>,
+    progress: Saved<Progress>,
+    heads: Saved<Heads>,
+    behind: Saved<Behind>,
+    bridges: Saved<Bridges>,
+    skips: Saved<Option<Skips>>,
+    last_sent: Saved<LastSentByUser>,
     /// That of the deepest event which began an earlier stay.
-    earlier_depth: Note<u64>,
+    earlier_depth: Saved<u64>,
     /// `Some` exactly while the state is partial.
-    partial: Note<Option<PartialJoin>>,
-    anchors: Note<Anchors>,
-    unchecked: Note<Unchecked>,
-    forgeries: Note<BTreeSet<EventIndex>>,
-    suspects: Note<Suspects>,
-    reception: Note<Reception>,
-    via: Note<Arc<[OwnedServerName]>>,
-    gaps: HashMap<u32, (Note<Gap>, Note<LevelsInForce>)>,
-    audience: Audience,
+    partial: Saved<Option<PartialJoin>>,
+    supplied: Saved<SuppliedAt>,
+    unchecked: Saved<Unchecked>,
+    forgeries: Saved<BTreeSet<EventIndex>>,
+    unconfirmed_auth: Saved<UnconfirmedAuth>,
+    confirmation: Saved<JoinConfirmation>,
+    via: Saved<Arc<[OwnedServerName]>>,
+    gaps: HashMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>,
+    destinations: Destinations,
     pending: Pending,
 
     /// What can be worked out again after a restart.
-    review: Option<Review>,
+    reauth: Option<Reauthorization>,
     /// Where the review must begin again, and how far it has come.
     rewind: Option<LogIndex>,
-    reviewed_until: Option<LogIndex>,
+    reauthorized_until: Option<LogIndex>,
     resync: Option<Resync>,
-    speakers: Option<Speakers>,
+    last_shown: Option<LastShownBySender>,
     signed: Signed,
     adopted: Adopted,
     adrift: Adrift,
     merges: Merges,
-    chase: Chase,
+    background: BackgroundMerge,
     local_members: u32,
 
     /// The last mark that was committed, and the state that memberships and audience reflect.
@@ -142,19 +114,19 @@ pub(crate) struct Engine {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    /// See [`current`].
+    /// See [`receive::current_state`].
     state: State,
     is_interim: bool,
     log_end: LogIndex,
     withdrawals: u64,
     outbox_end: OutboxIndex,
-    horizon: Horizon,
+    join_boundary: JoinBoundary,
     /// No review goes back beyond this: the start of the stay, or the end of an import.
     floor: LogIndex,
     /// Where the review that is under way began.
-    review_start: Option<LogIndex>,
+    reauth_start: Option<LogIndex>,
     /// Whether a witness has corrected an anchor since the last review ended.
-    is_retold: bool,
+    was_state_corrected: bool,
     /// Where the outbox ended when this stay began.
     outbox_floor: OutboxIndex,
     /// Since the last review, an auth event has got back something that the rules read.
@@ -163,41 +135,41 @@ struct Progress {
 
 impl Engine {
     /// Picks up where the last commit left off. A room with no commits yet is empty.
-    pub(crate) fn load(archive: Archive, identity: Arc<Identity>) -> Result<Self> {
-        let (store, room) = (&archive.store, archive.number);
-        let progress: Note<Progress> = Note::load(&archive, "progress")?;
-        let partial: Note<Option<PartialJoin>> = Note::load(&archive, "partial join")?;
-        let state = World::of(&partial).knowing(progress.state);
+    pub(crate) fn load(cache: ReadCache, identity: Arc<Identity>) -> Result<Self> {
+        let (store, room) = (&cache.store, cache.number);
+        let progress: Saved<Progress> = Saved::load(&cache, "progress")?;
+        let partial: Saved<Option<PartialJoin>> = Saved::load(&cache, "partial join")?;
+        let state = AuthMode::of(&partial).knowing(progress.state);
         let mark = Mark { log_end: progress.log_end, state, withdrawals: progress.withdrawals };
         let marked = store.mark(room, StreamPosition(u64::MAX))?;
         let mut engine = Self {
-            version: archive.version,
-            heads: Note::load(&archive, "heads")?,
-            behind: Note::load(&archive, "behind")?,
-            bridges: Note::load(&archive, "bridges")?,
-            leaps: Note::load(&archive, "leaps")?,
-            earlier_depth: Note::load(&archive, "earlier depth")?,
-            partings: Note::load(&archive, "partings")?,
-            anchors: Note::load(&archive, ANCHORS_NOTE)?,
-            unchecked: Note::load(&archive, "unchecked anchors")?,
-            forgeries: Note::load(&archive, "forgeries")?,
-            suspects: Note::load(&archive, "suspects")?,
-            reception: Note::load(&archive, "reception")?,
-            via: Note::load(&archive, "via")?,
+            version: cache.version,
+            heads: Saved::load(&cache, "heads")?,
+            behind: Saved::load(&cache, "behind")?,
+            bridges: Saved::load(&cache, "bridges")?,
+            skips: Saved::load(&cache, "leaps")?,
+            earlier_depth: Saved::load(&cache, "earlier depth")?,
+            last_sent: Saved::load(&cache, "partings")?,
+            supplied: Saved::load(&cache, SUPPLIED_FIELD)?,
+            unchecked: Saved::load(&cache, "unchecked anchors")?,
+            forgeries: Saved::load(&cache, "forgeries")?,
+            unconfirmed_auth: Saved::load(&cache, "suspects")?,
+            confirmation: Saved::load(&cache, "reception")?,
+            via: Saved::load(&cache, "via")?,
             gaps: HashMap::new(),
-            audience: store.audience(room)?.into_iter().collect(),
+            destinations: store.destinations(room)?.into_iter().collect(),
             pending: store.pending(room)?.into_iter().collect(),
-            review: None,
-            rewind: progress.review_start,
-            reviewed_until: None,
+            reauth: None,
+            rewind: progress.reauth_start,
+            reauthorized_until: None,
             resync: None,
-            speakers: None,
+            last_shown: None,
             signed: Signed::new(),
             adopted: Adopted::new(),
             adrift: Adrift::default(),
             merges: Merges::default(),
-            chase: Chase::default(),
-            local_members: state.known_on(&archive, &identity.server_name)?.joined,
+            background: BackgroundMerge::default(),
+            local_members: state.known_on(&cache, &identity.server_name)?.joined,
             marked: marked.unwrap_or((StreamPosition::default(), mark)),
             announced: state,
             acl: Acl::default(),
@@ -207,24 +179,24 @@ impl Engine {
             progress,
             partial,
             identity,
-            ledger: Ledger::load(archive)?,
+            buffer: WriteBuffer::load(cache)?,
         };
-        engine.gap(engine.progress.log_end.stay())?;
+        engine.gap(engine.progress.log_end.participation())?;
         engine.resume_resync()?;
         engine.refresh_acl()?;
-        engine.question_suspects()?;
+        engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
         Ok(engine)
     }
 
     /// Lists a new room among the server's.
     pub(crate) fn register(&mut self) {
-        let Archive { number, id, version, .. } = &self.ledger.archive;
-        self.ledger.batch.add_room(*number, id, *version);
+        let ReadCache { number, id, version, .. } = &self.buffer.cache;
+        self.buffer.batch.add_room(*number, id, *version);
     }
 
-    pub(crate) fn archive(&self) -> &Archive {
-        &self.ledger.archive
+    pub(crate) fn cache(&self) -> &ReadCache {
+        &self.buffer.cache
     }
 
     pub(crate) fn identity(&self) -> &Arc<Identity> {
@@ -234,44 +206,47 @@ impl Engine {
     /// Whether there is more to do without any new input.
     pub(crate) fn has_work(&self) -> bool {
         let may_resume = self.pending.has_deferred() && self.heads.vacancies() > 0;
-        self.pending.ready() > 0 || may_resume || self.can_review() || self.needs_chase()
+        self.pending.ready() > 0
+            || may_resume
+            || self.can_reauthorize()
+            || self.needs_background_merge()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {
-        state.edited(&mut self.ledger, edits)
+        state.edited(&mut self.buffer, edits)
     }
 
     /// Returns once everything is on disk, with the users whose memberships changed.
     pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
-        self.file_speakers_if_due();
+        self.flush_sender_order_if_due();
         self.refresh_acl()?;
         let mark = self.mark();
         let is_news = mark != self.marked.1;
-        let Ledger { archive, batch, .. } = &mut self.ledger;
+        let WriteBuffer { cache, batch, .. } = &mut self.buffer;
         if is_news {
-            batch.add_mark(archive.number, mark);
+            batch.add_mark(cache.number, mark);
         }
-        self.progress.save(archive, batch);
-        self.heads.save(archive, batch);
-        self.behind.save(archive, batch);
-        self.bridges.save(archive, batch);
-        self.leaps.save(archive, batch);
-        self.partings.save(archive, batch);
-        self.earlier_depth.save(archive, batch);
-        self.partial.save(archive, batch);
-        self.anchors.save(archive, batch);
-        self.unchecked.save(archive, batch);
-        self.forgeries.save(archive, batch);
-        self.suspects.save(archive, batch);
-        self.reception.save(archive, batch);
-        self.via.save(archive, batch);
+        self.progress.save(cache, batch);
+        self.heads.save(cache, batch);
+        self.behind.save(cache, batch);
+        self.bridges.save(cache, batch);
+        self.skips.save(cache, batch);
+        self.last_sent.save(cache, batch);
+        self.earlier_depth.save(cache, batch);
+        self.partial.save(cache, batch);
+        self.supplied.save(cache, batch);
+        self.unchecked.save(cache, batch);
+        self.forgeries.save(cache, batch);
+        self.unconfirmed_auth.save(cache, batch);
+        self.confirmation.save(cache, batch);
+        self.via.save(cache, batch);
         for (gap, levels) in self.gaps.values_mut() {
-            gap.save(archive, batch);
-            levels.save(archive, batch);
+            gap.save(cache, batch);
+            levels.save(cache, batch);
         }
-        self.pending.save(archive.number, batch);
+        self.pending.save(cache.number, batch);
 
-        if let Some(position) = self.ledger.commit()?.filter(|_| is_news) {
+        if let Some(position) = self.buffer.commit()?.filter(|_| is_news) {
             self.marked = (position, mark);
         }
         self.transactions.clear();
@@ -279,7 +254,7 @@ impl Engine {
     }
 
     pub(crate) fn status(&self) -> Status {
-        let reference_state = self.partial.as_ref().map(|partial| partial.last_told);
+        let reference_state = self.partial.as_ref().map(|partial| partial.last_supplied);
         Status {
             us: self.identity.server_name.clone(),
             position: self.marked.0,
@@ -287,36 +262,36 @@ impl Engine {
             log_end: self.progress.log_end,
             local_members: self.local_members,
             heads: self.heads.indexes().collect(),
-            horizon: self.progress.horizon,
+            join_boundary: self.progress.join_boundary,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
-            repeated: self.reception.repeated.clone(),
-            forsaken: self.reception.forsaken,
-            unconfirmed: self.reception.unconfirmed,
-            audience: self.audience.clone(),
+            repeated: self.confirmation.repeated.clone(),
+            abandoned: self.confirmation.abandoned,
+            unconfirmed: self.confirmation.unconfirmed,
+            destinations: self.destinations.clone(),
             acl: self.acl.parsed.clone(),
             mark: self.marked.1,
-            wants: self.pending.wants_and_holes(),
-            edges: self.pending.edges.clone(),
+            missing: self.pending.all_missing(),
+            boundary_events: self.pending.boundary_events.clone(),
             adrift: self.adrift.events.clone(),
             unchecked: self.unchecked.clone(),
-            has_loose_ends: self.has_loose_ends(),
+            needs_backfill: self.needs_backfill(),
             forgeries: self.forgeries.len(),
             pending: self.pending.len(),
             resync: self.resync.clone(),
-            is_steady: self.progress.review_start.is_none() && !self.progress.is_interim,
+            is_steady: self.progress.reauth_start.is_none() && !self.progress.is_interim,
             reference_state: reference_state.unwrap_or(self.progress.state),
             confirmed_state: self.partial.as_ref().map_or(self.progress.state, |p| p.confirmed),
         }
     }
 
     /// The world in which new events are judged.
-    fn world(&self) -> World {
-        World::of(&self.partial)
+    fn mode(&self) -> AuthMode {
+        AuthMode::of(&self.partial)
     }
 
     fn state(&self) -> RoomState {
-        self.world().knowing(self.progress.state)
+        self.mode().knowing(self.progress.state)
     }
 
     fn mark(&self) -> Mark {

@@ -5,29 +5,29 @@ use std::ops::{Deref, DerefMut};
 use serde::{Serialize, de::DeserializeOwned};
 use wade_store::Batch;
 
-use crate::{Result, archive::Archive};
+use crate::{Result, cache::ReadCache};
 
 /// Borrowing it mutably is what gets it saved, so no change can be forgotten.
-pub(super) struct Note<T> {
+pub(crate) struct Saved<T> {
     name: String,
     value: T,
     changed: bool,
 }
 
-impl<T: Default + Serialize + DeserializeOwned> Note<T> {
-    pub(super) fn load(archive: &Archive, name: &str) -> Result<Self> {
-        let value = archive.store.room_note(archive.number, name)?.unwrap_or_default();
+impl<T: Default + Serialize + DeserializeOwned> Saved<T> {
+    pub(super) fn load(cache: &ReadCache, name: &str) -> Result<Self> {
+        let value = cache.store.room_field(cache.number, name)?.unwrap_or_default();
         Ok(Self { name: name.to_owned(), value, changed: false })
     }
 
-    pub(super) fn save(&mut self, archive: &Archive, batch: &mut Batch) {
+    pub(super) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         if std::mem::take(&mut self.changed) {
-            batch.set_room_note(archive.number, &self.name, &self.value);
+            batch.set_room_field(cache.number, &self.name, &self.value);
         }
     }
 }
 
-impl<T> Deref for Note<T> {
+impl<T> Deref for Saved<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
@@ -35,7 +35,7 @@ impl<T> Deref for Note<T> {
     }
 }
 
-impl<T> DerefMut for Note<T> {
+impl<T> DerefMut for Saved<T> {
     fn deref_mut(&mut self) -> &mut T {
         self.changed = true;
         &mut self.value

@@ -5,7 +5,7 @@ use rand::{RngExt, seq::SliceRandom};
 use super::{
     cases::for_seeds,
     random,
-    server::{Haste, Server},
+    server::{Server, Urgency},
 };
 use crate::Display;
 
@@ -18,14 +18,14 @@ fn any_arrival_order_gives_the_verdicts_and_state_of_whole_state_resolution() {
             random::grow(&mut model, &mut rng, 0);
         }
         let mut server = Server::founding(store, "watcher", &model);
-        server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
+        server.urgency = [Urgency::UntilIdle, Urgency::OneTurn][rng.random_range(0..2)];
         let mut order = model.order.clone();
         order.extend(model.order.iter().filter(|_| rng.random_bool(0.3)).cloned());
         order.shuffle(rng);
         for (at, id) in order.iter().enumerate() {
             // Of two copies of an event, the first is stripped.
             if order[at + 1..].contains(id) {
-                server.push_stripped(&model, id);
+                server.push_redacted(&model, id);
             } else {
                 server.push(&model, id);
             }

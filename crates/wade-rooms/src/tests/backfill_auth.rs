@@ -60,8 +60,8 @@ fn assert_shows_the_accepted(server: &Server, model: &Model) {
 }
 
 fn withdrawn(server: &Server) -> Vec<OwnedEventId> {
-    let (archive, end) = (server.engine.archive(), StreamPosition(i64::MAX as u64));
-    let mut ids = archive.store.withdrawals(archive.number, StreamPosition(0), end).unwrap();
+    let (cache, end) = (server.engine.cache(), StreamPosition(i64::MAX as u64));
+    let mut ids = cache.store.withdrawals(cache.number, StreamPosition(0), end).unwrap();
     ids.sort();
     ids
 }
@@ -154,7 +154,7 @@ fn a_peer_can_keep_history_from_being_shown_but_cannot_unsay_the_state() {
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    server.hold(&model, model.order.clone());
+    server.store_outliers(&model, model.order.clone());
 
     let history = History { disowned: vec![levels.clone(), said.clone()], ..model.history() };
     server.engine.backfill(1, &history).unwrap();

@@ -5,8 +5,8 @@ use wade_graph::RoomVersion;
 use wade_store::Store;
 
 use super::{
-    model::{FOUNDER, Model, draft, member, message, stripped},
-    server::{Haste, Server},
+    model::{FOUNDER, Model, draft, member, message, redacted_copy},
+    server::{Server, Urgency},
 };
 use crate::{Arrival, Display};
 
@@ -36,7 +36,7 @@ fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking()
     let before_split = model.order.iter().take_while(|&id| *id != split);
     before_split.chain(&near).for_each(|id| server.push(&model, id));
 
-    server.haste = Haste::OneTurn;
+    server.urgency = Urgency::OneTurn;
     let mut own = Vec::new();
     for (n, id) in far.iter().enumerate() {
         server.push(&model, id);
@@ -73,14 +73,14 @@ fn a_merge_that_was_under_way_when_an_intact_copy_came_is_worked_out_again() {
     }
     let mut server = Server::founding(&Store::open_in(folder.path()).unwrap(), "near", &model);
     model.order.iter().filter(|&id| *id != guarded).for_each(|id| server.push(&model, id));
-    let copy = stripped(RoomVersion::V11, &model[&guarded].event);
+    let copy = redacted_copy(RoomVersion::V11, &model[&guarded].event);
     server.engine.receive(vec![copy], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
     server.engine.advance_while(|| true).unwrap();
     server.engine.commit().unwrap();
     let merge = server.engine.merges_to_start().remove(0);
-    let resolution = merge.work_out(server.engine.archive()).unwrap();
+    let resolution = merge.work_out(server.engine.cache()).unwrap();
 
-    server.haste = Haste::OneTurn;
+    server.urgency = Urgency::OneTurn;
     server.push(&model, &guarded);
     server.engine.merged(&merge, resolution).unwrap();
     server.resync(&model);

@@ -13,7 +13,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::{Display, Need};
+use crate::{Display, NeededAs};
 
 struct Story {
     model: Model,
@@ -45,7 +45,7 @@ impl Story {
         let parents = std::slice::from_ref(parent);
         let leap = self.model.add_after(message(FOUNDER, "across"), parents, &[]);
         self.server.push(&self.model, &leap);
-        self.server.tell(&self.model, &leap);
+        self.server.supply_state(&self.model, &leap);
     }
 
     fn all_say(&mut self, users: std::ops::Range<usize>) -> Vec<OwnedEventId> {
@@ -106,7 +106,7 @@ fn the_events_of_a_gap_overrule_the_state_that_we_were_told() {
     let ban = story.model.add(member(FOUNDER, &user(0), "ban"));
     let leap = story.model.add(message(FOUNDER, "across"));
     story.server.push(&story.model, &leap);
-    story.server.tell_as(&story.model, &leap, &story.model[&ban].before);
+    story.server.supply_state_as(&story.model, &leap, &story.model[&ban].before);
     story.server.restart();
     story.push(&[ban]);
 
@@ -122,8 +122,8 @@ fn the_events_of_a_gap_are_still_sought_once_we_have_been_told_the_state_and_aft
         if restarts {
             story.server.restart();
         }
-        let wants = story.server.engine.status().wants;
-        assert_eq!(wants.get(&missed[2]).map(|want| want.need), Some(Need::Hole));
+        let missing = story.server.engine.status().missing;
+        assert_eq!(missing.get(&missed[2]).map(|request| request.needed_as), Some(NeededAs::Hole));
 
         story.server.fetch_all(&story.model);
 
@@ -189,8 +189,8 @@ fn words_from_before_a_join_that_was_made_again_stay_out_of_sync_if_they_turn_up
 fn one_server_cannot_have_much_passed_on_for_it() {
     let mut story = Story::with_users(1);
     story.model.add(message(&user(0), "withheld"));
-    let words = "x".repeat(60_000);
-    let flood = Vec::from_iter((0..6).map(|_| story.model.add(message(&user(0), &words))));
+    let last_event = "x".repeat(60_000);
+    let flood = Vec::from_iter((0..6).map(|_| story.model.add(message(&user(0), &last_event))));
     story.push(&flood);
     story.server.engine.set_aside(&flood[0]).unwrap();
     assert_eq!(story.server.engine.status().adrift.len(), 4);
@@ -212,9 +212,9 @@ fn any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled() {
         for id in &order {
             server.push(&model, id);
             if rng.random_bool(0.3) {
-                server.hold(&model, [id.clone()]);
+                server.store_outliers(&model, [id.clone()]);
                 let state = if rng.random_bool(0.3) { &stale } else { &model[id].before };
-                server.tell_as(&model, id, state);
+                server.supply_state_as(&model, id, state);
             }
             if rng.random_bool(0.05) {
                 server.restart();

@@ -173,5 +173,5 @@ fn a_message_that_was_allowed_lets_in_no_other_senders_on_the_same_auth_events()
     server.push(&model, &copy);
 
     let view = server.view();
-    assert!(view.standing(view.find(&copy).unwrap().unwrap().index).unwrap().unsound);
+    assert!(view.meta(view.find(&copy).unwrap().unwrap().index).unwrap().fails_auth_events);
 }

@@ -12,7 +12,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::{Display, Error, Import, Imported, archive::Archive, engine::Engine};
+use crate::{Display, Error, Import, Imported, cache::ReadCache, engine::Engine};
 
 fn import(store: &Store, lines: Vec<String>) -> Result<Imported, (u64, Error)> {
     Import::run(store.clone(), Arc::new(identity(server_name!("hub"))), lines.into_iter().map(Ok))
@@ -27,8 +27,8 @@ fn open(store: &Store, model: &Model) -> Server {
         store.rooms().unwrap().into_iter().find(|room| Some(&room.id) == model.room_id.as_ref());
     let (room, store) = (room.unwrap(), store.clone());
     let (number, id, version) = (room.number, room.id, room.version);
-    let archive = Archive { number, id, version, store, caches: Arc::default() };
-    Engine::load(archive, Arc::new(identity(server_name!("hub")))).unwrap().into()
+    let cache = ReadCache { number, id, version, store, caches: Arc::default() };
+    Engine::load(cache, Arc::new(identity(server_name!("hub")))).unwrap().into()
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_room_without_its_old_messages_has_its_state_and_a_gap_to_backfill() {
     let mut server = open(&store, &model);
     assert_eq!(server.shown(Display::Live), model.order[model.order.len() - 2..]);
     assert_eq!(server.view().gap(1).unwrap().unwrap().frontier, chatter[3..]);
-    assert!(server.engine.status().audience.servers().eq(["north"]));
+    assert!(server.engine.status().destinations.servers().eq(["north"]));
     let cal = store.memberships(user_id!("@cal:hub")).unwrap();
     assert_eq!(cal[0].membership, Membership::Join);
     server.send(&mut model, message("@cal:hub", "hello")).unwrap();
@@ -93,7 +93,7 @@ fn a_fork_between_absent_messages_is_resolved_and_not_taken_in_the_order_of_the_
 
     import(&store, lines(&model, |id| !chatter.contains(id))).unwrap();
 
-    assert!(open(&store, &model).engine.status().audience.servers().eq(["west"]));
+    assert!(open(&store, &model).engine.status().destinations.servers().eq(["west"]));
 }
 
 #[test]

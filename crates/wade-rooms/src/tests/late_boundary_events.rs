@@ -12,7 +12,7 @@ use crate::Display;
 /// Ada's server has just joined, and the room has yet to hear of the edges.
 fn a_join_beside_edges(model: &mut Model, count: usize) -> (Server, Vec<OwnedEventId>) {
     let (last, start) = (model.add(message(FOUNDER, "the last in common")), model.order.len());
-    let edges = Vec::from_iter((0..count).map(|n| {
+    let boundary_events = Vec::from_iter((0..count).map(|n| {
         let beside = message(MALLORY, &format!("beside {n}"));
         let beside = model.add_after(beside, std::slice::from_ref(&last), &[]);
         model.add_after(topic(MALLORY, &format!("edge {n}")), &[beside], &[])
@@ -21,29 +21,31 @@ fn a_join_beside_edges(model: &mut Model, count: usize) -> (Server, Vec<OwnedEve
     chatter(model);
     let server = ada_joins(model);
     model.order.extend(branches);
-    (server, edges)
+    (server, boundary_events)
 }
 
-/// Pushes `edge`, and tells the state at every other.
-fn tell_all_but(server: &mut Server, model: &Model, edge: &OwnedEventId) {
-    server.push(model, edge);
+/// Pushes `boundary_event`, and tells the state at every other.
+fn supply_all_but(server: &mut Server, model: &Model, boundary_event: &OwnedEventId) {
+    server.push(model, boundary_event);
     server.fetch_all(model);
-    let open = server.view().status().edges.clone();
-    open.keys().filter(|&other| other != edge).for_each(|other| server.tell(model, other));
+    let open = server.view().status().boundary_events.clone();
+    open.keys()
+        .filter(|&other| other != boundary_event)
+        .for_each(|other| server.supply_state(model, other));
 }
 
 #[test]
 fn users_read_on_behind_a_new_edge_while_a_witness_is_silent_about_an_earlier_one() {
     let mut model = room();
-    let (mut server, edges) = a_join_beside_edges(&mut model, 2);
-    tell_all_but(&mut server, &model, &edges[0]);
+    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 2);
+    supply_all_but(&mut server, &model, &boundary_events[0]);
 
     let start = model.order.len();
     chatter(&mut model);
     follow(&mut server, &model, start);
 
     assert!(server.shown(Display::Live).ends_with(&model.order[start..]));
-    server.tell(&model, &edges[0]);
+    server.supply_state(&model, &boundary_events[0]);
     assert!(server.view().status().state.is_partial(), "nobody has spoken for the second");
     server.resync(&model);
     server.assert_agrees(&model);
@@ -52,9 +54,11 @@ fn users_read_on_behind_a_new_edge_while_a_witness_is_silent_about_an_earlier_on
 #[test]
 fn a_stream_of_new_edges_does_not_keep_the_room_partial() {
     let mut model = room();
-    let (mut server, edges) = a_join_beside_edges(&mut model, 4);
+    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 4);
 
-    edges.iter().for_each(|edge| tell_all_but(&mut server, &model, edge));
+    boundary_events
+        .iter()
+        .for_each(|boundary_event| supply_all_but(&mut server, &model, boundary_event));
 
     assert!(!server.view().status().state.is_partial());
     let start = model.order.len();

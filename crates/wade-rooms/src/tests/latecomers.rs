@@ -11,7 +11,7 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::{Acquaintance, Arrival, Display, History, LogIndex};
+use crate::{Arrival, Display, HeadStatus, History, LogIndex};
 
 const ADA: &str = "@ada:newcomer";
 pub(super) const MALLORY: &str = "@mallory:rogue";
@@ -48,10 +48,10 @@ pub(super) fn follow(server: &mut Server, model: &Model, start: usize) {
 
 /// Gives the events whose states it had to ask for.
 pub(super) fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
-    server.hold(model, model.order.clone());
+    server.store_outliers(model, model.order.clone());
     let mut asked = Vec::new();
     while let Some((id, _)) = server.engine.backfill(1, &model.history()).unwrap().needs_state {
-        server.tell(model, &id);
+        server.supply_state(model, &id);
         asked.push(id);
     }
     server.run();
@@ -181,10 +181,10 @@ fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
 /// Does what the server does by itself, a few events at a time.
 pub(super) fn tie_loose_ends(server: &mut Server, model: &Model) {
     while server.engine.status().is_due_for_backfill() {
-        let stay = server.engine.status().log_end.stay();
-        let events = server.view().gap(stay).unwrap().unwrap().frontier;
-        server.hold(model, events.clone());
-        server.engine.backfill(stay, &History { events, disowned: Vec::new() }).unwrap();
+        let participation = server.engine.status().log_end.participation();
+        let events = server.view().gap(participation).unwrap().unwrap().frontier;
+        server.store_outliers(model, events.clone());
+        server.engine.backfill(participation, &History { events, disowned: Vec::new() }).unwrap();
         server.run();
     }
 }
@@ -197,11 +197,11 @@ fn what_a_slow_clock_dated_before_our_join_is_fetched_unasked_even_behind_a_reje
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    assert!(!server.engine.status().has_loose_ends);
+    assert!(!server.engine.status().needs_backfill);
     let clock = std::mem::replace(&mut model.clock, slow_clock);
-    let words = model.add_after(message(MALLORY, "after the join, really"), &fork, &[]);
+    let last_event = model.add_after(message(MALLORY, "after the join, really"), &fork, &[]);
     let coup = model.levels(MALLORY, json!({MALLORY: 100}));
-    let coup = model.add_after(coup, std::slice::from_ref(&words), &[]);
+    let coup = model.add_after(coup, std::slice::from_ref(&last_event), &[]);
     model.clock = clock;
     let parents = [coup, model.order[model.order.len() - 3].clone()];
     let merge = model.add_after(message(FOUNDER, "the first to cite them"), &parents, &[]);
@@ -210,7 +210,7 @@ fn what_a_slow_clock_dated_before_our_join_is_fetched_unasked_even_behind_a_reje
 
     tie_loose_ends(&mut server, &model);
 
-    assert!(server.shown(Display::Quiet).contains(&words));
+    assert!(server.shown(Display::Quiet).contains(&last_event));
     assert!(server.view().gap(1).unwrap().is_some(), "the rest can wait for a user");
 }
 
@@ -262,7 +262,7 @@ fn an_ancestor_that_was_dated_after_our_join_is_not_shown_after_what_its_sender_
 }
 
 fn affirm(server: &mut Server, model: &Model, head: &OwnedEventId) {
-    while let Acquaintance::PresumedPast(event) = server.view().acquaintance(head).unwrap() {
+    while let HeadStatus::PresumedPast(event) = server.view().head_status(head).unwrap() {
         server.engine.affirm_head(event.index).unwrap();
         server.resync(model);
     }
@@ -413,7 +413,7 @@ fn clients_are_not_given_a_redaction_that_they_would_wrongly_apply() {
 fn a_newcomer_does_not_turn_to_itself_for_the_parents_of_its_join() {
     let mut model = room();
     chatter(&mut model);
-    let wants = ada_joins(&mut model).engine.status().wants;
+    let missing = ada_joins(&mut model).engine.status().missing;
 
-    assert!(!wants.is_empty() && wants.values().all(|want| want.author != "newcomer"));
+    assert!(!missing.is_empty() && missing.values().all(|request| request.author != "newcomer"));
 }

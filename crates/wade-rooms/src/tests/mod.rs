@@ -2,15 +2,13 @@
 //! or with Synapse.
 
 mod arrival;
+mod backfill_auth;
 mod cases;
-mod denied;
-mod doubtful;
 mod forks;
 mod gaps;
-mod hindsight;
 mod hostile;
 mod import;
-mod late_edges;
+mod late_boundary_events;
 mod latecomers;
 mod model;
 mod oracle;
@@ -18,6 +16,8 @@ mod partial;
 mod random;
 mod returns;
 mod server;
+mod state_unavailable;
 mod stories;
 mod synapse;
+mod unconfirmed_auth;
 mod witnesses;

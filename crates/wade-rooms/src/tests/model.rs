@@ -37,7 +37,7 @@ pub(super) fn topic(sender: &str, topic: &str) -> Draft {
     draft(sender, "m.room.topic", Some(""), json!({"topic": topic}))
 }
 
-pub(super) fn stripped(version: RoomVersion, event: &Verified) -> Verified {
+pub(super) fn redacted_copy(version: RoomVersion, event: &Verified) -> Verified {
     Unverified::parse(version, event.redacted(version).json()).unwrap().vouch()
 }
 
@@ -183,7 +183,7 @@ impl Model {
         let id = event.id().to_owned();
         if !self.oracle.events.contains_key(&id) {
             let before = self.oracle.resolve_after(event.prev_events());
-            self.oracle.judge(event, before);
+            self.oracle.authorize(event, before);
             self.order.push(id.clone());
         }
         id

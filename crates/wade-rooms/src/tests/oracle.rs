@@ -64,7 +64,7 @@ impl Oracle {
         types.iter().map(|(kind, state_key)| Slot::new(kind, state_key)).collect()
     }
 
-    pub(super) fn judge(&mut self, event: Verified, before: WholeState) {
+    pub(super) fn authorize(&mut self, event: Verified, before: WholeState) {
         let mut new = Judged::accepted(event, before);
         if self.default_join_rules.is_none() {
             self.default_join_rules = Some(self.make_default_join_rules(new.event.room_id()));
@@ -153,8 +153,9 @@ impl Oracle {
 }
 
 fn synapse_accepts(new: &Judged) -> bool {
-    let question = json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
-    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", question);
+    let check_unconfirmed_auth =
+        json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
+    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", check_unconfirmed_auth);
     assert_eq!(id, new.id, "the ID of {}", new.event.json());
     accepted
 }

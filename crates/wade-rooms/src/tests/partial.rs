@@ -11,7 +11,7 @@ use super::{
     cases::for_seeds,
     model::{FOUNDER, Model, draft, member, message},
     random,
-    server::{Haste, Server},
+    server::{Server, Urgency},
 };
 use crate::Display;
 
@@ -19,18 +19,18 @@ const ADA: &str = "@ada:newcomer";
 
 #[test]
 fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
-    join_late(1500, 80, Peers::Tell);
+    join_late(1500, 80, Peers::Supply);
 }
 
 #[test]
 fn so_they_do_if_some_states_are_denied_for_a_while() {
-    join_late(300, 240, Peers::TellOrDeny);
+    join_late(300, 240, Peers::SupplyOrDeny);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Peers {
-    Tell,
-    TellOrDeny,
+    Supply,
+    SupplyOrDeny,
 }
 
 fn join_late(seeds: u64, steps: u32, peers: Peers) {
@@ -41,7 +41,7 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
         let mut server = Server::new(store, "newcomer", &model);
         server.join(&model, &join);
 
-        server.haste = [Haste::UntilIdle, Haste::OneTurn][rng.random_range(0..2)];
+        server.urgency = [Urgency::UntilIdle, Urgency::OneTurn][rng.random_range(0..2)];
         let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
         for (step, mut rng) in case.steps(steps).enumerate() {
             let rng = &mut rng;
@@ -54,13 +54,14 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
                 }
                 8 => server.fetch_all(&model),
                 9 => own.extend(server.send(&mut model, message(ADA, &step.to_string())).ok()),
-                10 if step > steps as usize * 3 / 8 && !status.edges.is_empty() => {
-                    let edge = *Vec::from_iter(status.edges.keys()).choose(rng).unwrap();
-                    if peers == Peers::TellOrDeny && rng.random_bool(0.5) {
-                        server.engine.set_aside(edge).unwrap();
+                10 if step > steps as usize * 3 / 8 && !status.boundary_events.is_empty() => {
+                    let boundary_event =
+                        *Vec::from_iter(status.boundary_events.keys()).choose(rng).unwrap();
+                    if peers == Peers::SupplyOrDeny && rng.random_bool(0.5) {
+                        server.engine.set_aside(boundary_event).unwrap();
                         server.run();
                     } else {
-                        server.tell(&model, edge);
+                        server.supply_state(&model, boundary_event);
                     }
                 }
                 11 if rng.random_bool(0.3) => server.restart(),
@@ -96,7 +97,7 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
         assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
         // What was set aside comes back, but our own never goes.
         let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
-        assert!(back.all(|id| peers == Peers::TellOrDeny && !own.contains(id)));
+        assert!(back.all(|id| peers == Peers::SupplyOrDeny && !own.contains(id)));
         // Nobody bans Ada, so nothing that she was told is saved may be lost.
         assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
     });

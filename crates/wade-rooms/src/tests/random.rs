@@ -28,7 +28,7 @@ pub(super) fn room(case: &Case) -> Model {
 
 /// Adds one event. It may cite a rejected one among the events from `known_from` on.
 pub(super) fn grow(model: &mut Model, rng: &mut StdRng, known_from: usize) -> OwnedEventId {
-    let (parents, preferred) = place(model, rng, known_from);
+    let (parents, preferred) = pick_parents(model, rng, known_from);
     let (clock, draft) = (model.clock, any_draft(model, rng));
     model.clock = (clock + rng.random_range(0..100)).saturating_sub(70) / 10 * 10;
     let id = model.add_after(draft, &parents, &preferred);
@@ -37,7 +37,7 @@ pub(super) fn grow(model: &mut Model, rng: &mut StdRng, known_from: usize) -> Ow
 }
 
 /// The parents of a new event, and what it cites in place of its state.
-pub(super) fn place(
+pub(super) fn pick_parents(
     model: &Model,
     rng: &mut StdRng,
     known_from: usize,

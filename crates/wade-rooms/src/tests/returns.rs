@@ -40,7 +40,7 @@ fn descends(model: &Model, later: &OwnedEventId, earlier: &OwnedEventId) -> bool
 }
 
 /// Ada is in the room with full state. With what everyone has heard so far.
-fn settled() -> (Server, Model, Vec<OwnedEventId>) {
+fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -50,7 +50,7 @@ fn settled() -> (Server, Model, Vec<OwnedEventId>) {
 
 #[test]
 fn words_that_crossed_a_kick_are_followed_even_after_a_restart() {
-    let (mut server, mut model, heard) = settled();
+    let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     let kick = is_kicked(&mut server, &mut model, &heard);
     server.restart();
@@ -63,7 +63,7 @@ fn words_that_crossed_a_kick_are_followed_even_after_a_restart() {
 
 #[test]
 fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
-    let (mut server, mut model, heard) = settled();
+    let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     let start = model.order.len();
     chatter(&mut model);
@@ -78,7 +78,7 @@ fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
 
 #[test]
 fn so_they_are_after_a_stay_in_which_the_user_said_nothing() {
-    let (mut server, mut model, heard) = settled();
+    let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
     let join = returns(&mut server, &mut model, &heard);
@@ -93,7 +93,7 @@ fn so_they_are_after_a_stay_in_which_the_user_said_nothing() {
 
 #[test]
 fn a_user_who_returns_after_another_follows_their_own_last_words() {
-    let (mut server, mut model, _) = settled();
+    let (mut server, mut model, _) = under_full_state();
     server.send(&mut model, member(BOB, BOB, "join")).unwrap();
     let heard = [leaves(&mut server, &mut model, ADA)];
     let first = says(&mut server, &mut model, BOB);
@@ -130,7 +130,7 @@ fn words_from_a_stay_that_never_turned_full_are_followed_and_nothing_is_withdraw
 /// Her leave wins over her return, since the clock was put back between them.
 #[test]
 fn words_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
-    let (mut server, mut model, heard) = settled();
+    let (mut server, mut model, heard) = under_full_state();
     model.clock += 1000;
     says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
@@ -213,12 +213,12 @@ fn nor_is_one_that_is_deeper_than_our_return_through_a_resident_far_behind() {
 
 #[test]
 fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
-    let (mut server, mut model, join) = settled();
-    let words = says(&mut server, &mut model, ADA);
+    let (mut server, mut model, join) = under_full_state();
+    let last_event = says(&mut server, &mut model, ADA);
     let heard = [leaves(&mut server, &mut model, ADA)];
     returns(&mut server, &mut model, &heard);
 
-    for old in [&words, &model[&join[0]].event.prev_events()[0]] {
+    for old in [&last_event, &model[&join[0]].event.prev_events()[0]] {
         server.engine.affirm_head(server.view().find(old).unwrap().unwrap().index).unwrap();
     }
     server.resync(&model);
@@ -228,12 +228,12 @@ fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
 
 #[test]
 fn a_branch_of_an_earlier_stay_counts_though_peers_have_only_its_beginning() {
-    let (mut server, mut model, heard) = settled();
-    let words = says(&mut server, &mut model, ADA);
+    let (mut server, mut model, heard) = under_full_state();
+    let last_event = says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
     returns(&mut server, &mut model, &heard);
 
-    server.engine.affirm_head(server.view().find(&words).unwrap().unwrap().index).unwrap();
+    server.engine.affirm_head(server.view().find(&last_event).unwrap().unwrap().index).unwrap();
     server.resync(&model);
 
     assert_eq!(server.view().head_ids(10).unwrap().len(), model.heads().len());
@@ -243,10 +243,10 @@ fn a_branch_of_an_earlier_stay_counts_though_peers_have_only_its_beginning() {
 #[test]
 fn what_the_resident_has_heard_is_not_cited_again() {
     for is_a_kick in [false, true] {
-        let (mut server, mut model, _) = settled();
-        let words = says(&mut server, &mut model, ADA);
+        let (mut server, mut model, _) = under_full_state();
+        let last_event = says(&mut server, &mut model, ADA);
         match is_a_kick {
-            true => drop(is_kicked(&mut server, &mut model, &[words])),
+            true => drop(is_kicked(&mut server, &mut model, &[last_event])),
             false => drop(leaves(&mut server, &mut model, ADA)),
         }
         model.add(member(FOUNDER, ADA, "invite"));
@@ -254,8 +254,8 @@ fn what_the_resident_has_heard_is_not_cited_again() {
         let heard = model.heads();
 
         let join = returns(&mut server, &mut model, &heard);
-        let words = says(&mut server, &mut model, ADA);
+        let last_event = says(&mut server, &mut model, ADA);
 
-        assert_eq!(model[&words].event.prev_events(), join);
+        assert_eq!(model[&last_event].event.prev_events(), join);
     }
 }

@@ -16,25 +16,25 @@ use wade_store::{
 };
 
 use super::{
-    model::{Model, identity, stripped},
+    model::{Model, identity, redacted_copy},
     oracle::WholeState,
 };
 use crate::{
     Arrival, Display, LogIndex, Members, Result, StateIds, View,
-    archive::Archive,
-    engine::{Engine, Errand},
+    cache::ReadCache,
+    engine::{Engine, MergeJob},
 };
 
 pub(super) struct Server {
     pub(super) engine: Engine,
-    pub(super) haste: Haste,
-    merging: Vec<Errand>,
+    pub(super) urgency: Urgency,
+    merging: Vec<MergeJob>,
     pub(super) merges_worked_out: usize,
 }
 
 /// How much background work gets done between one input and the next.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Haste {
+pub(super) enum Urgency {
     UntilIdle,
     /// Only what the test asks for with [`Server::take_a_turn`].
     OneTurn,
@@ -42,14 +42,14 @@ pub(super) enum Haste {
 
 impl From<Engine> for Server {
     fn from(engine: Engine) -> Self {
-        Self { engine, haste: Haste::UntilIdle, merging: Vec::new(), merges_worked_out: 0 }
+        Self { engine, urgency: Urgency::UntilIdle, merging: Vec::new(), merges_worked_out: 0 }
     }
 }
 
 impl Server {
     pub(super) fn new(store: &Store, name: &str, model: &Model) -> Self {
         static ROOMS: AtomicU32 = AtomicU32::new(1);
-        let archive = Archive {
+        let cache = ReadCache {
             number: RoomNumber(ROOMS.fetch_add(1, Ordering::Relaxed)),
             id: model.room_id.clone().unwrap(),
             version: model.oracle.version,
@@ -57,7 +57,7 @@ impl Server {
             caches: Arc::default(),
         };
         let identity = Arc::new(identity(<&ServerName>::try_from(name).unwrap()));
-        Engine::load(archive, identity).unwrap().into()
+        Engine::load(cache, identity).unwrap().into()
     }
 
     /// A server that has been there since the create event, and has nothing else yet.
@@ -75,7 +75,7 @@ impl Server {
         let mut state = model[join].before.clone();
         state
             .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
-        self.hold(model, model[join].event.authorizers(model.oracle.version));
+        self.store_outliers(model, model[join].event.authorizers(model.oracle.version));
         let state = self.make_state(model, &state);
         let members = Members::Omitted { servers_in_room: vec![], unverified: [].into() };
         self.engine
@@ -91,7 +91,7 @@ impl Server {
             self.engine.commit().unwrap();
             self.merging.extend(self.engine.merges_to_start());
             let is_idle = !self.engine.has_work() && self.merging.is_empty();
-            if is_idle || self.haste == Haste::OneTurn {
+            if is_idle || self.urgency == Urgency::OneTurn {
                 return;
             }
             self.turn();
@@ -107,9 +107,9 @@ impl Server {
     fn turn(&mut self) {
         // One slice more, so that reviews end both within a turn and between two.
         let has_time = std::cell::Cell::new(true);
-        self.engine.review_while(|| has_time.take()).unwrap();
+        self.engine.reauthorize_while(|| has_time.take()).unwrap();
         if let Some(merge) = self.merging.pop() {
-            let resolution = merge.work_out(self.engine.archive()).unwrap();
+            let resolution = merge.work_out(self.engine.cache()).unwrap();
             self.engine.merged(&merge, resolution).unwrap();
             self.merges_worked_out += 1;
         }
@@ -122,22 +122,24 @@ impl Server {
         trust: Trust,
         witness: impl Fn(&EventId) -> WholeState,
     ) {
-        for anchor in self.view().anchors().unwrap() {
-            let state = witness(anchor.id());
-            self.hold(model, state.values().cloned());
+        for supplied_at in self.view().events_with_supplied_state().unwrap() {
+            let state = witness(supplied_at.id());
+            self.store_outliers(model, state.values().cloned());
             let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
             let (view, theirs) = (self.view(), StateIds::Whole(hashes));
-            let ours = view.standing(anchor.index).unwrap().told.unwrap();
-            let found = view.reconcile(anchor.index, ours, &theirs, trust).unwrap().unwrap();
+            let ours = view.meta(supplied_at.index).unwrap().supplied_state.unwrap();
+            let found = view.reconcile(supplied_at.index, ours, &theirs, trust).unwrap().unwrap();
             let new = self.engine.edit_state(found.ours, found.edits).unwrap();
-            assert!(self.engine.retell(anchor.index, found.ours, new).unwrap());
+            assert!(
+                self.engine.replace_supplied_state(supplied_at.index, found.ours, new).unwrap()
+            );
             self.run();
         }
     }
 
     pub(super) fn restart(&mut self) {
-        let archive = Archive { caches: Arc::default(), ..self.engine.archive().clone() };
-        self.engine = Engine::load(archive, self.engine.identity().clone()).unwrap();
+        let cache = ReadCache { caches: Arc::default(), ..self.engine.cache().clone() };
+        self.engine = Engine::load(cache, self.engine.identity().clone()).unwrap();
         self.merging.clear();
         self.run();
     }
@@ -146,8 +148,8 @@ impl Server {
         self.receive(model[id].event.clone(), Arrival::Pushed);
     }
 
-    pub(super) fn push_stripped(&mut self, model: &Model, id: &EventId) {
-        self.receive(stripped(model.oracle.version, &model[id].event), Arrival::Pushed);
+    pub(super) fn push_redacted(&mut self, model: &Model, id: &EventId) {
+        self.receive(redacted_copy(model.oracle.version, &model[id].event), Arrival::Pushed);
     }
 
     fn receive(&mut self, event: Verified, arrival: Arrival) {
@@ -173,28 +175,28 @@ impl Server {
 
     /// Answers every want, but tells no state.
     pub(super) fn fetch_all(&mut self, model: &Model) {
-        while let Some((id, _)) = self.engine.status().wants.get_min() {
+        while let Some((id, _)) = self.engine.status().missing.get_min() {
             self.receive(model[id].event.clone(), Arrival::Fetched);
         }
     }
 
-    pub(super) fn tell(&mut self, model: &Model, id: &EventId) {
-        self.tell_as(model, id, &model[id].before);
+    pub(super) fn supply_state(&mut self, model: &Model, id: &EventId) {
+        self.supply_state_as(model, id, &model[id].before);
     }
 
-    pub(super) fn tell_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
+    pub(super) fn supply_state_as(&mut self, model: &Model, id: &EventId, state: &WholeState) {
         let state = self.make_state(model, state);
-        self.engine.tell(id, state, ruma::server_name!("hub")).unwrap();
+        self.engine.supply_state(id, state, ruma::server_name!("hub")).unwrap();
         self.run();
     }
 
     /// Answers every want and tells the state at every edge.
     pub(super) fn resync(&mut self, model: &Model) {
-        self.haste = Haste::UntilIdle;
+        self.urgency = Urgency::UntilIdle;
         self.run();
         self.fetch_all(model);
-        while let Some((edge, _)) = self.engine.status().edges.get_min() {
-            self.tell(model, edge);
+        while let Some((boundary_event, _)) = self.engine.status().boundary_events.get_min() {
+            self.supply_state(model, boundary_event);
             self.fetch_all(model);
         }
     }
@@ -206,23 +208,35 @@ impl Server {
             self.engine.set_aside(denied).unwrap();
             self.run();
             self.fetch_all(model);
-            while let Some(edge) = self.engine.status().edges.keys().find(|&edge| edge != denied) {
-                self.tell(model, edge);
+            while let Some(boundary_event) = self
+                .engine
+                .status()
+                .boundary_events
+                .keys()
+                .find(|&boundary_event| boundary_event != denied)
+            {
+                self.supply_state(model, boundary_event);
                 self.fetch_all(model);
             }
         }
     }
 
-    pub(super) fn hold(&mut self, model: &Model, ids: impl IntoIterator<Item = OwnedEventId>) {
+    pub(super) fn store_outliers(
+        &mut self,
+        model: &Model,
+        ids: impl IntoIterator<Item = OwnedEventId>,
+    ) {
         let mut chain = Vec::from_iter(model.oracle.chain(ids));
         chain.sort();
         let events = chain.iter().map(|id| model[id].event.clone()).collect();
-        assert!(self.engine.hold_all(events, crate::engine::Demand::Soon).unwrap().is_empty());
+        assert!(
+            self.engine.store_outliers(events, crate::engine::Demand::Soon).unwrap().is_empty()
+        );
         self.run();
     }
 
     pub(super) fn make_state(&mut self, model: &Model, state: &WholeState) -> State {
-        self.hold(model, state.values().cloned());
+        self.store_outliers(model, state.values().cloned());
         let hashes = state.values().map(|id| EventHash::of(id).unwrap()).collect();
         let reference = self.engine.status().reference_state;
         let edits =
@@ -231,7 +245,7 @@ impl Server {
     }
 
     pub(super) fn view(&self) -> View {
-        View::new(Arc::new(self.engine.archive().clone()), self.engine.status(), Default::default())
+        View::new(Arc::new(self.engine.cache().clone()), self.engine.status(), Default::default())
     }
 
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {
@@ -251,13 +265,17 @@ impl Server {
         let (view, status) = (self.view(), self.engine.status());
         for id in &model.order {
             let Some(event) = view.find(id).unwrap() else { continue };
-            let standing = view.standing(event.index).unwrap();
-            let Some(settled) = standing.settled else { continue };
-            let (number, before) = (model.number(id), self.whole(model, settled.before));
+            let meta = view.meta(event.index).unwrap();
+            let Some(under_full_state) = meta.under_full_state else { continue };
+            let (number, before) = (model.number(id), self.whole(model, under_full_state.before));
             assert_eq!(model.numbers(&before), model.numbers(&model[id].before), "before {number}");
-            assert_eq!(settled.verdict == Verdict::Accepted, model[id].accepted, "event {number}");
+            assert_eq!(
+                under_full_state.verdict == Verdict::Accepted,
+                model[id].accepted,
+                "event {number}"
+            );
         }
-        let open = Vec::from_iter(status.wants.keys().chain(status.edges.keys()));
+        let open = Vec::from_iter(status.missing.keys().chain(status.boundary_events.keys()));
         assert!(open.is_empty(), "it asks for {:?}", model.number(open[0]));
         assert!(status.is_steady);
         let heads = status.heads.iter().map(|&head| model.number(view.event(head).unwrap().id()));

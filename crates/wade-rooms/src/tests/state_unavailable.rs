@@ -15,34 +15,34 @@ const ADA: &str = "@ada:newcomer";
 /// Ada's server has just joined, and has yet to hear of the edge.
 fn a_join_beside_an_edge(model: &mut Model) -> (Server, OwnedEventId) {
     let beside = model.add(message(MALLORY, "beside the join"));
-    let edge = model.add_after(topic(MALLORY, "edge"), &[beside], &[]);
+    let boundary_event = model.add_after(topic(MALLORY, "edge"), &[beside], &[]);
     let branch = model.order.split_off(model.order.len() - 2);
     chatter(model);
     let server = ada_joins(model);
     model.order.extend(branch);
-    (server, edge)
+    (server, boundary_event)
 }
 
 #[test]
 fn a_room_that_has_built_on_it_goes_on_from_the_state_at_its_child() {
     let mut model = room();
-    let (mut server, edge) = a_join_beside_an_edge(&mut model);
+    let (mut server, boundary_event) = a_join_beside_an_edge(&mut model);
     server.resync(&model);
     let start = model.order.len();
     chatter(&mut model);
     follow(&mut server, &model, start);
 
-    server.resync_without(&model, &edge);
+    server.resync_without(&model, &boundary_event);
 
     assert!(server.shown(Display::Live).ends_with(&model.order[start..]));
-    server.tell(&model, &edge);
+    server.supply_state(&model, &boundary_event);
     server.assert_agrees(&model);
 }
 
 #[test]
 fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_state_since() {
     let mut model = room();
-    let (mut server, edge) = a_join_beside_an_edge(&mut model);
+    let (mut server, boundary_event) = a_join_beside_an_edge(&mut model);
     let start = model.order.len();
     (0..4).for_each(|_| chatter(&mut model));
     follow(&mut server, &model, start);
@@ -50,8 +50,8 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_
     let hello = server.send(&mut model, message(ADA, "hello")).unwrap();
     assert!(model[&hello].event.prev_events().contains(&vouching));
 
-    server.tell(&model, &server.engine.status().resync.unwrap().join_parents[0]);
-    server.engine.set_aside(&edge).unwrap();
+    server.supply_state(&model, &server.engine.status().resync.unwrap().join_parents[0]);
+    server.engine.set_aside(&boundary_event).unwrap();
     server.run();
 
     assert!(!server.engine.status().state.is_partial());
@@ -67,9 +67,9 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_
 
 #[test]
 fn it_is_passed_on_with_its_child_to_those_who_were_there_unless_our_copy_is_stripped() {
-    for body in [Body::Intact, Body::Stripped] {
+    for body in [Body::Intact, Body::Redacted] {
         let mut model = room();
-        let edge = model.add(message(MALLORY, "lost with a disk"));
+        let boundary_event = model.add(message(MALLORY, "lost with a disk"));
         let branch = model.order.split_off(model.order.len() - 1);
         chatter(&mut model);
         let mut server = ada_joins(&mut model);
@@ -77,13 +77,13 @@ fn it_is_passed_on_with_its_child_to_those_who_were_there_unless_our_copy_is_str
         model.order.extend(branch);
         let child = model.add(message(MALLORY, "lost with it"));
         match body {
-            Body::Intact => server.push(&model, &edge),
-            Body::Stripped => server.push_stripped(&model, &edge),
+            Body::Intact => server.push(&model, &boundary_event),
+            Body::Redacted => server.push_redacted(&model, &boundary_event),
         }
         server.push(&model, &child);
-        assert!(server.engine.status().edges.contains_key(&edge));
+        assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
 
-        server.engine.set_aside(&edge).unwrap();
+        server.engine.set_aside(&boundary_event).unwrap();
         server.run();
 
         let view = server.view();
@@ -92,8 +92,8 @@ fn it_is_passed_on_with_its_child_to_those_who_were_there_unless_our_copy_is_str
         let owed = view.adrift_for(founder, &adrift).unwrap();
         let owed = Vec::from_iter(owed.iter().map(|event| event.id().to_owned()));
         match body {
-            Body::Intact => assert_eq!(owed, [edge, child]),
-            Body::Stripped => assert_eq!(owed, [child]),
+            Body::Intact => assert_eq!(owed, [boundary_event, child]),
+            Body::Redacted => assert_eq!(owed, [child]),
         }
     }
 }

@@ -10,7 +10,7 @@ use wade_store::{Limits, Store, StreamPosition, rooms::OutboxIndex};
 use super::{
     model::{FOUNDER, Model, draft, member, message, topic},
     oracle::WholeState,
-    server::{Haste, Server},
+    server::{Server, Urgency},
 };
 use crate::{Display, Error, StateIds};
 
@@ -161,8 +161,8 @@ fn a_crash_at_any_turn_of_a_correction_loses_no_notice_and_repeats_none() {
         let mut story = story();
         let (mut server, mut chain) = a_long_forged_chain(&mut story);
         let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
-        server.haste = Haste::OneTurn;
-        server.tell(&story.model, &parent);
+        server.urgency = Urgency::OneTurn;
+        server.supply_state(&story.model, &parent);
         (0..turns).for_each(|_| server.take_a_turn());
         let was_over = !server.engine.status().state.is_partial();
 
@@ -237,7 +237,7 @@ fn a_server_that_the_resident_did_not_list_is_owed_what_we_sent_meanwhile() {
     server.send(&mut story.model, message(ADA, "hello")).unwrap();
     let owed = |server: &Server| {
         let status = server.engine.status();
-        status.audience.owed(server_name!("rogue"), OutboxIndex(0)..status.outbox_end)
+        status.destinations.owed(server_name!("rogue"), OutboxIndex(0)..status.outbox_end)
     };
     assert_eq!(owed(&server), None);
 
@@ -255,29 +255,33 @@ fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
     let mut story = story();
     let unserved =
         story.model.add_after(message(MALLORY, "unserved"), &[story.mallorys_join.clone()], &[]);
-    let edge = story.model.add_after(message(MALLORY, "edge"), &[unserved], &[]);
+    let boundary_event = story.model.add_after(message(MALLORY, "edge"), &[unserved], &[]);
     story.model.order.truncate(story.model.order.len() - 2);
     story.model.add(message(FOUNDER, "deep enough"));
     let mut server = story.ada_joins();
-    server.push(&story.model, &edge);
+    server.push(&story.model, &boundary_event);
     server.fetch_all(&story.model);
     let hello = server.send(&mut story.model, message(ADA, "hello")).unwrap();
     let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
-    server.tell(&story.model, &parent);
+    server.supply_state(&story.model, &parent);
     assert!(server.engine.status().state.is_partial());
 
-    server.engine.set_aside(&edge).unwrap();
+    server.engine.set_aside(&boundary_event).unwrap();
     server.run();
 
     let status = server.engine.status();
-    assert!(!status.state.is_partial() && status.pending == 1 && status.edges.contains_key(&edge));
-    assert!(server.shown(Display::Live).contains(&hello));
-    assert_eq!(story.withdrawn(&server), [&*edge]);
-
-    server.tell(&story.model, &edge);
     assert!(
-        server.shown(Display::Quiet).contains(&edge)
-            && !server.shown(Display::Live).contains(&edge)
+        !status.state.is_partial()
+            && status.pending == 1
+            && status.boundary_events.contains_key(&boundary_event)
+    );
+    assert!(server.shown(Display::Live).contains(&hello));
+    assert_eq!(story.withdrawn(&server), [&*boundary_event]);
+
+    server.supply_state(&story.model, &boundary_event);
+    assert!(
+        server.shown(Display::Quiet).contains(&boundary_event)
+            && !server.shown(Display::Live).contains(&boundary_event)
     );
 }
 
@@ -337,8 +341,8 @@ fn an_intact_copy_replaces_a_stripped_one() {
     let mut story = story();
     let mut server = story.present_throughout();
     let id = story.model.add(message(FOUNDER, "hello"));
-    server.push_stripped(&story.model, &id);
-    assert!(!server.view().holds(&id).unwrap());
+    server.push_redacted(&story.model, &id);
+    assert!(!server.view().has_intact(&id).unwrap());
 
     server.push(&story.model, &id);
     server.restart();
@@ -379,11 +383,11 @@ fn history_missed_between_two_stays_lands_between_them() {
     server.join(&story.model, &rejoin);
     server.resync(&story.model);
 
-    server.hold(&story.model, story.model.order.clone());
-    for stay in [2, 1] {
-        server.engine.backfill(stay, &story.model.history()).unwrap();
+    server.store_outliers(&story.model, story.model.order.clone());
+    for participation in [2, 1] {
+        server.engine.backfill(participation, &story.model.history()).unwrap();
         server.run();
-        assert!(server.view().gap(stay).unwrap().is_none());
+        assert!(server.view().gap(participation).unwrap().is_none());
     }
 
     assert_eq!(server.shown(Display::Quiet), story.model.order);
@@ -414,9 +418,9 @@ fn a_parent_of_the_join_that_arrives_as_an_outlier_still_becomes_an_edge() {
     let mut server = story.ada_joins();
     let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
 
-    server.hold(&story.model, [parent.clone()]);
+    server.store_outliers(&story.model, [parent.clone()]);
 
-    assert!(server.engine.status().edges.contains_key(&parent));
+    assert!(server.engine.status().boundary_events.contains_key(&parent));
 }
 
 #[test]
@@ -444,7 +448,7 @@ fn our_users_message_survives_a_parent_of_the_join_that_nobody_vouches_for() {
     story.forge(&mut server, &join_parents[0], message(MALLORY, "beside the join"));
     let hello = server.send(&mut story.model, message(ADA, "hello")).unwrap();
 
-    server.tell(&story.model, &join);
+    server.supply_state(&story.model, &join);
     server.engine.set_aside(&join_parents[0]).unwrap();
     server.run();
 
@@ -455,13 +459,13 @@ fn our_users_message_survives_a_parent_of_the_join_that_nobody_vouches_for() {
 fn in_a_long_resync_our_users_build_on_a_guess_once_the_resident_has_and_not_before() {
     let mut story = story();
     let beside = story.model.add_after(message(MALLORY, "beside the join"), &[story.last()], &[]);
-    let edge = story.model.add_after(message(MALLORY, "edge"), &[beside], &[]);
+    let boundary_event = story.model.add_after(message(MALLORY, "edge"), &[beside], &[]);
     let branch = story.model.order.split_off(story.model.order.len() - 2);
     story.model.add(message(FOUNDER, "deep enough"));
     let mut server = story.ada_joins();
     let join = story.last();
     story.model.order.extend(branch);
-    server.push(&story.model, &edge);
+    server.push(&story.model, &boundary_event);
     for n in 0..40 {
         story.say(&mut server, topic(MALLORY, &n.to_string()));
     }

@@ -54,8 +54,12 @@ fn whichever_of_resident_and_witness_omits_or_is_stale_the_room_ends_right() {
         for id in &later {
             server.push(&model, id);
             server.fetch_all(&model);
-            while let Some((edge, _)) = server.engine.status().edges.get_min() {
-                server.tell_as(&model, edge, &word(resident_lies, edge));
+            while let Some((boundary_event, _)) = server.engine.status().boundary_events.get_min() {
+                server.supply_state_as(
+                    &model,
+                    boundary_event,
+                    &word(resident_lies, boundary_event),
+                );
                 server.fetch_all(&model);
             }
         }
@@ -82,7 +86,7 @@ fn a_ban_that_the_resident_hid_is_found_by_any_witness_and_the_spam_withdrawn() 
     let mut server = Server::new(&store, "newcomer", &model);
     server.join(&model, &join);
     server.fetch_all(&model);
-    server.tell_as(&model, &parent, &model[&ban].before);
+    server.supply_state_as(&model, &parent, &model[&ban].before);
     let spam = model.add_after(message("@mallory:rogue", "spam"), &[join], &[old_join]);
     server.push(&model, &spam);
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility, Membership};
 
-use crate::{Horizon, Result, View};
+use crate::{JoinBoundary, Result, View};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MEMBERS: usize = 4;
@@ -30,8 +30,8 @@ impl View {
             let event = self.event(event)?;
             // No state says who may read it, so where that matters a doubt goes against the server.
             let was_there = |join: &Arc<Event>| match visibility >= HistoryVisibility::Shared {
-                true => !Horizon::at(join).is_after(&event),
-                false => Horizon::at(&event).is_after(join),
+                true => !JoinBoundary::at(join).is_after(&event),
+                false => JoinBoundary::at(&event).is_after(join),
             };
             if joins.iter().any(was_there) {
                 owed.push(self.shown(event)?.event);

@@ -24,7 +24,7 @@ impl View {
             unvisited -= &some;
             visited |= &some;
             let indexes: Vec<_> = some.iter().map(EventIndex).collect();
-            let summaries = self.archive.store.summaries(self.archive.number, &indexes)?;
+            let summaries = self.cache.store.summaries(self.cache.number, &indexes)?;
             for cited in summaries.into_iter().flat_map(|summary| summary.auth) {
                 if chain.insert(cited.0) && !visited.contains(cited.0) {
                     unvisited.insert(cited.0);
@@ -36,12 +36,12 @@ impl View {
 
     /// The member events that the events in `range` cite, found without parsing an event.
     pub fn cited_members(&self, mut range: Range<LogIndex>) -> Result<Vec<(Slot, EventIndex)>> {
-        let (store, room) = (&self.archive.store, self.archive.number);
+        let (store, room) = (&self.cache.store, self.cache.number);
         let mut cited = RoaringBitmap::new();
         loop {
             let rows = store.log(room, range.clone(), Direction::Forward, Display::Hidden, BULK)?;
             let Some(last) = rows.last() else { break };
-            range.start = last.place.next();
+            range.start = last.log_index.next();
             let events: RoaringBitmap = rows.iter().map(|row| row.event.0).collect();
             let events = Vec::from_iter(events.iter().map(EventIndex));
             for summary in store.summaries(room, &events)? {
@@ -60,7 +60,7 @@ impl View {
     pub fn hashes(&self, events: impl IntoIterator<Item = EventIndex>) -> Result<Vec<EventHash>> {
         let mut hashes = Vec::new();
         for some in Vec::from_iter(events).chunks(BULK) {
-            hashes.extend(self.archive.store.hashes(self.archive.number, some)?);
+            hashes.extend(self.cache.store.hashes(self.cache.number, some)?);
         }
         Ok(hashes)
     }

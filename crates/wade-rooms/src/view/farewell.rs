@@ -34,17 +34,19 @@ impl View {
         server: &ServerName,
         mut member: Entry,
     ) -> Result<Option<Farewell>> {
-        let (store, room) = (&self.archive.store, self.archive.number);
+        let (store, room) = (&self.cache.store, self.cache.number);
         for _ in 0..MAX_CHANGES {
-            let place = self.standing(member.event)?.place;
-            let place = place.filter(|&place| place >= LogIndex::start_of(place.stay()));
-            let Some(row) = place.map(|place| store.log_row(room, place)).transpose()?.flatten()
+            let log_index = self.meta(member.event)?.log_index;
+            let log_index = log_index
+                .filter(|&log_index| log_index >= LogIndex::start_of(log_index.participation()));
+            let Some(row) =
+                log_index.map(|log_index| store.log_row(room, log_index)).transpose()?.flatten()
             else {
                 break;
             };
             if row.state.known_on(self, server)?.joined > 0 {
                 let event = self.event(member.event)?.id().to_owned();
-                return Ok(Some(Farewell { event, log_end: row.place.next() }));
+                return Ok(Some(Farewell { event, log_end: row.log_index.next() }));
             }
             let Some(earlier) = row.state.known().get(self, member.slot)? else { break };
             member = earlier;

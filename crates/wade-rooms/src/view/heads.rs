@@ -11,7 +11,7 @@ use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
 use wade_store::rooms::{Display, LogIndex};
 
-use crate::{Horizon, Result, View};
+use crate::{JoinBoundary, Result, View};
 
 /// How many of a peer's events are traced back at first. That doubles while what it lacks cites
 /// something earlier still, as when it spoke at length on its own side of a partition.
@@ -20,7 +20,7 @@ const MOST_TRACED: usize = 32_768;
 
 /// How far one of a peer's heads has come here.
 #[derive(Clone, Debug)]
-pub enum Acquaintance {
+pub enum HeadStatus {
     /// It is among the news of this stay.
     Known,
     Lacking,
@@ -29,11 +29,11 @@ pub enum Acquaintance {
 }
 
 /// What a peer has, and which of the rest it can use.
-pub struct Pupil<'a> {
+pub struct LaggingPeer<'a> {
     pub server: &'a ServerName,
     /// It has these events and their ancestors.
     pub known: &'a [OwnedEventId],
-    pub horizon: Horizon,
+    pub join_boundary: JoinBoundary,
 }
 
 /// The oldest of the events that a peer lacks, parents first.
@@ -63,12 +63,12 @@ impl Trace {
             for id in self.reached.drain(..).filter(|id| self.looked_up.insert(id.clone())) {
                 if let Some(event) = view.find(&id)? {
                     self.theirs.insert(event.index);
-                    let place = view.place_in_this_stay(event.index)?;
-                    self.frontier.extend(place.map(|place| (place, event)));
+                    let log_index = view.index_in_this_participation(event.index)?;
+                    self.frontier.extend(log_index.map(|log_index| (log_index, event)));
                 }
             }
-            let Some((place, latest)) = self.frontier.pop_last() else { break };
-            self.start = Some(self.start.map_or(place, |start| place.min(start)));
+            let Some((log_index, latest)) = self.frontier.pop_last() else { break };
+            self.start = Some(self.start.map_or(log_index, |start| log_index.min(start)));
             self.reached.extend_from_slice(latest.prev_events());
         }
         Ok(())
@@ -90,48 +90,48 @@ impl View {
     /// finds among them about where our histories part.
     pub fn milestones(&self) -> Result<Vec<OwnedEventId>> {
         let end = self.status.log_end;
-        let length = end.0.saturating_sub(LogIndex::start_of(end.stay()).0);
+        let length = end.0.saturating_sub(LogIndex::start_of(end.participation()).0);
         let distances = iter::successors(Some(1), |distance| Some(distance + distance / 4 + 1));
         let distances = distances.take_while(|&distance| distance < length);
         let mut milestones = Vec::new();
         for distance in distances.chain([length]) {
-            let row =
-                self.archive.store.log_row(self.archive.number, LogIndex(end.0 - distance))?;
+            let row = self.cache.store.log_row(self.cache.number, LogIndex(end.0 - distance))?;
             let event = row.map(|row| self.event(row.event)).transpose()?;
             milestones.extend(event.map(|event| event.id().to_owned()));
         }
         Ok(milestones)
     }
 
-    pub fn acquaintance(&self, id: &EventId) -> Result<Acquaintance> {
-        let Some(event) = self.find(id)? else { return Ok(Acquaintance::Lacking) };
-        let standing = self.standing(event.index)?;
-        let stay = LogIndex::start_of(self.status.log_end.stay());
-        let is_news = standing.place.is_some_and(|place| place >= stay) && !standing.presumed_past;
+    pub fn head_status(&self, id: &EventId) -> Result<HeadStatus> {
+        let Some(event) = self.find(id)? else { return Ok(HeadStatus::Lacking) };
+        let meta = self.meta(event.index)?;
+        let participation = LogIndex::start_of(self.status.log_end.participation());
+        let is_news = meta.log_index.is_some_and(|log_index| log_index >= participation)
+            && !meta.presumed_past;
         Ok(if is_news || self.status.heads.contains(&event.index) {
-            Acquaintance::Known
-        } else if standing.place.is_some() || self.status.horizon.is_after(&event) {
-            Acquaintance::PresumedPast(event)
+            HeadStatus::Known
+        } else if meta.log_index.is_some() || self.status.join_boundary.is_after(&event) {
+            HeadStatus::PresumedPast(event)
         } else {
-            Acquaintance::Lacking
+            HeadStatus::Lacking
         })
     }
 
-    /// Up to `limit` events from `within` the log that `pupil` lacks and may see. It costs the
+    /// Up to `limit` events from `within` the log that `peer` lacks and may see. It costs the
     /// same however far behind the pupil is.
     pub fn missed_by(
         &self,
-        pupil: &Pupil<'_>,
+        peer: &LaggingPeer<'_>,
         within: Range<LogIndex>,
         limit: usize,
     ) -> Result<Missed> {
-        let mut trace = Trace { reached: pupil.known.to_vec(), ..Trace::default() };
+        let mut trace = Trace { reached: peer.known.to_vec(), ..Trace::default() };
         loop {
             trace.go_back(self, trace.theirs.len().max(TRACED))?;
             let Some(start) = trace.start else { return Ok(Missed::default()) };
-            let missed = self.missed_from(start, &trace.theirs, pupil, &within, limit)?;
+            let missed = self.missed_from(start, &trace.theirs, peer, &within, limit)?;
             let is_spent = trace.is_at_end() || trace.theirs.len() >= MOST_TRACED;
-            if is_spent || !self.cite_any(&missed, &trace.theirs, pupil, within.start..start)? {
+            if is_spent || !self.cite_any(&missed, &trace.theirs, peer, within.start..start)? {
                 return Ok(missed);
             }
         }
@@ -141,31 +141,34 @@ impl View {
         &self,
         start: LogIndex,
         theirs: &HashSet<EventIndex>,
-        pupil: &Pupil<'_>,
+        peer: &LaggingPeer<'_>,
         within: &Range<LogIndex>,
         limit: usize,
     ) -> Result<Missed> {
         let (range, most) = (start.max(within.start)..within.end, theirs.len() + 2 * limit);
-        let (room, all) = (self.archive.number, Display::Hidden);
-        let rows = self.archive.store.log(room, range, Direction::Forward, all, most)?;
+        let (room, all) = (self.cache.number, Display::Hidden);
+        let rows = self.cache.store.log(room, range, Direction::Forward, all, most)?;
 
         // Nothing that we know of cites an older head, so it would come to light in no other way.
         let mut older = Vec::new();
         for &head in &self.status.heads {
-            let place = self.standing(head)?.place.filter(|&p| p < start && within.contains(&p));
-            older.extend(place.map(|place| (place, head)));
+            let log_index =
+                self.meta(head)?.log_index.filter(|&p| p < start && within.contains(&p));
+            older.extend(log_index.map(|log_index| (log_index, head)));
         }
         older.sort_unstable();
 
         let mut missed = Missed::default();
-        for (place, event) in older.into_iter().chain(rows.iter().map(|r| (r.place, r.event))) {
+        for (log_index, event) in
+            older.into_iter().chain(rows.iter().map(|r| (r.log_index, r.event)))
+        {
             if missed.events.len() == limit {
                 break;
             }
-            missed.end = place.next();
+            missed.end = log_index.next();
             missed.has_more = missed.end < within.end;
             if !theirs.contains(&event) {
-                missed.events.extend(self.worth_passing_on(event, pupil)?);
+                missed.events.extend(self.worth_passing_on(event, peer)?);
             }
         }
         Ok(missed)
@@ -178,9 +181,9 @@ impl View {
         range: Range<LogIndex>,
         wanted: impl Fn(&Event) -> bool,
     ) -> Result<Vec<(Arc<Event>, bool)>> {
-        let (room, length) = (self.archive.number, range.end.0.saturating_sub(range.start.0));
+        let (room, length) = (self.cache.number, range.end.0.saturating_sub(range.start.0));
         let (mut events, mut last) = (Vec::new(), None);
-        for row in self.archive.store.log(
+        for row in self.cache.store.log(
             room,
             range,
             Direction::Forward,
@@ -191,9 +194,9 @@ impl View {
             if !wanted(&event) {
                 continue;
             }
-            let standing = self.standing(row.event)?;
-            let is_fit = !standing.presumed_past && !standing.is_rejected();
-            let Some(state) = standing.state_before().filter(|_| is_fit) else { continue };
+            let meta = self.meta(row.event)?;
+            let is_fit = !meta.presumed_past && !meta.is_rejected();
+            let Some(state) = meta.state_before().filter(|_| is_fit) else { continue };
             let visibility = match last {
                 Some((same, visibility)) if same == state => visibility,
                 _ => HistoryVisibility::in_state(self, state)?,
@@ -209,15 +212,17 @@ impl View {
         &self,
         missed: &Missed,
         theirs: &HashSet<EventIndex>,
-        pupil: &Pupil<'_>,
+        peer: &LaggingPeer<'_>,
         untraced: Range<LogIndex>,
     ) -> Result<bool> {
         let given: HashSet<_> = missed.events.iter().map(|event| event.id()).collect();
         let parents = missed.events.iter().flat_map(|event| event.prev_events());
         for id in parents.filter(|&id| !given.contains(&**id)) {
             if let Some(parent) = self.find(id)?.filter(|parent| !theirs.contains(&parent.index))
-                && self.place_in_this_stay(parent.index)?.is_some_and(|at| untraced.contains(&at))
-                && !pupil.horizon.is_after(&parent)
+                && self
+                    .index_in_this_participation(parent.index)?
+                    .is_some_and(|at| untraced.contains(&at))
+                && !peer.join_boundary.is_after(&parent)
             {
                 return Ok(true);
             }
@@ -225,17 +230,21 @@ impl View {
         Ok(false)
     }
 
-    fn place_in_this_stay(&self, event: EventIndex) -> Result<Option<LogIndex>> {
-        let stay = LogIndex::start_of(self.status.log_end.stay());
-        Ok(self.standing(event)?.place.filter(|&place| place >= stay))
+    fn index_in_this_participation(&self, event: EventIndex) -> Result<Option<LogIndex>> {
+        let participation = LogIndex::start_of(self.status.log_end.participation());
+        Ok(self.meta(event)?.log_index.filter(|&log_index| log_index >= participation))
     }
 
-    fn worth_passing_on(&self, index: EventIndex, pupil: &Pupil<'_>) -> Result<Option<Arc<Event>>> {
-        let (event, standing) = (self.event(index)?, self.standing(index)?);
-        let is_worth = !pupil.horizon.is_after(&event)
-            && !standing.presumed_past
-            && !standing.is_rejected()
-            && self.server_may_see(pupil.server, &event)?;
+    fn worth_passing_on(
+        &self,
+        index: EventIndex,
+        peer: &LaggingPeer<'_>,
+    ) -> Result<Option<Arc<Event>>> {
+        let (event, meta) = (self.event(index)?, self.meta(index)?);
+        let is_worth = !peer.join_boundary.is_after(&event)
+            && !meta.presumed_past
+            && !meta.is_rejected()
+            && self.server_may_see(peer.server, &event)?;
         is_worth.then(|| Ok(self.shown(event)?.event)).transpose()
     }
 }

@@ -1,14 +1,14 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
 mod adrift;
-mod anchors;
 mod chains;
 mod farewell;
 mod heads;
 mod moderators;
+mod peer_state;
 mod redaction;
 mod signers;
-mod told;
+mod supplied;
 mod visibility;
 
 use std::{ops::Range, sync::Arc};
@@ -19,23 +19,23 @@ use wade_graph::{
 };
 use wade_store::{
     StreamPosition,
-    rooms::{ClientTransaction, Display, LogIndex, LogRow, Mark, OutboxIndex, Standing},
+    rooms::{ClientTransaction, Display, EventMeta, LogIndex, LogRow, Mark, OutboxIndex},
 };
 
-pub use self::heads::{Acquaintance, Missed, Pupil};
-pub(crate) use self::told::Reconciled;
+pub use self::heads::{HeadStatus, LaggingPeer, Missed};
+pub(crate) use self::peer_state::Reconciled;
 pub use self::{
-    anchors::Confluence,
     farewell::Farewell,
+    peer_state::{Lacking, StateIds},
     redaction::Shown,
-    told::{Lacking, StateIds},
+    supplied::CommonDescendant,
 };
-use crate::{Error, Gap, Result, Status, archive::Archive, engine::gap_note};
+use crate::{Error, Gap, Result, Status, cache::ReadCache, engine::gap_field};
 
 /// It is a [`Graph`], so any state of the room can be read through it.
 #[derive(Clone)]
 pub struct View {
-    archive: Arc<Archive>,
+    cache: Arc<ReadCache>,
     status: Status,
     /// No commit up to here has left a mark that is later than the status's.
     current_until: StreamPosition,
@@ -44,7 +44,7 @@ pub struct View {
 /// An event that clients are shown.
 #[derive(Clone, Debug)]
 pub struct LogEntry {
-    pub place: LogIndex,
+    pub log_index: LogIndex,
     /// As it was sent: [`View::shown`] applies redactions.
     pub event: Arc<Event>,
     /// The room's current state just before this entry. For a backfilled event, only history
@@ -54,21 +54,21 @@ pub struct LogEntry {
 
 impl LogEntry {
     pub fn is_backfilled(&self) -> bool {
-        self.place < LogIndex::start_of(self.place.stay())
+        self.log_index < LogIndex::start_of(self.log_index.participation())
     }
 }
 
 impl View {
     pub(crate) fn new(
-        archive: Arc<Archive>,
+        cache: Arc<ReadCache>,
         status: Status,
         current_until: StreamPosition,
     ) -> Self {
-        Self { archive, status, current_until }
+        Self { cache, status, current_until }
     }
 
     pub fn version(&self) -> RoomVersion {
-        self.archive.version
+        self.cache.version
     }
 
     /// The status when the view was taken. What is on disk may be ahead of it.
@@ -93,7 +93,7 @@ impl View {
         if marked > StreamPosition::default() && (marked..=self.current_until).contains(&position) {
             return Ok(Some(self.status.mark));
         }
-        Ok(self.archive.store.mark(self.archive.number, position)?.map(|(_, mark)| mark))
+        Ok(self.cache.store.mark(self.cache.number, position)?.map(|(_, mark)| mark))
     }
 
     /// The events that a correction took back after `since` and up to `until`.
@@ -102,7 +102,7 @@ impl View {
         since: StreamPosition,
         until: StreamPosition,
     ) -> Result<Vec<OwnedEventId>> {
-        Ok(self.archive.store.withdrawals(self.archive.number, since, until)?)
+        Ok(self.cache.store.withdrawals(self.cache.number, since, until)?)
     }
 
     /// Up to `limit` entries from one end of `range`: [`Display::Live`] ones for a sync, and
@@ -114,54 +114,53 @@ impl View {
         display: Display,
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
-        let rows = self.archive.store.log(self.archive.number, range, direction, display, limit)?;
+        let rows = self.cache.store.log(self.cache.number, range, direction, display, limit)?;
         rows.into_iter().map(|row| self.entry(row)).collect()
     }
 
     /// `None` for an event that clients are not shown: an outlier, or one that is rejected,
     /// soft-failed or withdrawn.
     pub fn log_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
-        let Some(place) = self.standing(event)?.place else { return Ok(None) };
-        Ok(self.log(place..place.next(), Direction::Forward, Display::Quiet, 1)?.pop())
+        let Some(log_index) = self.meta(event)?.log_index else { return Ok(None) };
+        Ok(self.log(log_index..log_index.next(), Direction::Forward, Display::Quiet, 1)?.pop())
     }
 
     fn entry(&self, row: LogRow) -> Result<LogEntry> {
-        Ok(LogEntry { place: row.place, event: self.event(row.event)?, state: row.state })
+        Ok(LogEntry { log_index: row.log_index, event: self.event(row.event)?, state: row.state })
     }
 
     /// The history before a stay that is still to be fetched, if any is.
-    pub fn gap(&self, stay: u32) -> Result<Option<Gap>> {
-        let gap = self.archive.store.room_note::<Gap>(self.archive.number, &gap_note(stay))?;
+    pub fn gap(&self, participation: u32) -> Result<Option<Gap>> {
+        let gap =
+            self.cache.store.room_field::<Gap>(self.cache.number, &gap_field(participation))?;
         Ok(gap.filter(|gap| !gap.frontier.is_empty()))
     }
 
     /// A held event, whatever its standing.
     pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
-        self.archive.find(id)?.map(|index| self.event(index)).transpose()
+        self.cache.find(id)?.map(|index| self.event(index)).transpose()
     }
 
     /// Whether any copy is held.
     pub fn has(&self, event: EventHash) -> Result<bool> {
-        Ok(self.archive.store.index_of(self.archive.number, event)?.is_some())
+        Ok(self.cache.store.index_of(self.cache.number, event)?.is_some())
     }
 
     /// Whether an intact copy is held, so that another need not be verified.
-    pub fn holds(&self, id: &EventId) -> Result<bool> {
-        self.archive
-            .find(id)?
-            .map_or(Ok(false), |index| Ok(self.archive.body(index)? == Body::Intact))
+    pub fn has_intact(&self, id: &EventId) -> Result<bool> {
+        self.cache.find(id)?.map_or(Ok(false), |index| Ok(self.cache.body(index)? == Body::Intact))
     }
 
-    pub fn standing(&self, event: EventIndex) -> Result<Standing> {
-        Ok(self.archive.store.standing(self.archive.number, event)?)
+    pub fn meta(&self, event: EventIndex) -> Result<EventMeta> {
+        Ok(self.cache.store.meta(self.cache.number, event)?)
     }
 
     pub fn transaction_of(&self, event: EventIndex) -> Result<Option<ClientTransaction>> {
-        Ok(self.archive.store.transaction_of_event(self.archive.number, event)?)
+        Ok(self.cache.store.transaction_of_event(self.cache.number, event)?)
     }
 
     pub fn outbox(&self, range: Range<OutboxIndex>) -> Result<Vec<Arc<Event>>> {
-        let indexes = self.archive.store.outbox(self.archive.number, range)?;
+        let indexes = self.cache.store.outbox(self.cache.number, range)?;
         indexes.into_iter().map(|index| self.event(index)).collect()
     }
 
@@ -191,14 +190,14 @@ impl Graph for View {
     type Error = Error;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>> {
-        self.archive.event(index)
+        self.cache.event(index)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>> {
-        self.archive.node(id)
+        self.cache.node(id)
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>> {
-        self.archive.citers(cited, after)
+        self.cache.citers(cited, after)
     }
 }

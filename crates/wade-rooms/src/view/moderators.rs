@@ -18,7 +18,7 @@ impl View {
         let levels = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
         let mut moderators =
             Vec::from_iter(levels.collect::<Result<AuthEvents>>()?.moderators(self.version()));
-        moderators.sort_by_key(|user| !status.audience.contains(user.server_name()));
+        moderators.sort_by_key(|user| !status.destinations.contains(user.server_name()));
         let mut servers = Vec::<OwnedServerName>::new();
         for user in moderators {
             let server = user.server_name();
@@ -26,7 +26,7 @@ impl View {
                 break;
             }
             // The resident's list of servers would be the first thing for it to lie about.
-            let may_be_in = status.audience.contains(server) || status.state.is_partial();
+            let may_be_in = status.destinations.contains(server) || status.state.is_partial();
             if !may_be_in || *server == status.us || servers.iter().any(|other| other == server) {
                 continue;
             }

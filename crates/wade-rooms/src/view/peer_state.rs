@@ -28,10 +28,10 @@ pub enum StateIds {
 }
 
 impl StateIds {
-    pub fn without(&self, unwanted: &[EventHash]) -> Self {
+    pub fn without(&self, unneeded: &[EventHash]) -> Self {
         let mut ids = self.clone();
         let (Self::Whole(events) | Self::Relative { added: events, .. }) = &mut ids;
-        for hash in unwanted {
+        for hash in unneeded {
             events.remove(hash);
         }
         ids
@@ -60,8 +60,8 @@ impl View {
     /// The state before `event`, if it is full and no review may be about to change it.
     pub fn steady_state_before(&self, event: EventIndex) -> Result<Option<FullState>> {
         let is_steady = self.status.is_steady && !self.status.state.is_partial();
-        let settled = self.standing(event)?.settled.filter(|_| is_steady);
-        Ok(settled.map(|judgement| FullState(judgement.before)))
+        let under_full_state = self.meta(event)?.under_full_state.filter(|_| is_steady);
+        Ok(under_full_state.map(|auth_result| FullState(auth_result.before)))
     }
 
     /// Whether `ids` are exactly the events of `state`.
@@ -106,7 +106,7 @@ impl View {
 
     pub(crate) fn reconcile(
         &self,
-        anchor: EventIndex,
+        supplied_at: EventIndex,
         ours: State,
         theirs: &StateIds,
         trust: Trust,
@@ -115,7 +115,7 @@ impl View {
             Ok(edits) => edits,
             Err(lacking) => return Ok(Err(lacking)),
         };
-        let (depth, scratch) = (self.event(anchor)?.depth(), &mut Scratch::over(&self.archive));
+        let (depth, scratch) = (self.event(supplied_at)?.depth(), &mut Scratch::over(&self.cache));
         let theirs = ours.edited(scratch, towards_theirs)?;
         let mut differing = 0;
         ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |_| differing += 1)?;
@@ -146,7 +146,7 @@ impl View {
         reference: State,
         ids: &StateIds,
     ) -> Result<Result<Edits, Lacking>> {
-        let (store, room) = (&self.archive.store, self.archive.number);
+        let (store, room) = (&self.cache.store, self.cache.number);
         let mut edits = Edits::new();
         let new: Vec<_> = match ids {
             StateIds::Whole(events) => {
@@ -173,20 +173,18 @@ impl View {
 
         // Of two that a peer lists for one slot, the same must win on every server.
         let mut added: BTreeMap<Slot, Entry> = BTreeMap::new();
-        let lacking =
-            store.find_events(room, new, |Found { hash, index, summary, standing }| {
-                if standing.is_rejected() {
-                    tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
-                } else if let Some(slot) = summary
-                    .slot
-                    .filter(|slot| added.get(slot).is_none_or(|other| other.hash < hash))
-                {
-                    added.insert(
-                        slot,
-                        Entry { slot, event: index, hash, membership: summary.membership },
-                    );
-                }
-            })?;
+        let lacking = store.find_events(room, new, |Found { hash, index, summary, meta }| {
+            if meta.is_rejected() {
+                tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
+            } else if let Some(slot) =
+                summary.slot.filter(|slot| added.get(slot).is_none_or(|other| other.hash < hash))
+            {
+                added.insert(
+                    slot,
+                    Entry { slot, event: index, hash, membership: summary.membership },
+                );
+            }
+        })?;
         edits.extend(added.into_iter().map(|(slot, entry)| (slot, Some(entry))));
         Ok(match lacking.len() {
             0 => Ok(edits),

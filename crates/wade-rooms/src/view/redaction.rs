@@ -9,7 +9,7 @@ use ruma::{
 };
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, PackedPdu, Slot};
 
-use crate::{PackedEvent, Result, View, engine::too_late_note};
+use crate::{PackedEvent, Result, View, engine::too_late_field};
 
 const BULK: usize = 512;
 
@@ -28,8 +28,8 @@ impl View {
         };
         // A redaction's reason can be redacted too.
         let is_redacted = self.redaction_of(&redaction)?.is_some();
-        let redaction = if is_redacted { self.stripped(&redaction) } else { redaction };
-        Ok(Shown { event: self.stripped(&event), redacted_because: Some(redaction) })
+        let redaction = if is_redacted { self.redacted_copy(&redaction) } else { redaction };
+        Ok(Shown { event: self.redacted_copy(&event), redacted_because: Some(redaction) })
     }
 
     /// Visits any number of distinct events, in no particular order, in bounded memory and
@@ -43,13 +43,12 @@ impl View {
         while indexes.peek().is_some() {
             let mut some = Vec::new();
             for index in indexes.by_ref().take(BULK) {
-                match self.archive.at_hand(index) {
+                match self.cache.at_hand(index) {
                     Some(event) => visit(self.shown(event)?)?,
                     None => some.push(index),
                 }
             }
-            let records =
-                self.archive.store.event_records(self.archive.number, &self.archive.id, &some);
+            let records = self.cache.store.event_records(self.cache.number, &self.cache.id, &some);
             for record in records.map_err(crate::Error::from)? {
                 let event = Arc::new(record.event);
                 visit(match record.is_targeted {
@@ -67,9 +66,9 @@ impl View {
         indexes: &[EventIndex],
         mut visit: impl FnMut(PackedEvent),
     ) -> Result<()> {
-        let store = &self.archive.store;
+        let store = &self.cache.store;
         for some in indexes.chunks(BULK) {
-            for mut packed in store.packed_events(self.archive.number, some)? {
+            for mut packed in store.packed_events(self.cache.number, some)? {
                 if store.may_be_targeted(packed.hash) {
                     packed.pdu = PackedPdu::of(&self.shown(self.event(packed.index)?)?.event);
                 }
@@ -82,7 +81,7 @@ impl View {
     /// The member events that are redacted, and are named by a redaction no older than `since`.
     pub fn members_redacted_since(&self, since: EventIndex) -> Result<BTreeSet<OwnedEventId>> {
         let mut members = BTreeSet::new();
-        for target in self.archive.store.targets_since(self.archive.number, since)? {
+        for target in self.cache.store.targets_since(self.cache.number, since)? {
             if let Some(event) = self.find(&target.event_id())?.filter(|e| e.target().is_some())
                 && self.redaction_of(&event)?.is_some()
             {
@@ -92,7 +91,7 @@ impl View {
         Ok(members)
     }
 
-    fn stripped(&self, event: &Event) -> Arc<Event> {
+    fn redacted_copy(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version());
         Arc::new(Event::new(event.index, pdu, event.auth.clone()))
     }
@@ -102,7 +101,7 @@ impl View {
         if *target.kind() == TimelineEventType::RoomCreate {
             return Ok(None);
         }
-        for index in self.archive.store.redactions(self.archive.number, target.hash())? {
+        for index in self.cache.store.redactions(self.cache.number, target.hash())? {
             let Some(redaction) = self.log_entry(index)? else { continue };
             if is_by_same_server(&redaction.event, target)
                 || self.has_power_to_redact(&redaction.event)?
@@ -126,13 +125,13 @@ impl View {
         let allows = |levels: &AuthEvents| levels.may_redact(self.version(), event.sender());
         let cited = AuthEvents::load(self, &event.auth)?;
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-        if let Some(before) = self.standing(event.index)?.state_before()
+        if let Some(before) = self.meta(event.index)?.state_before()
             && !allows(&AuthEvents::select(self, before, &slots, &cited)?)
         {
             return Ok(false);
         }
         let too_late =
-            self.archive.store.room_note(self.archive.number, &too_late_note(event.index))?;
+            self.cache.store.room_field(self.cache.number, &too_late_field(event.index))?;
         Ok(allows(&cited) && too_late != Some(true))
     }
 }

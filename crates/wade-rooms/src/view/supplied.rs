@@ -8,7 +8,7 @@ use wade_store::rooms::{Display, LogIndex};
 
 use crate::{
     Result, View,
-    engine::{ANCHORS_NOTE, Anchors},
+    engine::{SUPPLIED_FIELD, SuppliedAt},
 };
 
 /// The heads that a join leaves uncited are merged within seconds, even at hundreds a second.
@@ -17,49 +17,52 @@ const ROWS_TO_SEARCH: usize = 8192;
 /// An event whose state is derived from those of some anchors. A server that agrees with us about
 /// it has nothing to tell us about them that would change the room's state.
 #[derive(Debug)]
-pub struct Confluence {
+pub struct CommonDescendant {
     pub event: Arc<Event>,
     /// Oldest first.
-    pub anchors: Vec<Arc<Event>>,
+    pub supplied: Vec<Arc<Event>>,
 }
 
 impl View {
-    /// The most anchors that [`Self::confluence`] looks at.
-    pub const MAX_CONFLUENT: usize = u64::BITS as usize;
+    /// The most anchors that [`Self::common_descendant`] looks at.
+    pub const MAX_ANCESTORS: usize = u64::BITS as usize;
 
     /// The events of this stay before which the state is a peer's word. Every other state is
     /// derived from theirs. The oldest come first and should be compared first: a lie about one
     /// can make us reject events that the true state at a later one has.
-    pub fn anchors(&self) -> Result<Vec<Arc<Event>>> {
-        let anchors = self.archive.store.room_note::<Anchors>(self.archive.number, ANCHORS_NOTE)?;
-        self.oldest_first(anchors.into_iter().flatten())
+    pub fn events_with_supplied_state(&self) -> Result<Vec<Arc<Event>>> {
+        let supplied =
+            self.cache.store.room_field::<SuppliedAt>(self.cache.number, SUPPLIED_FIELD)?;
+        self.oldest_first(supplied.into_iter().flatten())
     }
 
-    /// The first event that clients are shown which descends from as many of `anchors` as any does.
+    /// The first event that clients are shown which descends from as many of `supplied` as any does.
     /// Failing that it is the oldest of them, alone. `None` only if there are none.
-    pub fn confluence(&self, anchors: &[EventIndex]) -> Result<Option<Confluence>> {
-        let anchors = self.oldest_first(anchors.iter().copied().take(Self::MAX_CONFLUENT))?;
-        let Some(oldest) = anchors.first() else { return Ok(None) };
+    pub fn common_descendant(&self, supplied: &[EventIndex]) -> Result<Option<CommonDescendant>> {
+        let supplied = self.oldest_first(supplied.iter().copied().take(Self::MAX_ANCESTORS))?;
+        let Some(oldest) = supplied.first() else { return Ok(None) };
         // For each event, a bit for each anchor behind it.
         let mut behind = HashMap::new();
         let mut start = self.status.log_end;
-        for (bit, anchor) in anchors.iter().enumerate() {
-            behind.insert(anchor.id().to_owned(), 1_u64 << bit);
+        for (bit, supplied_at) in supplied.iter().enumerate() {
+            behind.insert(supplied_at.id().to_owned(), 1_u64 << bit);
             // A parent of the join has its row after the join's.
-            let place = self.standing(anchor.index)?.place;
-            let place = place.filter(|_| anchor.depth() >= self.status.horizon.depth);
-            start = start.min(place.unwrap_or(LogIndex::start_of(self.status.log_end.stay())));
+            let log_index = self.meta(supplied_at.index)?.log_index;
+            let log_index =
+                log_index.filter(|_| supplied_at.depth() >= self.status.join_boundary.depth);
+            start = start
+                .min(log_index.unwrap_or(LogIndex::start_of(self.status.log_end.participation())));
         }
 
         let (mut best, mut best_bits) = (oldest.clone(), 1_u64);
         let (rest, all) = (start..self.status.log_end, Display::Hidden);
-        let (store, room) = (&self.archive.store, self.archive.number);
+        let (store, room) = (&self.cache.store, self.cache.number);
         for row in store.log(room, rest, Direction::Forward, all, ROWS_TO_SEARCH)? {
-            if best_bits.count_ones() as usize == anchors.len() {
+            if best_bits.count_ones() as usize == supplied.len() {
                 break;
             }
-            let (event, standing) = (self.event(row.event)?, self.standing(row.event)?);
-            if standing.told.is_some() || standing.settled.is_none() {
+            let (event, meta) = (self.event(row.event)?, self.meta(row.event)?);
+            if meta.supplied_state.is_some() || meta.under_full_state.is_none() {
                 continue;
             }
             let parents = event.prev_events().iter().filter_map(|parent| behind.get(parent));
@@ -69,8 +72,12 @@ impl View {
                 (best, best_bits) = (event, bits);
             }
         }
-        let anchors = anchors.into_iter().enumerate().filter(|(bit, _)| best_bits >> bit & 1 == 1);
-        Ok(Some(Confluence { event: best, anchors: anchors.map(|(_, anchor)| anchor).collect() }))
+        let supplied =
+            supplied.into_iter().enumerate().filter(|(bit, _)| best_bits >> bit & 1 == 1);
+        Ok(Some(CommonDescendant {
+            event: best,
+            supplied: supplied.map(|(_, supplied_at)| supplied_at).collect(),
+        }))
     }
 
     fn oldest_first(&self, events: impl Iterator<Item = EventIndex>) -> Result<Vec<Arc<Event>>> {

@@ -31,7 +31,7 @@ impl View {
 
     /// What one of our users has to do with the room.
     pub fn membership(&self, user: &UserId) -> Result<Option<MembershipRecord>> {
-        Ok(self.archive.store.membership(user, &self.archive.id)?)
+        Ok(self.cache.store.membership(user, &self.cache.id)?)
     }
 
     /// Whether one of our users is known to be joined.
@@ -59,13 +59,13 @@ impl View {
         if self.is_void_redaction(event)? {
             return Ok(false);
         }
-        let state = match self.standing(event.index)?.state_before() {
+        let state = match self.meta(event.index)?.state_before() {
             Some(state @ RoomState::Full(_)) => state,
             Some(provisional) if !entry.is_backfilled() => provisional,
             _ => entry.state,
         };
         let visibility = self.visibility_at(event, state)?;
-        if visibility >= HistoryVisibility::Shared && entry.place < joined_until {
+        if visibility >= HistoryVisibility::Shared && entry.log_index < joined_until {
             return Ok(true);
         }
         let before = state.known_membership(self, user)?;
@@ -78,7 +78,7 @@ impl View {
 
     /// Whether `server` is in the room and allowed by its ACL.
     pub fn is_open_to(&self, server: &ServerName) -> Result<bool> {
-        Ok(self.status.audience.contains(server) && self.status.acl.allows(server))
+        Ok(self.status.destinations.contains(server) && self.status.acl.allows(server))
     }
 
     /// One of the users of `server` who are known to be joined.
@@ -101,10 +101,10 @@ impl View {
         {
             return Ok(true);
         }
-        let standing = self.standing(event.index)?;
-        let row = standing.place.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
+        let meta = self.meta(event.index)?;
+        let row = meta.log_index.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
         let backfilled = row.transpose()?.into_iter().flatten().find(LogEntry::is_backfilled);
-        let state = match (standing.state_before(), backfilled) {
+        let state = match (meta.state_before(), backfilled) {
             (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
             // We do not know who else was in the room then.
             (_, Some(entry)) => {
@@ -117,8 +117,8 @@ impl View {
             (self.visibility_at(event, state)?, state.known_on(self, server)?);
         // A partial state may omit the server's members. If we pushed the event to it, it may see it.
         let is_presumed_in = state.is_partial()
-            && self.status.audience.contains(server)
-            && self.archive.store.transaction_of_event(self.archive.number, event.index)?.is_some();
+            && self.status.destinations.contains(server)
+            && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some();
         Ok(visibility >= HistoryVisibility::Shared
             || members.joined > 0
             || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))

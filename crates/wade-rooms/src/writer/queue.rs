@@ -21,18 +21,18 @@ const QUEUE_LIMIT: usize = 256;
 
 /// A commit, and the syncs that it wakes, cost several times as much as an event. So a busy room
 /// takes small transactions this often, which is nine at a time at 300 a second (journal/181).
-const BEAT: Duration = Duration::from_millis(30);
+const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 
 /// How soon a job must run.
 #[derive(PartialEq, Eq)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     AtOnce,
     /// On the next beat, unless this server is the only one that is sending. It sends nothing more
     /// until it is answered, so then there would be nothing to wait for.
-    InCompany(OwnedServerName),
+    Batched(OwnedServerName),
 }
 
-pub(super) type Queued = (Haste, Box<dyn Job>);
+pub(super) type Queued = (Urgency, Box<dyn Job>);
 
 /// A change, and someone who waits to hear that it is on disk.
 pub(crate) trait Job: Send {
@@ -78,7 +78,7 @@ pub(crate) struct Queue {
 impl Queue {
     pub(super) fn new() -> (Self, Arrivals) {
         let (sender, jobs) = mpsc::channel(QUEUE_LIMIT);
-        let arrivals = Arrivals { jobs, last_turn: Instant::now(), last_sender: Haste::AtOnce };
+        let arrivals = Arrivals { jobs, last_turn: Instant::now(), last_sender: Urgency::AtOnce };
         (Self { jobs: sender, is_status_behind: Arc::default() }, arrivals)
     }
 
@@ -87,17 +87,17 @@ impl Queue {
         &self,
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.call_with(Haste::AtOnce, change).await
+        self.call_with(Urgency::AtOnce, change).await
     }
 
     pub(crate) async fn call_with<T: Send + 'static>(
         &self,
-        haste: Haste,
+        urgency: Urgency,
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (reply, outcome) = oneshot::channel();
         let call = Call { change: Some(change), outcome: None, reply };
-        self.jobs.send((haste, Box::new(call))).await.map_err(|_| stopped())?;
+        self.jobs.send((urgency, Box::new(call))).await.map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
 
@@ -113,7 +113,7 @@ impl Queue {
 pub(super) struct Arrivals {
     jobs: mpsc::Receiver<Queued>,
     last_turn: Instant,
-    last_sender: Haste,
+    last_sender: Urgency,
 }
 
 impl Arrivals {
@@ -125,9 +125,9 @@ impl Arrivals {
     pub(super) async fn next_group(&mut self) -> Vec<Box<dyn Job>> {
         let mut group = Vec::new();
         self.jobs.recv_many(&mut group, QUEUE_LIMIT).await;
-        let (beat, mut seen) = (self.last_turn + BEAT, 0);
-        let is_alone = matches!(&group[..], [(haste, _)] if *haste == self.last_sender);
-        let can_wait = |(haste, _): &Queued| *haste != Haste::AtOnce;
+        let (beat, mut seen) = (self.last_turn + BATCH_INTERVAL, 0);
+        let is_alone = matches!(&group[..], [(urgency, _)] if *urgency == self.last_sender);
+        let can_wait = |(urgency, _): &Queued| *urgency != Urgency::AtOnce;
         if !is_alone && Instant::now() < beat {
             let gather = async {
                 while (seen + 1..QUEUE_LIMIT).contains(&group.len())
@@ -142,7 +142,7 @@ impl Arrivals {
         self.last_turn = Instant::now();
         let (senders, jobs): (Vec<_>, _) = group.into_iter().unzip();
         // After a turn in company, nobody is taken to be alone.
-        self.last_sender = <[_; 1]>::try_from(senders).map_or(Haste::AtOnce, |[only]| only);
+        self.last_sender = <[_; 1]>::try_from(senders).map_or(Urgency::AtOnce, |[only]| only);
         jobs
     }
 

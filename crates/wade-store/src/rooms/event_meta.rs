@@ -6,17 +6,17 @@ use wade_graph::{EventIndex, FullState, PartialState, RoomState, State};
 use super::{LogIndex, RoomNumber};
 use crate::{
     Batch, Result, Store,
-    shelves::Shelf,
+    tables::Table,
     value::{pack, unpack},
 };
 
 /// The default, which takes no row, is an outlier that its own auth events allow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct EventMeta {
     /// Its own auth events do not allow it, or are rejected. No state can change that.
-    pub unsound: bool,
+    pub fails_auth_events: bool,
     /// The state before it according to a peer, for an event whose parents we do not follow.
-    pub told: Option<State>,
+    pub supplied_state: Option<State>,
     /// It looks older than our join, so it may well have descendants that we do not hold. It
     /// counts through its descendants, never as a head.
     pub presumed_past: bool,
@@ -24,14 +24,14 @@ pub struct Standing {
     /// go on using partial states until the last provisional event is settled.
     pub provisional: Option<Provisional>,
     /// The judgement under full state.
-    pub settled: Option<Judgement>,
-    pub place: Option<LogIndex>,
+    pub under_full_state: Option<AuthResult>,
+    pub log_index: Option<LogIndex>,
     /// The first row whose settled judgement relied on it as an auth event.
     pub first_cited: Option<LogIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Judgement {
+pub struct AuthResult {
     pub verdict: Verdict,
     pub before: State,
     pub after: State,
@@ -45,45 +45,51 @@ pub enum Verdict {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
-    pub judgement: Judgement,
+    pub auth_result: AuthResult,
     /// The join whose partial state it rests on.
     pub join: EventIndex,
-    pub footing: Footing,
+    pub provenance: Provenance,
 }
 
 /// What a provisional state rests on, from the firmer to the shakier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Footing {
+pub enum Provenance {
     /// Only the resident's word: its answer to our join, and what it has built on since.
     Join,
     /// Also a guess at the state before some event that does not descend from our join.
-    Guess,
+    Assumed,
 }
 
-impl Standing {
+impl EventMeta {
     /// Whether it is rejected under full state.
     pub fn is_rejected(&self) -> bool {
-        self.unsound || self.settled.is_some_and(|settled| settled.verdict == Verdict::Rejected)
+        self.fails_auth_events
+            || self
+                .under_full_state
+                .is_some_and(|under_full_state| under_full_state.verdict == Verdict::Rejected)
     }
 
     /// The best that is known of the state before the event. `None` for an outlier.
     pub fn state_before(&self) -> Option<RoomState> {
-        let full = self.settled.map(|settled| settled.before).or(self.told);
-        let partial = self.provisional.map(|provisional| provisional.judgement.before);
+        let full = self
+            .under_full_state
+            .map(|under_full_state| under_full_state.before)
+            .or(self.supplied_state);
+        let partial = self.provisional.map(|provisional| provisional.auth_result.before);
         let full = full.map(|state| RoomState::Full(FullState(state)));
         full.or(partial.map(|state| RoomState::Partial(PartialState(state))))
     }
 }
 
 impl Store {
-    pub fn standing(&self, room: RoomNumber, event: EventIndex) -> Result<Standing> {
-        let standing = self.record(Shelf::Standings, room, event.0.into())?;
-        standing.map_or(Ok(Standing::default()), |standing| unpack(&standing))
+    pub fn meta(&self, room: RoomNumber, event: EventIndex) -> Result<EventMeta> {
+        let meta = self.record(Table::EventMeta, room, event.0.into())?;
+        meta.map_or(Ok(EventMeta::default()), |meta| unpack(&meta))
     }
 }
 
 impl Batch {
-    pub fn set_standing(&mut self, room: RoomNumber, event: EventIndex, standing: &Standing) {
-        self.changes.put(Shelf::Standings, room, event.0.into(), pack(standing));
+    pub fn set_event_meta(&mut self, room: RoomNumber, event: EventIndex, meta: &EventMeta) {
+        self.changes.put(Table::EventMeta, room, event.0.into(), pack(meta));
     }
 }

@@ -6,12 +6,12 @@ use ruma::{RoomId, ServerName, api::Direction};
 use wade_graph::{Body, Event, EventHash, EventIndex, Node, NodeId, PackedPdu};
 
 use super::{
-    RoomNumber, Standing, index_of,
+    EventMeta, RoomNumber, index_of,
     record::{Hashes, PackedEvent, Record, Summary, garbled, gone},
 };
 use crate::{
     Batch, Error, Result, Store,
-    shelves::Shelf,
+    tables::Table,
     value::{Row, pack, params, unpack},
 };
 
@@ -23,7 +23,7 @@ pub struct Found {
     pub hash: EventHash,
     pub index: EventIndex,
     pub summary: Summary,
-    pub standing: Standing,
+    pub meta: EventMeta,
 }
 
 #[derive(Debug)]
@@ -59,7 +59,7 @@ impl Store {
         room: RoomNumber,
         indexes: &[EventIndex],
     ) -> Result<Vec<PackedEvent>> {
-        let bytes = self.of_events(Shelf::Events, room, indexes.iter().copied())?;
+        let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;
         let records =
             indexes.iter().map(|&index| Ok((index, unpack::<Record<'_>>(bytes.get(index)?)?)));
         let records = records.collect::<Result<Vec<_>>>()?;
@@ -100,12 +100,12 @@ impl Store {
 
     /// In the order asked for.
     pub fn summaries(&self, room: RoomNumber, indexes: &[EventIndex]) -> Result<Vec<Summary>> {
-        let bytes = self.of_events(Shelf::Events, room, indexes.iter().copied())?;
+        let bytes = self.of_events(Table::Events, room, indexes.iter().copied())?;
         indexes.iter().map(|&index| unpack::<Record<'_>>(bytes.get(index)?)?.summary()).collect()
     }
 
     pub fn summary(&self, room: RoomNumber, index: EventIndex) -> Result<Summary> {
-        let bytes = self.record(Shelf::Events, room, index.0.into())?.ok_or_else(gone)?;
+        let bytes = self.record(Table::Events, room, index.0.into())?.ok_or_else(gone)?;
         unpack::<Record<'_>>(&bytes)?.summary()
     }
 
@@ -125,19 +125,19 @@ impl Store {
         for some in candidates.chunks(SEARCH_STEP) {
             let indexes = || some.iter().map(|&(index, _)| index);
             let (theirs, records) =
-                (self.hashes_of(room, indexes())?, self.of_events(Shelf::Events, room, indexes())?);
-            let standings = self.of_events(Shelf::Standings, room, indexes())?;
+                (self.hashes_of(room, indexes())?, self.of_events(Table::Events, room, indexes())?);
+            let event_meta = self.of_events(Table::EventMeta, room, indexes())?;
             for &(index, at) in some {
                 let hash = theirs.hash(index)?;
                 if hash == hashes[at] {
                     is_held[at] = true;
                     let summary = unpack::<Record<'_>>(records.get(index)?)?.summary()?;
-                    let standing = standings.0.get(&index.0.into()).map(|bytes| unpack(bytes));
+                    let meta = event_meta.0.get(&index.0.into()).map(|bytes| unpack(bytes));
                     visit(Found {
                         hash,
                         index,
                         summary,
-                        standing: standing.transpose()?.unwrap_or_default(),
+                        meta: meta.transpose()?.unwrap_or_default(),
                     });
                 }
             }
@@ -159,7 +159,7 @@ impl Store {
         let is_unknown = |&index: &EventIndex| {
             self.hashes.get(&(room, index)).map(|hash| hashes.insert(index, hash)).is_none()
         };
-        for (index, bytes) in self.of_events(Shelf::Hashes, room, events.filter(is_unknown))?.0 {
+        for (index, bytes) in self.of_events(Table::Hashes, room, events.filter(is_unknown))?.0 {
             let hash = EventHash(bytes.try_into().map_err(|_| garbled())?);
             self.hashes.insert((room, index_of(index)), hash);
             hashes.insert(index_of(index), hash);
@@ -169,11 +169,11 @@ impl Store {
 
     fn of_events(
         &self,
-        shelf: Shelf,
+        table: Table,
         room: RoomNumber,
         events: impl Iterator<Item = EventIndex>,
     ) -> Result<Records> {
-        self.records(shelf, room, events.map(|index| index.0.into())).map(Records)
+        self.records(table, room, events.map(|index| index.0.into())).map(Records)
     }
 
     /// The next few events, starting at `from`, that may bear `server`'s signature. It reads the
@@ -187,7 +187,7 @@ impl Store {
         let (mut unread, mut found) = (from.0.into()..1 << u32::BITS, Vec::new());
         while !unread.is_empty() && found.len() < SEARCH_STEP {
             for (index, bytes) in
-                self.stretch(Shelf::Events, room, &mut unread, Direction::Forward, SEARCH_STEP)?
+                self.stretch(Table::Events, room, &mut unread, Direction::Forward, SEARCH_STEP)?
             {
                 let rest = unpack::<Record<'_>>(&bytes)?.rest;
                 let may_be = PackedPdu::may_be_signed_by(rest, server).ok_or_else(garbled)?;
@@ -220,7 +220,7 @@ impl Store {
     }
 
     pub fn state_node(&self, room: RoomNumber, id: NodeId) -> Result<Node> {
-        let node = self.record(Shelf::Nodes, room, id.0.get())?;
+        let node = self.record(Table::Nodes, room, id.0.get())?;
         unpack(&node.ok_or_else(|| Error::damaged("a state node is gone"))?)
     }
 }
@@ -234,9 +234,9 @@ impl Batch {
         body: Body,
         parents: &[Option<EventIndex>],
     ) {
-        self.changes.put(Shelf::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
+        self.changes.put(Table::Hashes, room, event.index.0.into(), event.hash().0.to_vec());
         self.changes.put(
-            Shelf::Events,
+            Table::Events,
             room,
             event.index.0.into(),
             Record::pack(event, body, parents),
@@ -246,7 +246,7 @@ impl Batch {
     /// Swaps a stripped copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
         self.changes.put(
-            Shelf::Events,
+            Table::Events,
             room,
             event.index.0.into(),
             Record::pack(event, Body::Intact, &[]),
@@ -264,6 +264,6 @@ impl Batch {
     }
 
     pub fn add_state_node(&mut self, room: RoomNumber, id: NodeId, node: &Node) {
-        self.changes.put(Shelf::Nodes, room, id.0.get(), pack(node));
+        self.changes.put(Table::Nodes, room, id.0.get(), pack(node));
     }
 }

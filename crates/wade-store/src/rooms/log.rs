@@ -9,11 +9,11 @@ use wade_graph::{EventIndex, RoomState};
 use super::RoomNumber;
 use crate::{
     Batch, Result, Store, StreamPosition,
-    shelves::Shelf,
+    tables::Table,
     value::{column_type, pack, params, unpack},
 };
 
-const STAY_BITS: u32 = 40;
+const PARTICIPATION_BITS: u32 = 40;
 const ROWS_AT_ONCE: usize = 1024;
 
 /// A place in a room's log. It serves clients as a pagination token.
@@ -31,17 +31,17 @@ impl LogIndex {
     pub const MAX: Self = Self(i64::MAX as u64);
 
     /// The place of the first live event of a stay.
-    pub fn start_of(stay: u32) -> Self {
-        Self(u64::from(stay) << STAY_BITS | 1 << (STAY_BITS - 1))
+    pub fn start_of(participation: u32) -> Self {
+        Self(u64::from(participation) << PARTICIPATION_BITS | 1 << (PARTICIPATION_BITS - 1))
     }
 
     /// Below every place of a stay, backfilled ones too, and above those of the stay before.
-    pub fn floor_of(stay: u32) -> Self {
-        Self(u64::from(stay) << STAY_BITS)
+    pub fn floor_of(participation: u32) -> Self {
+        Self(u64::from(participation) << PARTICIPATION_BITS)
     }
 
-    pub fn stay(self) -> u32 {
-        (self.0 >> STAY_BITS) as u32
+    pub fn participation(self) -> u32 {
+        (self.0 >> PARTICIPATION_BITS) as u32
     }
 
     pub fn next(self) -> Self {
@@ -68,7 +68,7 @@ column_type!(LogIndex as Integer:
 
 #[derive(Clone, Copy, Debug)]
 pub struct LogRow {
-    pub place: LogIndex,
+    pub log_index: LogIndex,
     pub event: EventIndex,
     pub display: Display,
     /// The room's current state just before this row. For backfill, only what decides visibility
@@ -86,8 +86,8 @@ pub struct Mark {
     pub withdrawals: u64,
 }
 
-fn log_row(place: LogIndex, bytes: &[u8]) -> Result<LogRow> {
-    unpack(bytes).map(|(event, display, state)| LogRow { place, event, display, state })
+fn log_row(log_index: LogIndex, bytes: &[u8]) -> Result<LogRow> {
+    unpack(bytes).map(|(event, display, state)| LogRow { log_index, event, display, state })
 }
 
 impl Store {
@@ -103,9 +103,12 @@ impl Store {
         let (mut unread, mut rows) = (range.start.0..range.end.0, Vec::new());
         let mut step = limit.min(ROWS_AT_ONCE);
         while rows.len() < limit && !unread.is_empty() {
-            for (place, bytes) in self.stretch(Shelf::Log, room, &mut unread, direction, step)? {
+            for (log_index, bytes) in
+                self.stretch(Table::Log, room, &mut unread, direction, step)?
+            {
                 rows.extend(
-                    Some(log_row(LogIndex(place), &bytes)?).filter(|row| row.display >= display),
+                    Some(log_row(LogIndex(log_index), &bytes)?)
+                        .filter(|row| row.display >= display),
                 );
             }
             step = ROWS_AT_ONCE.min(2 * step);
@@ -114,8 +117,10 @@ impl Store {
         Ok(rows)
     }
 
-    pub fn log_row(&self, room: RoomNumber, place: LogIndex) -> Result<Option<LogRow>> {
-        self.record(Shelf::Log, room, place.0)?.map(|bytes| log_row(place, &bytes)).transpose()
+    pub fn log_row(&self, room: RoomNumber, log_index: LogIndex) -> Result<Option<LogRow>> {
+        self.record(Table::Log, room, log_index.0)?
+            .map(|bytes| log_row(log_index, &bytes))
+            .transpose()
     }
 
     /// The last mark at or before `position`, and where it was made.
@@ -125,7 +130,7 @@ impl Store {
         position: StreamPosition,
     ) -> Result<Option<(StreamPosition, Mark)>> {
         let earlier = &mut (0..position.0.saturating_add(1));
-        let last = self.stretch(Shelf::Marks, room, earlier, Direction::Backward, 1)?.pop();
+        let last = self.stretch(Table::Marks, room, earlier, Direction::Backward, 1)?.pop();
         let Some((position, mark)) = last else { return Ok(None) };
         self.committer.catch_up_with(StreamPosition(position));
         Ok(Some((StreamPosition(position), unpack(&mark)?)))
@@ -146,7 +151,12 @@ impl Store {
 
 impl Batch {
     pub fn set_log_row(&mut self, room: RoomNumber, row: &LogRow) {
-        self.changes.put(Shelf::Log, room, row.place.0, pack(&(row.event, row.display, row.state)));
+        self.changes.put(
+            Table::Log,
+            room,
+            row.log_index.0,
+            pack(&(row.event, row.display, row.state)),
+        );
     }
 
     pub fn add_mark(&mut self, room: RoomNumber, mark: Mark) {

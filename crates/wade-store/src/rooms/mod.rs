@@ -1,13 +1,13 @@
 //! The tables of rooms. Only a room's writer writes to them.
 
+mod event_meta;
 mod events;
 mod log;
 mod memberships;
 mod outbox;
 mod pending;
 mod record;
-mod speakers;
-mod standings;
+mod sender_order;
 mod targets;
 mod transactions;
 
@@ -19,19 +19,19 @@ use wade_graph::{EventHash, EventIndex, RoomVersion};
 
 pub(crate) use self::targets::Targets;
 pub use self::{
+    event_meta::{AuthResult, EventMeta, Provenance, Provisional, Verdict},
     events::{EventRecord, Found},
     log::{Display, LogIndex, LogRow, Mark},
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
     record::{PackedEvent, Summary},
-    speakers::{Speaker, Utterance},
-    standings::{Footing, Judgement, Provisional, Standing, Verdict},
+    sender_order::{LastShown, SenderKey},
     transactions::ClientTransaction,
 };
 use crate::{
     Batch, Error, Result, Store,
-    shelves::Drawer,
+    tables::NamedTable,
     value::{column_type, pack, params, unpack},
 };
 
@@ -85,12 +85,14 @@ impl Store {
         Ok(RoomNumber(self.highest_room_in_use()?.map_or(0, |room| room.0) + 1))
     }
 
-    pub fn room_note<T: DeserializeOwned>(
+    pub fn room_field<T: DeserializeOwned>(
         &self,
         room: RoomNumber,
         name: &str,
     ) -> Result<Option<T>> {
-        self.named(Drawer::Notes, room, name.as_bytes())?.map(|note| unpack(&note)).transpose()
+        self.named(NamedTable::Fields, room, name.as_bytes())?
+            .map(|field| unpack(&field))
+            .transpose()
     }
 
     /// Removes the graph of a room that no user or peer has been told about. Nothing else may be
@@ -130,7 +132,7 @@ impl Batch {
         self.push("INSERT INTO rooms VALUES (?1, ?2, ?3)", params);
     }
 
-    pub fn set_room_note(&mut self, room: RoomNumber, name: &str, note: &impl Serialize) {
-        self.changes.set(Drawer::Notes, room, name.as_bytes(), Some(pack(note)));
+    pub fn set_room_field(&mut self, room: RoomNumber, name: &str, field: &impl Serialize) {
+        self.changes.set(NamedTable::Fields, room, name.as_bytes(), Some(pack(field)));
     }
 }

@@ -34,7 +34,7 @@ impl Store {
         self.values(sql, params![room.key(range.start.0), room.key(range.end.0)])
     }
 
-    pub fn audience(&self, room: RoomNumber) -> Result<Vec<(OwnedServerName, Vec<Span>)>> {
+    pub fn destinations(&self, room: RoomNumber) -> Result<Vec<(OwnedServerName, Vec<Span>)>> {
         let rows =
             self.rows("SELECT server_name, spans FROM audience WHERE room = ?1", params![room])?;
         Ok(rows.into_iter().map(|(server, Packed(spans))| (server, spans)).collect())
@@ -46,7 +46,7 @@ impl Batch {
         self.push("INSERT INTO outbox VALUES (?1, ?2)", params![room.key(at.0), event]);
     }
 
-    pub fn set_audience(&mut self, room: RoomNumber, server: &ServerName, spans: &[Span]) {
+    pub fn set_destinations(&mut self, room: RoomNumber, server: &ServerName, spans: &[Span]) {
         self.push(
             "INSERT INTO audience VALUES (?1, ?2, ?3)
              ON CONFLICT (room, server_name) DO UPDATE SET spans = excluded.spans",

@@ -6,7 +6,7 @@ use wade_graph::{Body, EventHash, Pdu, Verified};
 use super::RoomNumber;
 use crate::{
     Batch, Error, Result, Store,
-    shelves::Drawer,
+    tables::NamedTable,
     value::{pack, unpack},
 };
 
@@ -22,10 +22,10 @@ impl Store {
             let (hash, origin, intact, json): (_, &str, _, _) = unpack(&bytes)?;
             let origin = origin.try_into().map_err(Error::damaged)?;
             let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
-            let body = if intact { Body::Intact } else { Body::Stripped };
+            let body = if intact { Body::Intact } else { Body::Redacted };
             Ok(PendingRecord { event: Verified::from_storage(pdu, body), origin })
         };
-        self.all_named(Drawer::Pending, room)?.map(record).collect()
+        self.all_named(NamedTable::Pending, room)?.map(record).collect()
     }
 }
 
@@ -33,10 +33,10 @@ impl Batch {
     pub fn set_pending(&mut self, room: RoomNumber, event: &Verified, origin: &ServerName) {
         let record =
             (event.hash(), origin.as_str(), event.body() == Body::Intact, event.json().get());
-        self.changes.set(Drawer::Pending, room, &event.hash().0, Some(pack(&record)));
+        self.changes.set(NamedTable::Pending, room, &event.hash().0, Some(pack(&record)));
     }
 
     pub fn remove_pending(&mut self, room: RoomNumber, hash: EventHash) {
-        self.changes.set(Drawer::Pending, room, &hash.0, None);
+        self.changes.set(NamedTable::Pending, room, &hash.0, None);
     }
 }

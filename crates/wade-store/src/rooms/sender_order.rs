@@ -11,11 +11,11 @@ use crate::{
 
 /// A sender, by 64 bits of a hash. It sorts as its rows do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Speaker(i64);
+pub struct SenderKey(i64);
 
-column_type!(Speaker as Integer: |speaker| speaker.0, |n| Some(Self(n)));
+column_type!(SenderKey as Integer: |sender| sender.0, |n| Some(Self(n)));
 
-impl Speaker {
+impl SenderKey {
     pub fn of(sender: &UserId) -> Self {
         let [.., a, b, c, d, e, f, g, h] = Slot::member(sender).0;
         Self(i64::from_be_bytes([a, b, c, d, e, f, g, h]))
@@ -24,35 +24,35 @@ impl Speaker {
 
 /// Where an event is in the log, and where its sender says that it is in the graph and in time.
 #[derive(Clone, Copy, Debug)]
-pub struct Utterance {
-    pub place: LogIndex,
+pub struct LastShown {
+    pub log_index: LogIndex,
     pub depth: u64,
     pub time: u64,
 }
 
 impl Store {
-    pub fn utterance(&self, room: RoomNumber, speaker: Speaker) -> Result<Option<Utterance>> {
+    pub fn last_shown(&self, room: RoomNumber, sender: SenderKey) -> Result<Option<LastShown>> {
         let sql = "SELECT place, depth, time FROM speakers WHERE room = ?1 AND sender = ?2";
-        let row = self.rows(sql, params![room, speaker])?.pop();
-        Ok(row.map(|(place, depth, time)| Utterance { place, depth, time }))
+        let row = self.rows(sql, params![room, sender])?.pop();
+        Ok(row.map(|(log_index, depth, time)| LastShown { log_index, depth, time }))
     }
 }
 
 impl Batch {
-    /// Writes nothing if the speaker's row is already at or past both `place` and `depth`.
-    pub fn set_utterance_unless_past(
+    /// Writes nothing if the speaker's row is already at or past both `log_index` and `depth`.
+    pub fn set_last_shown_unless_past(
         &mut self,
         room: RoomNumber,
-        speaker: Speaker,
-        new: Utterance,
-        (place, depth): (LogIndex, u64),
+        sender: SenderKey,
+        new: LastShown,
+        (log_index, depth): (LogIndex, u64),
     ) {
         self.push(
             "INSERT INTO speakers VALUES (?1, ?2, ?3, ?4, ?5)
              ON CONFLICT (room, sender) DO UPDATE
              SET place = excluded.place, depth = excluded.depth, time = excluded.time
              WHERE speakers.place < ?6 OR speakers.depth < ?7",
-            params![room, speaker, new.place, new.depth, new.time, place, depth],
+            params![room, sender, new.log_index, new.depth, new.time, log_index, depth],
         );
     }
 }

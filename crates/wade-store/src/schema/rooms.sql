@@ -10,7 +10,7 @@ CREATE TABLE rooms (
     UNIQUE (room_id, version)
 );
 
--- The drawers. Like the shelves below, they lack what is still in `recent`.
+-- The named tables. Like the buffered tables below, they lack what is still in `recent`.
 -- What a room's writer needs in order to carry on after a restart.
 CREATE TABLE room_notes (
     room INTEGER NOT NULL,
@@ -27,7 +27,7 @@ CREATE TABLE pending (
     PRIMARY KEY (room, name)
 );
 
--- The shelves. A block holds one record, or a few with neighbouring numbers.
+-- The buffered tables. A block holds one record, or a few with neighbouring numbers.
 CREATE TABLE events (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
 CREATE TABLE event_hashes (key INTEGER PRIMARY KEY, block BLOB NOT NULL);
 CREATE TABLE standings (key INTEGER PRIMARY KEY, block BLOB NOT NULL);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wade_graph::EventIndex;
 
-use super::{Drawer, Shelf};
+use super::{NamedTable, Table};
 use crate::rooms::RoomNumber;
 
 /// About what a key costs, in the row of a commit.
@@ -14,9 +14,9 @@ const KEY_BYTES: usize = 8;
 /// Its layout is part of the schema.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
-    pub(super) records: BTreeMap<(Shelf, RoomNumber, u64), Vec<u8>>,
+    pub(super) records: BTreeMap<(Table, RoomNumber, u64), Vec<u8>>,
     /// `None` removes the record.
-    pub(super) named: BTreeMap<(Drawer, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
+    pub(super) named: BTreeMap<(NamedTable, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
     /// An event, and a state event that cites it.
     pub(super) citations: BTreeSet<(RoomNumber, EventIndex, EventIndex)>,
 }
@@ -26,18 +26,18 @@ impl Changes {
         self.records.is_empty() && self.named.is_empty() && self.citations.is_empty()
     }
 
-    pub(crate) fn put(&mut self, shelf: Shelf, room: RoomNumber, number: u64, record: Vec<u8>) {
-        self.records.insert((shelf, room, number), record);
+    pub(crate) fn put(&mut self, table: Table, room: RoomNumber, number: u64, record: Vec<u8>) {
+        self.records.insert((table, room, number), record);
     }
 
     pub(crate) fn set(
         &mut self,
-        drawer: Drawer,
+        table: NamedTable,
         room: RoomNumber,
         name: &[u8],
         record: Option<Vec<u8>>,
     ) {
-        self.named.insert((drawer, room, name.to_vec()), record);
+        self.named.insert((table, room, name.to_vec()), record);
     }
 
     pub(crate) fn cite(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {
@@ -64,7 +64,7 @@ impl Changes {
     /// The hashes of the events that it adds.
     pub(super) fn hashes(&self) -> impl Iterator<Item = (RoomNumber, u64, &[u8])> {
         let (first, last) =
-            ((Shelf::Hashes, RoomNumber(0), 0), (Shelf::Hashes, RoomNumber(u32::MAX), u64::MAX));
+            ((Table::Hashes, RoomNumber(0), 0), (Table::Hashes, RoomNumber(u32::MAX), u64::MAX));
         self.records.range(first..=last).map(|(&(_, room, number), hash)| (room, number, &**hash))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use wade_graph::{EventHash, EventIndex};
 
-use super::{Shelf, ids::fingerprint};
+use super::{Table, ids::fingerprint};
 use crate::{
     Result, Store,
     rooms::{RoomNumber, index_of},
@@ -17,7 +17,7 @@ impl Store {
         let has_it = |candidates: Vec<(RoomNumber, EventIndex)>| {
             for (_, index) in candidates.into_iter().filter(|candidate| candidate.0 == room) {
                 if self
-                    .record(Shelf::Hashes, room, index.0.into())?
+                    .record(Table::Hashes, room, index.0.into())?
                     .is_some_and(|its| its == hash.0)
                 {
                     self.hashes.insert((room, index), hash);
@@ -63,9 +63,9 @@ impl Store {
     /// The highest number of a room that is listed or has any events.
     pub(crate) fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
         let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
-        let unfiled = self.remembered(|memory| memory.ids.highest_room())?;
-        let filed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
+        let unflushed = self.remembered(|memory| memory.ids.highest_room())?;
+        let flushed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
         let listed = highest("SELECT MAX(room) FROM rooms")?.map(|room| RoomNumber(room as u32));
-        Ok(unfiled.max(filed).max(listed))
+        Ok(unflushed.max(flushed).max(listed))
     }
 }

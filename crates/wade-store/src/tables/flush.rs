@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Changes, Shelf, block};
+use super::{Changes, Table, block};
 use crate::{
     Result, Transaction,
     rooms::RoomNumber,
@@ -13,27 +13,27 @@ use crate::{
 const CITERS_PER_ROW: usize = 128;
 
 /// `newer` prevails over `older`.
-pub(super) fn file(older: &Changes, newer: &Changes, to: &mut dyn Transaction) -> Result<()> {
+pub(super) fn flush(older: &Changes, newer: &Changes, to: &mut dyn Transaction) -> Result<()> {
     let records = older.records.iter().chain(&newer.records);
     let records =
         Vec::from_iter(BTreeMap::from_iter(records.map(|(&key, record)| (key, &**record))));
-    let block_of = |(shelf, room, number): (Shelf, RoomNumber, u64)| {
-        (shelf, room, shelf.layout().block_of(number))
+    let block_of = |(table, room, number): (Table, RoomNumber, u64)| {
+        (table, room, table.layout().block_of(number))
     };
     for records in records.chunk_by(|(a, _), (b, _)| block_of(*a) == block_of(*b)) {
-        let (shelf, room, number) = block_of(records[0].0);
+        let (table, room, number) = block_of(records[0].0);
         let records = records.iter().map(|&((.., number), record)| (number, record));
-        let block = updated_block(shelf, room, number, records, to)?;
-        to.execute(shelf.layout().put, &[room.into(), number.into(), block.into()])?;
+        let block = updated_block(table, room, number, records, to)?;
+        to.execute(table.layout().put, &[room.into(), number.into(), block.into()])?;
     }
 
-    for ((drawer, room, name), record) in older.named.iter().chain(&newer.named) {
+    for ((table, room, name), record) in older.named.iter().chain(&newer.named) {
         match record {
             Some(record) => to.execute(
-                drawer.handles().put,
+                table.handles().put,
                 &[(*room).into(), (&**name).into(), (&**record).into()],
             )?,
-            None => to.execute(drawer.handles().remove, &[(*room).into(), (&**name).into()])?,
+            None => to.execute(table.handles().remove, &[(*room).into(), (&**name).into()])?,
         }
     }
 
@@ -49,13 +49,13 @@ pub(super) fn file(older: &Changes, newer: &Changes, to: &mut dyn Transaction) -
 }
 
 fn updated_block<'a>(
-    shelf: Shelf,
+    table: Table,
     room: RoomNumber,
     number: u64,
     records: impl ExactSizeIterator<Item = (u64, &'a [u8])>,
     transaction: &mut dyn Transaction,
 ) -> Result<Vec<u8>> {
-    let layout = shelf.layout();
+    let layout = table.layout();
     if layout.records_per_block == 1 {
         return Ok(records.last().map(|(_, record)| record.to_vec()).unwrap_or_default());
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wade_graph::EventIndex;
 
-use super::Shelf;
+use super::Table;
 use crate::{
     Database, Result, Transaction,
     rooms::RoomNumber,
@@ -58,7 +58,7 @@ pub(super) struct Stroke {
 impl Ids {
     pub(super) fn load(database: &dyn Database) -> Result<Self> {
         let (mut entries, mut ends) = (Vec::new(), BTreeMap::new());
-        let layout = Shelf::Hashes.layout();
+        let layout = Table::Hashes.layout();
         let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";
         for row in database.query(sql, &[])? {
             let (room, swept): (RoomNumber, u64) = Row::read(row)?;

@@ -1,7 +1,7 @@
 //! What is on disk but not yet in its own tables. It only ever follows the disk.
 
 use super::{
-    Changes, filing,
+    Changes, flush,
     ids::{Ids, Stroke},
 };
 use crate::{
@@ -89,13 +89,13 @@ impl Memory {
         let mut stroke = None;
         if weight.is_none() {
             to.execute("DELETE FROM recent", &[])?;
-            filing::file(&self.changes, changes, to)?;
+            flush::flush(&self.changes, changes, to)?;
             let added = self.changes.hashes().chain(changes.hashes()).count();
             // Twice as fast as they come, so that it ends.
             stroke = self.ids.sweep(limits.least_swept.max(2 * added), limits.unswept_ids, to)?;
         }
-        let unfiled = weight.map(|_| Packed(changes));
-        to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unfiled.into()])?;
+        let unflushed = weight.map(|_| Packed(changes));
+        to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unflushed.into()])?;
         Ok(Written { position, weight, stroke })
     }
 

@@ -6,8 +6,8 @@
 
 mod block;
 mod changes;
-mod filing;
 mod finding;
+mod flush;
 mod ids;
 mod memory;
 mod reading;
@@ -22,10 +22,10 @@ use crate::{Error, Result};
 
 /// A table of records that each room numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Shelf {
+pub(crate) enum Table {
     Events,
     Hashes,
-    Standings,
+    EventMeta,
     Nodes,
     Log,
     Marks,
@@ -33,8 +33,8 @@ pub(crate) enum Shelf {
 
 /// A table of records that each room names, and may remove.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Drawer {
-    Notes,
+pub(crate) enum NamedTable {
+    Fields,
     Pending,
 }
 
@@ -74,12 +74,12 @@ macro_rules! layout {
     };
 }
 
-impl Shelf {
+impl Table {
     fn layout(self) -> &'static Layout {
         match self {
             Self::Events => layout!("events" in blocks of 1),
             Self::Hashes => layout!("event_hashes" in blocks of 16),
-            Self::Standings => layout!("standings" in blocks of 32),
+            Self::EventMeta => layout!("standings" in blocks of 32),
             Self::Nodes => layout!("state_nodes" in blocks of 1),
             Self::Log => layout!(wide "log" in blocks of 32),
             Self::Marks => layout!("marks" in blocks of 32),
@@ -127,10 +127,10 @@ macro_rules! handles {
     };
 }
 
-impl Drawer {
+impl NamedTable {
     fn handles(self) -> &'static Handles {
         match self {
-            Self::Notes => handles!("room_notes"),
+            Self::Fields => handles!("room_notes"),
             Self::Pending => handles!("pending"),
         }
     }

@@ -9,7 +9,7 @@ use std::{
 use ruma::api::Direction;
 use wade_graph::EventIndex;
 
-use super::{Drawer, Shelf};
+use super::{NamedTable, Table};
 use crate::{
     Result, Store,
     rooms::RoomNumber,
@@ -23,13 +23,13 @@ const CITERS_AT_ONCE: usize = 32;
 impl Store {
     pub(crate) fn record(
         &self,
-        shelf: Shelf,
+        table: Table,
         room: RoomNumber,
         number: u64,
     ) -> Result<Option<Vec<u8>>> {
         let mut found =
-            self.remembered(|memory| memory.changes.records.get(&(shelf, room, number)).cloned())?;
-        let layout = shelf.layout();
+            self.remembered(|memory| memory.changes.records.get(&(table, room, number)).cloned())?;
+        let layout = table.layout();
         if found.is_none()
             && let Some((at, block)) =
                 self.row::<(u64, Vec<u8>)>(layout.get, params![room, layout.block_of(number)])?
@@ -46,18 +46,18 @@ impl Store {
     /// Those of `numbers` that there are.
     pub(crate) fn records(
         &self,
-        shelf: Shelf,
+        table: Table,
         room: RoomNumber,
         numbers: impl IntoIterator<Item = u64>,
     ) -> Result<BTreeMap<u64, Vec<u8>>> {
         let (mut wanted, mut found) = (BTreeSet::from_iter(numbers), BTreeMap::new());
         self.remembered(|memory| {
             wanted.retain(|&number| {
-                let record = memory.changes.records.get(&(shelf, room, number));
+                let record = memory.changes.records.get(&(table, room, number));
                 record.map(|record| found.insert(number, record.clone())).is_none()
             });
         })?;
-        let layout = shelf.layout();
+        let layout = table.layout();
         let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));
         blocks.dedup();
         for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
@@ -75,7 +75,7 @@ impl Store {
     /// Takes up to `most` records off one end of `range`, in order, and none only if none is left.
     pub(crate) fn stretch(
         &self,
-        shelf: Shelf,
+        table: Table,
         room: RoomNumber,
         range: &mut Range<u64>,
         direction: Direction,
@@ -84,13 +84,13 @@ impl Store {
         if range.is_empty() {
             return Ok(Vec::new());
         }
-        let (layout, Range { start, end }) = (shelf.layout(), range.clone());
+        let (layout, Range { start, end }) = (table.layout(), range.clone());
         let (sql, distance): (_, &dyn Fn(u64) -> u64) = match direction {
             Direction::Forward => (layout.forward, &|number| number - start),
             Direction::Backward => (layout.backward, &|number| end - 1 - number),
         };
         let mut found: Vec<_> = self.remembered(|memory| {
-            let within = memory.changes.records.range((shelf, room, start)..(shelf, room, end));
+            let within = memory.changes.records.range((table, room, start)..(table, room, end));
             let within = within.map(|(&(.., number), record)| (number, record.clone()));
             match direction {
                 Direction::Forward => within.take(most).collect(),
@@ -99,7 +99,7 @@ impl Store {
         })?;
 
         // The table is spared if it can have nothing nearer. Marks are only ever appended.
-        let are_newest = (shelf, direction) == (Shelf::Marks, Direction::Backward);
+        let are_newest = (table, direction) == (Table::Marks, Direction::Backward);
         let nearest = (0..)
             .zip(&found)
             .take_while(|(n, found)| are_newest || distance(found.0) == *n)
@@ -109,18 +109,18 @@ impl Store {
         } else {
             let limit = most as u64 / layout.records_per_block + 2;
             let params = params![room, layout.block_of(start), layout.block_of(end - 1), limit];
-            let (blocks, mut filed) = (self.rows::<(u64, Vec<u8>)>(sql, params)?, Vec::new());
+            let (blocks, mut flushed) = (self.rows::<(u64, Vec<u8>)>(sql, params)?, Vec::new());
             for (at, block) in &blocks {
                 layout.open(*at, block, |number, record| {
-                    filed.extend(range.contains(&number).then(|| (number, record.to_vec())));
+                    flushed.extend(range.contains(&number).then(|| (number, record.to_vec())));
                 })?;
             }
-            let read_until = filed.iter().map(|filed| distance(filed.0)).max();
+            let read_until = flushed.iter().map(|flushed| distance(flushed.0)).max();
             if let Some(until) = read_until.filter(|_| blocks.len() as u64 == limit) {
                 found.retain(|found| distance(found.0) <= until);
             }
             // The sort is stable, so what is in memory prevails.
-            found.extend(filed);
+            found.extend(flushed);
             found.sort_by_key(|found| distance(found.0));
             found.dedup_by_key(|found| found.0);
             found.truncate(most);
@@ -135,26 +135,26 @@ impl Store {
 
     pub(crate) fn named(
         &self,
-        drawer: Drawer,
+        table: NamedTable,
         room: RoomNumber,
         name: &[u8],
     ) -> Result<Option<Vec<u8>>> {
-        let key = (drawer, room, name.to_vec());
+        let key = (table, room, name.to_vec());
         let recent = self.remembered(|memory| memory.changes.named.get(&key).cloned())?;
-        recent.map_or_else(|| self.value(drawer.handles().get, params![room, name]), Ok)
+        recent.map_or_else(|| self.value(table.handles().get, params![room, name]), Ok)
     }
 
     pub(crate) fn all_named(
         &self,
-        drawer: Drawer,
+        table: NamedTable,
         room: RoomNumber,
     ) -> Result<impl Iterator<Item = Vec<u8>>> {
         let mut all: BTreeMap<_, _> = self.remembered(|memory| {
-            let from = memory.changes.named.range((drawer, room, Vec::new())..);
-            let within = from.take_while(|(key, _)| (key.0, key.1) == (drawer, room));
+            let from = memory.changes.named.range((table, room, Vec::new())..);
+            let within = from.take_while(|(key, _)| (key.0, key.1) == (table, room));
             within.map(|((.., name), record)| (name.clone(), record.clone())).collect()
         })?;
-        for (name, record) in self.rows(drawer.handles().all, params![room])? {
+        for (name, record) in self.rows(table.handles().all, params![room])? {
             all.entry(name).or_insert(Some(record));
         }
         Ok(all.into_values().flatten())

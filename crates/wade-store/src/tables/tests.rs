@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use ruma::api::Direction;
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
-use super::{Drawer, Shelf};
+use super::{NamedTable, Table};
 use crate::{Batch, Limits, Store, rooms::RoomNumber};
 
 const ROOMS: [RoomNumber; 2] = [RoomNumber(1), RoomNumber(2)];
@@ -23,19 +23,19 @@ struct Model {
 impl Model {
     fn change(&mut self, room: RoomNumber, batch: &mut Batch, rng: &mut StdRng) {
         let record = Vec::from_iter((0..rng.random_range(9..11)).map(|_| rng.random_range(0..2)));
-        let (place, name) =
+        let (log_index, name) =
             (rng.random_range(0..200) * [1, 7][rng.random_range(0..2)], rng.random_range(0..9));
-        batch.changes.put(Shelf::Log, room, place, record.clone());
-        self.log.insert(place, record.clone());
+        batch.changes.put(Table::Log, room, log_index, record.clone());
+        self.log.insert(log_index, record.clone());
         let record = rng.random_bool(0.5).then_some(record);
-        batch.changes.set(Drawer::Pending, room, &[name], record.clone());
+        batch.changes.set(NamedTable::Pending, room, &[name], record.clone());
         self.pending.remove(&name);
         self.pending.extend(record.map(|record| (name, record)));
 
         // Many share their fingerprint.
         let (mut hash, index) = (EventHash(rng.random()), EventIndex(self.hashes.len() as u32 + 3));
         hash.0[1..4].fill(0);
-        batch.changes.put(Shelf::Hashes, room, index.0.into(), hash.0.to_vec());
+        batch.changes.put(Table::Hashes, room, index.0.into(), hash.0.to_vec());
         self.hashes.push(hash);
         let cited = EventIndex(rng.random_range(0..3));
         batch.add_auth_edge(room, cited, index);
@@ -48,7 +48,7 @@ impl Model {
         let mut expected =
             Vec::from_iter(self.log.range(range.clone()).map(|(&n, r)| (n, r.clone())));
         assert_eq!(
-            Vec::from_iter(store.records(Shelf::Log, room, range.clone()).unwrap()),
+            Vec::from_iter(store.records(Table::Log, room, range.clone()).unwrap()),
             expected
         );
         for direction in [Direction::Forward, Direction::Backward] {
@@ -56,12 +56,14 @@ impl Model {
             while !unread.is_empty() {
                 let most = rng.random_range(1..40);
                 found
-                    .extend(store.stretch(Shelf::Log, room, &mut unread, direction, most).unwrap());
+                    .extend(store.stretch(Table::Log, room, &mut unread, direction, most).unwrap());
             }
             assert_eq!(found, expected);
             expected.reverse();
         }
-        assert!(store.all_named(Drawer::Pending, room).unwrap().eq(self.pending.values().cloned()));
+        assert!(
+            store.all_named(NamedTable::Pending, room).unwrap().eq(self.pending.values().cloned())
+        );
         for (index, &hash) in (3..).zip(&self.hashes).filter(|_| rng.random_bool(0.1)) {
             assert_eq!(store.index_of(room, hash).unwrap(), Some(EventIndex(index)));
             assert_eq!(store.index_of(RoomNumber(3 - room.0), hash).unwrap(), None);

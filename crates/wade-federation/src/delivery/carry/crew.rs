@@ -11,7 +11,7 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
-use wade_rooms::Audience;
+use wade_rooms::Destinations;
 
 /// The most carriers that one event is handed to.
 pub(super) const GROUPS: usize = 64;
@@ -44,7 +44,7 @@ pub(super) enum Lane {
 
 #[derive(Default)]
 pub(super) struct Crew {
-    audience: Audience,
+    destinations: Destinations,
     rests: HashMap<OwnedServerName, Rest>,
     /// With when each came, and its place in the ranking.
     strangers: HashMap<OwnedServerName, (Instant, usize)>,
@@ -60,18 +60,18 @@ struct Rest {
 
 impl Crew {
     /// Whoever is in the first audience that we see counts as having been there for long.
-    pub(super) fn watch(&mut self, now: Instant, audience: &Audience) {
-        if self.audience.servers().next().is_some() {
-            for server in audience.changed_since(&self.audience) {
-                if audience.contains(server) && !self.audience.contains(server) {
+    pub(super) fn watch(&mut self, now: Instant, destinations: &Destinations) {
+        if self.destinations.servers().next().is_some() {
+            for server in destinations.changed_since(&self.destinations) {
+                if destinations.contains(server) && !self.destinations.contains(server) {
                     let rest = Rest { until: now + PROBATION, next: SHORTEST_REST };
                     self.rests.insert(server.clone(), rest);
-                } else if !audience.contains(server) {
+                } else if !destinations.contains(server) {
                     self.rests.remove(server);
                 }
             }
         }
-        self.audience = audience.clone();
+        self.destinations = destinations.clone();
     }
 
     pub(super) fn may_serve(&self, now: Instant, carrier: &ServerName) -> bool {

@@ -85,7 +85,7 @@ impl Depot {
 
     async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Turn) {
         let Job { ticket, role, sender, cargo, mut peers } = job;
-        if sender != self.carriers.us && !room.status().audience.contains(&sender) {
+        if sender != self.carriers.us && !room.status().destinations.contains(&sender) {
             self.carriers.staff(&room, |staff| staff.crew.saw_a_stranger(Instant::now()));
         }
         turn.comes().await;
@@ -169,7 +169,7 @@ impl Depot {
     async fn is_news(&self, room: &Room, origin: &OwnedServerName, cargo: &Cargo) -> Option<bool> {
         let id = cargo.last()?.0.event_id();
         let place = move |view: &View| -> wade_rooms::Result<_> {
-            view.find(&id)?.map_or(Ok(None), |last| Ok(view.standing(last.index)?.place))
+            view.find(&id)?.map_or(Ok(None), |last| Ok(view.meta(last.index)?.log_index))
         };
         let place = room.read(place).await.ok()??;
         Some(self.carriers.staff(room, |staff| {
@@ -185,12 +185,11 @@ impl Depot {
         cargo: Cargo,
     ) -> wade_rooms::Result<HashSet<OwnedServerName>> {
         let read = move |view: &View| {
-            let (acl, members) = (&view.status().acl, view.status().audience.servers());
+            let (acl, members) = (&view.status().acl, view.status().destinations.servers());
             let mut entitled = HashSet::from_iter(members.filter(|it| acl.allows(it)).cloned());
             for (hash, _) in cargo.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };
-                let state =
-                    view.standing(event.index)?.state_before().unwrap_or(view.status().state);
+                let state = view.meta(event.index)?.state_before().unwrap_or(view.status().state);
                 if HistoryVisibility::in_state(view, state)? < HistoryVisibility::Shared {
                     entitled.retain(|it| view.server_may_see(it, &event).unwrap_or(false));
                 }
@@ -204,10 +203,10 @@ impl Depot {
 fn reception_of(view: &View, ids: &[OwnedEventId]) -> wade_rooms::Result<Reception> {
     for id in ids {
         let Some(event) = view.find(id)? else { return Ok(Reception::Undecided) };
-        let standing = view.standing(event.index)?;
+        let standing = view.meta(event.index)?;
         if standing.is_rejected() {
             return Ok(Reception::Bad);
-        } else if standing.place.is_none() {
+        } else if standing.log_index.is_none() {
             return Ok(Reception::Undecided);
         }
     }

@@ -89,7 +89,7 @@ pub(in crate::delivery) async fn inquire(
 /// The latest event of a plain server, which pushes its events itself.
 fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
     let end = view.status().log_end;
-    let rows = LogIndex::start_of(end.stay())..end;
+    let rows = LogIndex::start_of(end.participation())..end;
     let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
     let mut events = recent.into_iter().map(|entry| entry.event);
     let is_pushed = |event: &Arc<Event>| {

@@ -59,7 +59,7 @@ impl Job {
     }
 
     fn vet(view: &View, room: &RoomId, asker: &ServerName, commission: Commission) -> Result<Self> {
-        let Status { acl, audience, .. } = view.status();
+        let Status { acl, destinations, .. } = view.status();
         let Commission { ticket, pdus, task } = commission;
         if pdus.len() > MAX_PDUS as usize {
             return Err(MatrixError::too_large(format!("Over {MAX_PDUS} PDUs")).into());
@@ -83,14 +83,14 @@ impl Job {
                 let others = BTreeSet::from_iter(others);
                 (
                     Role::Agent,
-                    audience.servers().filter(|&it| !others.contains(it)).cloned().collect(),
+                    destinations.servers().filter(|&it| !others.contains(it)).cloned().collect(),
                 )
             }
         };
-        peers.retain(|peer| peer != sender && audience.contains(peer) && acl.allows(peer));
+        peers.retain(|peer| peer != sender && destinations.contains(peer) && acl.allows(peer));
         // A plain peer would keep it in place of the intact copy.
         let is_spoiled = |event: &Unverified| {
-            event.body() == Body::Stripped && event.claimed_sender().server_name() != asker
+            event.body() == Body::Redacted && event.claimed_sender().server_name() != asker
         };
         if events.iter().any(is_spoiled) {
             peers.clear();

@@ -6,7 +6,7 @@ use std::{
 };
 
 use ruma::OwnedServerName;
-use wade_rooms::{Audience, OutboxIndex};
+use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
 use super::{
@@ -70,9 +70,9 @@ fn strangers_in_a_clump_go_by_different_carriers_and_each_keeps_to_its_own() {
 fn a_newcomer_carries_only_after_its_probation_and_a_failure_rests_ever_longer() {
     let (mut crew, mut now, wade) = (Crew::default(), Instant::now(), names("wade", 2));
     let span = Span { start: OutboxIndex(0), end: None };
-    let audience =
-        |count| Audience::from_iter(wade[..count].iter().map(|it| (it.clone(), vec![span])));
-    [0, 1, 2].into_iter().for_each(|count| crew.watch(now, &audience(count)));
+    let destinations =
+        |count| Destinations::from_iter(wade[..count].iter().map(|it| (it.clone(), vec![span])));
+    [0, 1, 2].into_iter().for_each(|count| crew.watch(now, &destinations(count)));
     assert!(crew.may_serve(now, &wade[0]) && !crew.may_serve(now, &wade[1]));
 
     now += PROBATION;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ruma::{EventId, OwnedServerName};
-use wade_rooms::{Need, Want};
+use wade_rooms::{MissingEvent, NeededAs};
 
 use super::{MAX_PER_SERVER, Trail};
 use crate::{
@@ -35,7 +35,7 @@ pub(crate) const FIRST_PAGE: usize = 10;
 const LATER_PAGES: usize = 100;
 
 pub(super) struct Hunt {
-    pub(super) want: Want,
+    pub(super) want: MissingEvent,
     pub(super) trail: Trail,
     pub(super) since: Instant,
     pub(super) attempts: u32,
@@ -46,8 +46,8 @@ pub(super) struct Hunt {
 
 impl Hunt {
     /// `storing` is how long our own room has been taking over events.
-    pub(super) fn new(now: Instant, want: Want, trail: Trail, storing: Duration) -> Self {
-        let may_be_coming = want.need == Need::Parent && trail.steps == 0;
+    pub(super) fn new(now: Instant, want: MissingEvent, trail: Trail, storing: Duration) -> Self {
+        let may_be_coming = want.needed_as == NeededAs::Parent && trail.steps == 0;
         // A parent may be queued behind its sender's previous transaction, and then have its own.
         let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
         let (tried, outstanding) = (Vec::new(), Vec::new());
@@ -64,14 +64,14 @@ impl Hunt {
 
     /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).
     pub(super) fn question(&self, wanted: &EventId) -> Question {
-        let before = self.want.wanted_by.clone();
+        let before = self.want.cited_by.clone();
         let goes_on = self.trail.steps >= self.trail.longest_walk;
-        match (self.attempts, self.want.need) {
-            (0, Need::Parent) if self.trail.steps == 0 => {
+        match (self.attempts, self.want.needed_as) {
+            (0, NeededAs::Parent) if self.trail.steps == 0 => {
                 Question::Gap { before, limit: FIRST_PAGE }
             }
-            (0, Need::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
-            (0, Need::Auth) if goes_on => Question::AuthChain(before),
+            (0, NeededAs::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
+            (0, NeededAs::Auth) if goes_on => Question::AuthChain(before),
             (..EAGER_ATTEMPTS, _) => Question::Event(wanted.to_owned(), Copies::Intact),
             // By now it seems that the event really has been redacted.
             _ => Question::Event(wanted.to_owned(), Copies::Any),
@@ -79,7 +79,8 @@ impl Hunt {
     }
 
     pub(super) fn pause(&self, now: Instant) -> Duration {
-        let longest = if self.want.need == Need::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE };
+        let longest =
+            if self.want.needed_as == NeededAs::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE };
         (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, longest)
     }
 
@@ -92,7 +93,7 @@ impl Hunt {
             let will_do = |s: &_| {
                 in_flight(s) < MAX_PER_SERVER && !tried.contains(s) && !self.outstanding.contains(s)
             };
-            let Want { origin, author, .. } = &self.want;
+            let MissingEvent { origin, author, .. } = &self.want;
             let obvious =
                 if in_flight(origin) < BUSY { [origin, author] } else { [author, origin] };
             let obvious = obvious.into_iter().find(|server| will_do(server)).cloned();

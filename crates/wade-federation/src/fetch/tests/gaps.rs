@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use wade_rooms::{Need, Want};
+use wade_rooms::{MissingEvent, NeededAs};
 
 use super::{Sources, event, server, sources};
 use crate::{
@@ -27,13 +27,13 @@ impl Story {
         self.gaps.step(self.now, input, &mut self.sources)
     }
 
-    fn want(&mut self, wanted: &str, need: Need, by: &str) -> Vec<Effect> {
+    fn want(&mut self, wanted: &str, need: NeededAs, by: &str) -> Vec<Effect> {
         self.want_for(wanted, need, by, "origin")
     }
 
-    fn want_for(&mut self, wanted: &str, need: Need, by: &str, author: &str) -> Vec<Effect> {
+    fn want_for(&mut self, wanted: &str, need: NeededAs, by: &str, author: &str) -> Vec<Effect> {
         let (origin, author) = (server("origin"), server(author));
-        let want = Want { need, wanted_by: event(by), origin, author };
+        let want = MissingEvent { needed_as: need, cited_by: event(by), origin, author };
         self.step(Input::Wanted(event(wanted), want))
     }
 
@@ -82,7 +82,7 @@ fn one(name: &str) -> Question {
 #[test]
 fn a_parent_that_was_merely_overtaken_is_never_asked_for() {
     let mut story = Story::in_a_big_room();
-    assert_eq!(story.want("parent", Need::Parent, "child"), []);
+    assert_eq!(story.want("parent", NeededAs::Parent, "child"), []);
     assert_eq!(story.gaps.next_due(), Some(story.now + OVERTAKING));
 
     story.step(Input::Met(event("parent")));
@@ -92,39 +92,39 @@ fn a_parent_that_was_merely_overtaken_is_never_asked_for() {
 #[test]
 fn a_short_gap_costs_one_request_for_all_parents_and_is_then_walked() {
     let mut story = Story::in_a_big_room();
-    story.want("father", Need::Parent, "child");
-    story.want("mother", Need::Parent, "child");
+    story.want("father", NeededAs::Parent, "child");
+    story.want("mother", NeededAs::Parent, "child");
 
     let gap = only_request(story.wait());
     assert_eq!(gap.server, "origin");
     assert_eq!(gap.question, Question::Gap { before: event("child"), limit: FIRST_PAGE });
     story.bring(gap, &["father", "mother"]);
 
-    let walk = only_request(story.want("grandfather", Need::Parent, "father"));
+    let walk = only_request(story.want("grandfather", NeededAs::Parent, "father"));
     assert_eq!(walk.question, one("grandfather"));
 }
 
 #[test]
 fn a_long_gap_is_fetched_page_by_page_without_waiting() {
     let mut story = Story::in_a_big_room();
-    story.want("99", Need::Parent, "100");
+    story.want("99", NeededAs::Parent, "100");
     let first = only_request(story.wait());
     story.bring(first, &["90", "91", "92", "93", "94", "95", "96", "97", "98", "99"]);
 
-    let second = only_request(story.want("89", Need::Parent, "90"));
+    let second = only_request(story.want("89", NeededAs::Parent, "90"));
     assert!(matches!(second.question, Question::Gap { before, .. } if before == "$90"));
 }
 
 #[test]
 fn a_server_that_gave_a_short_page_is_not_asked_for_another() {
     let mut story = Story::in_a_big_room();
-    story.want("100", Need::Parent, "101");
+    story.want("100", NeededAs::Parent, "101");
     let gap = only_request(story.wait());
     story.bring(gap, &["100"]);
 
     for number in (0..100).rev() {
         let (wanted, by) = (number.to_string(), (number + 1).to_string());
-        let request = only_request(story.want(&wanted, Need::Parent, &by));
+        let request = only_request(story.want(&wanted, NeededAs::Parent, &by));
         assert_eq!(request.question, one(&wanted));
         story.bring(request, &[&wanted]);
     }
@@ -134,18 +134,21 @@ fn a_server_that_gave_a_short_page_is_not_asked_for_another() {
 fn the_parents_of_our_join_are_asked_for_singly_and_at_once() {
     let mut story = Story::in_a_big_room();
     story.step(Input::Joined(event("join")));
-    assert_eq!(only_request(story.want("parent", Need::Parent, "join")).question, one("parent"));
+    assert_eq!(
+        only_request(story.want("parent", NeededAs::Parent, "join")).question,
+        one("parent")
+    );
 }
 
 #[test]
 fn an_auth_chain_that_keeps_going_is_asked_for_whole() {
     let mut story = Story::in_a_big_room();
     for (wanted, by) in [("3", "message"), ("2", "3"), ("1", "2")] {
-        let request = only_request(story.want(wanted, Need::Auth, by));
+        let request = only_request(story.want(wanted, NeededAs::Auth, by));
         assert_eq!(request.question, one(wanted));
         story.bring(request, &[wanted]);
     }
-    let request = only_request(story.want("0", Need::Auth, "1"));
+    let request = only_request(story.want("0", NeededAs::Auth, "1"));
     assert_eq!(request.question, Question::AuthChain(event("1")));
 }
 
@@ -153,11 +156,11 @@ fn an_auth_chain_that_keeps_going_is_asked_for_whole() {
 fn a_silent_origin_costs_a_moment_and_a_dead_one_nothing() {
     let mut story = Story::in_a_big_room();
     let began = story.now;
-    let _unanswered = only_request(story.want("member", Need::Auth, "message"));
+    let _unanswered = only_request(story.want("member", NeededAs::Auth, "message"));
     assert_eq!(only_request(story.wait()).server, "resident");
     assert_eq!(story.now - began, HEDGE);
 
-    let refused = only_request(story.want("other member", Need::Auth, "other message"));
+    let refused = only_request(story.want("other member", NeededAs::Auth, "other message"));
     let next = only_request(story.step(Input::Ended(refused, Outcome::Unreachable)));
     assert_eq!(next.server, "resident");
 }
@@ -165,7 +168,7 @@ fn a_silent_origin_costs_a_moment_and_a_dead_one_nothing() {
 #[test]
 fn a_copy_without_its_content_will_do_only_once_others_have_been_asked() {
     let mut story = Story::in_a_big_room();
-    let mut request = only_request(story.want("member", Need::Auth, "message"));
+    let mut request = only_request(story.want("member", NeededAs::Auth, "message"));
     for asked in ["origin", "resident", "a"] {
         assert_eq!((request.server.as_str(), &request.question), (asked, &one("member")));
         let useless = Outcome::Answered { size: 1, brought: Vec::new() };
@@ -178,7 +181,7 @@ fn a_copy_without_its_content_will_do_only_once_others_have_been_asked() {
 #[test]
 fn a_day_of_silence_neither_ends_the_search_nor_skips_the_gap() {
     let mut story = Story::in_a_big_room();
-    story.want("parent", Need::Parent, "child");
+    story.want("parent", NeededAs::Parent, "child");
 
     let day = Duration::from_hours(24);
     let effects = story.frustrate(day, || Outcome::Unreachable);
@@ -191,7 +194,7 @@ fn a_day_of_silence_neither_ends_the_search_nor_skips_the_gap() {
 #[test]
 fn a_child_whose_parent_everyone_denies_is_stranded_after_a_while() {
     let mut story = Story::in_a_big_room();
-    story.want("parent", Need::Parent, "child");
+    story.want("parent", NeededAs::Parent, "child");
     let stranded = Effect::Stranded { event: event("child"), origin: server("origin") };
 
     assert!(!story.frustrate(STRANDING / 2, || Outcome::Refused).contains(&stranded));
@@ -203,7 +206,7 @@ fn many_searches_at_once_turn_to_the_same_few_strangers() {
     let members = Vec::from_iter((0..300).map(|n| format!("server{n}")));
     let mut story = Story::new(sources(&[], &Vec::from_iter(members.iter().map(String::as_str))));
     for n in 0..20 {
-        story.want(&format!("parent{n}"), Need::Parent, &format!("child{n}"));
+        story.want(&format!("parent{n}"), NeededAs::Parent, &format!("child{n}"));
     }
 
     let done = story.frustrate(Duration::from_secs(3), || Outcome::Refused);
@@ -221,7 +224,7 @@ fn many_searches_at_once_turn_to_the_same_few_strangers() {
 #[test]
 fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
     let mut story = Story::new(sources(&[], &["origin"]));
-    let flood = (0..1000).flat_map(|n| story.want(&n.to_string(), Need::Auth, "message"));
+    let flood = (0..1000).flat_map(|n| story.want(&n.to_string(), NeededAs::Auth, "message"));
     let mut in_flight = Vec::from_iter(flood);
 
     let mut answered = 0;
@@ -241,7 +244,7 @@ fn a_server_that_is_slow_itself_waits_longer_for_a_parent() {
     let slow = Duration::from_secs(1);
     (0..20).for_each(|_| drop(story.step(Input::Stored(slow))));
 
-    story.want("parent", Need::Parent, "child");
+    story.want("parent", NeededAs::Parent, "child");
     assert!(story.gaps.next_due().unwrap() > story.now + 2 * slow);
 }
 
@@ -249,7 +252,7 @@ fn a_server_that_is_slow_itself_waits_longer_for_a_parent() {
 fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
     let mut story = Story::in_a_big_room();
     for n in 0..20 {
-        story.want(&format!("parent{n}"), Need::Parent, &format!("child{n}"));
+        story.want(&format!("parent{n}"), NeededAs::Parent, &format!("child{n}"));
     }
     let is_for_a_gap = |effect: &Effect| {
         matches!(effect, Effect::Ask(Request { question: Question::Gap { .. }, .. }))
@@ -263,7 +266,8 @@ fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
 fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list() {
     let mut story = Story::in_a_big_room();
     let (origin, author) = (server("origin"), server("stranger"));
-    let want = Want { need: Need::Parent, wanted_by: event("child"), origin, author };
+    let want =
+        MissingEvent { needed_as: NeededAs::Parent, cited_by: event("child"), origin, author };
     story.step(Input::Wanted(event("parent"), want));
 
     let done = story.frustrate(STRANDING / 2, || Outcome::Refused);
@@ -277,7 +281,9 @@ fn the_authors_of_relayed_events_are_asked_once_the_relay_is_busy() {
     let mut story = Story::in_a_big_room();
     let mut asked = Vec::new();
     for n in 0..=BUSY {
-        for effect in story.want_for(&format!("member{n}"), Need::Auth, &format!("said{n}"), "b") {
+        for effect in
+            story.want_for(&format!("member{n}"), NeededAs::Auth, &format!("said{n}"), "b")
+        {
             let Effect::Ask(request) = effect else { panic!("{effect:?}") };
             asked.push(request.server);
         }
@@ -290,7 +296,12 @@ fn many_open_requests_are_not_doubled_as_soon_as_one_would_be() {
     let mut story = Story::in_a_big_room();
     let (start, count) = (story.now, 4 * CROWD);
     for n in 0..count {
-        story.want_for(&format!("member{n}"), Need::Auth, &format!("said{n}"), &format!("s{n}"));
+        story.want_for(
+            &format!("member{n}"),
+            NeededAs::Auth,
+            &format!("said{n}"),
+            &format!("s{n}"),
+        );
     }
     assert_eq!((story.wait().len(), story.now), (CROWD, start + HEDGE));
 }
@@ -299,7 +310,7 @@ fn many_open_requests_are_not_doubled_as_soon_as_one_would_be() {
 fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
     let mut story = Story::in_a_big_room();
     let start = story.now;
-    story.want("parent", Need::Parent, "child");
+    story.want("parent", NeededAs::Parent, "child");
     loop {
         story.gaps.expect_backlog(Some(story.now + Duration::from_secs(5)));
         story.now += Duration::from_secs(1);
@@ -313,7 +324,7 @@ fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
 #[test]
 fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_asked_again() {
     let mut story = Story::in_a_big_room();
-    let mut at_once = story.want("parent", Need::Hole, "child");
+    let mut at_once = story.want("parent", NeededAs::Hole, "child");
     while !at_once.is_empty() {
         at_once = story.step(Input::Ended(only_request(at_once), Outcome::Refused));
     }

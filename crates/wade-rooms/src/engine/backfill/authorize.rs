@@ -12,23 +12,24 @@ use ruma::{OwnedEventId, api::Direction};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, State};
 use wade_store::rooms::{Display, LogIndex};
 
-use super::{Engine, judge::World, lineage::Lineage};
+use super::lineage::Lineage;
 use crate::Result;
+use crate::engine::{Engine, receive::authorize::AuthMode};
 
 /// Further back than this many changes of one slot, an event's own auth events stand.
 const REACH: usize = 10_000;
 const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 128 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Credit {
+pub(crate) enum BackfillVerdict {
     Good,
     Bad,
     /// It rests on this auth event, which is either forged or from a branch that lost. Only the
     /// state before that one can say which.
-    Doubtful(EventIndex),
+    Unconfirmed(EventIndex),
 }
 
-pub(super) struct Hindsight<'a> {
+pub(crate) struct BackfillAuth<'a> {
     lineage: Lineage,
     /// Those that a peer rejects, or will not answer for.
     disowned: &'a [OwnedEventId],
@@ -36,86 +37,98 @@ pub(super) struct Hindsight<'a> {
 }
 
 impl Engine {
-    pub(super) fn hindsight<'a>(
+    pub(crate) fn backfill_auth<'a>(
         &mut self,
-        stay: u32,
+        participation: u32,
         disowned: &'a [OwnedEventId],
-    ) -> Result<Hindsight<'a>> {
-        let first = self.ledger.log_row(LogIndex::start_of(stay))?;
-        let first = first.map(|row| self.ledger.standing(row.event)).transpose()?;
+    ) -> Result<BackfillAuth<'a>> {
+        let first = self.buffer.log_row(LogIndex::start_of(participation))?;
+        let first = first.map(|row| self.buffer.meta(row.event)).transpose()?;
         let state = first.and_then(|first| first.state_before());
         let lineage = Lineage::of(state.map_or(State::EMPTY, RoomState::known), REACH);
-        Ok(Hindsight { lineage, disowned, good: HashSet::new() })
+        Ok(BackfillAuth { lineage, disowned, good: HashSet::new() })
     }
 
     /// The credit of `event` and of all that it rests on, oldest first: a forged chain falls with
     /// its first link.
-    pub(super) fn credit(&mut self, hindsight: &mut Hindsight, event: &Event) -> Result<Credit> {
+    pub(crate) fn authorize_backfilled(
+        &mut self,
+        backfill_auth: &mut BackfillAuth,
+        event: &Event,
+    ) -> Result<BackfillVerdict> {
         let mut unproven = BTreeSet::new();
         let mut unvisited = vec![event.index];
         while let Some(index) = unvisited.pop() {
-            if hindsight.good.contains(&index) || unproven.contains(&index) {
+            if backfill_auth.good.contains(&index) || unproven.contains(&index) {
                 continue;
             }
-            let (standing, link) = (self.ledger.standing(index)?, self.ledger.event(index)?);
-            if standing.is_rejected() {
-                return Ok(Credit::Bad);
-            } else if standing.settled.is_some()
-                || hindsight.lineage.includes(&self.ledger, &link)?
+            let (meta, link) = (self.buffer.meta(index)?, self.buffer.event(index)?);
+            if meta.is_rejected() {
+                return Ok(BackfillVerdict::Bad);
+            } else if meta.under_full_state.is_some()
+                || backfill_auth.lineage.includes(&self.buffer, &link)?
             {
-                hindsight.good.insert(index);
-            } else if hindsight.disowned.iter().any(|id| id == link.id()) {
-                return Ok(Credit::Bad);
+                backfill_auth.good.insert(index);
+            } else if backfill_auth.disowned.iter().any(|id| id == link.id()) {
+                return Ok(BackfillVerdict::Bad);
             } else {
                 unproven.insert(index);
                 unvisited.extend(&link.auth);
             }
         }
         for index in unproven {
-            let link = self.ledger.event(index)?;
-            let told = self.ledger.standing(index)?.told;
-            let is_allowed = match told {
-                Some(told) => self.check_at(World::Settled, &link, &link.auth, told)?.is_ok(),
-                None => self.was_allowed(&mut hindsight.lineage, &link)?,
+            let link = self.buffer.event(index)?;
+            let supplied_state = self.buffer.meta(index)?.supplied_state;
+            let is_allowed = match supplied_state {
+                Some(supplied_state) => {
+                    self.check_at(AuthMode::Full, &link, &link.auth, supplied_state)?.is_ok()
+                }
+                None => self.was_allowed(&mut backfill_auth.lineage, &link)?,
             };
             if !is_allowed {
-                let is_final = told.is_some() || index == event.index;
-                return Ok(if is_final { Credit::Bad } else { Credit::Doubtful(index) });
+                let is_final = supplied_state.is_some() || index == event.index;
+                return Ok(if is_final {
+                    BackfillVerdict::Bad
+                } else {
+                    BackfillVerdict::Unconfirmed(index)
+                });
             }
-            hindsight.good.insert(index);
+            backfill_auth.good.insert(index);
         }
-        Ok(Credit::Good)
+        Ok(BackfillVerdict::Good)
     }
 
     /// Where the lineage does not know, what the event cites stands in.
     fn was_allowed(&self, lineage: &mut Lineage, event: &Event) -> Result<bool> {
         let Ok(slots) = event.auth_slots(self.version) else { return Ok(false) };
-        let (cited, mut then) = (AuthEvents::load(&self.ledger, &event.auth)?, Vec::new());
+        let (cited, mut then) = (AuthEvents::load(&self.buffer, &event.auth)?, Vec::new());
         for &slot in &slots {
-            let in_force = lineage.below(&self.ledger, slot, event.depth())?;
+            let in_force = lineage.below(&self.buffer, slot, event.depth())?;
             then.extend(in_force.or(cited.in_slot(slot).map(|cited| cited.index)));
         }
-        let then = AuthEvents::load(&self.ledger, &then)?;
+        let then = AuthEvents::load(&self.buffer, &then)?;
         Ok(then.same_as(&cited) || then.check(self.version, event).is_ok())
     }
 
     /// Looks again at some of the backfilled `rows`, now that the state at the join is better
     /// known, and gives the rest.
-    pub(super) fn review_history(&mut self, rows: Range<LogIndex>) -> Result<Range<LogIndex>> {
-        let mut hindsight = self.hindsight(rows.start.stay(), &[])?;
-        let (archive, newest_first) = (self.archive(), Direction::Backward);
-        let some = archive.store.log(
-            archive.number,
+    pub(crate) fn reauthorize_history(&mut self, rows: Range<LogIndex>) -> Result<Range<LogIndex>> {
+        let mut backfill_auth = self.backfill_auth(rows.start.participation(), &[])?;
+        let (cache, newest_first) = (self.cache(), Direction::Backward);
+        let some = cache.store.log(
+            cache.number,
             rows.clone(),
             newest_first,
             Display::Quiet,
             ROWS_AT_ONCE,
         )?;
         for row in &some {
-            if self.credit(&mut hindsight, &*self.ledger.event(row.event)?)? != Credit::Good {
+            if self.authorize_backfilled(&mut backfill_auth, &*self.buffer.event(row.event)?)?
+                != BackfillVerdict::Good
+            {
                 self.withdraw(row.event)?;
             }
         }
-        Ok(rows.start..some.last().map_or(rows.start, |last| last.place))
+        Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))
     }
 }

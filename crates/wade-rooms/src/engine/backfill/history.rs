@@ -11,14 +11,15 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::{Engine, ancestry::Ancestry, hindsight::Credit, note::Note, redaction::LevelsInForce};
+use super::{ancestry::Ancestry, authorize::BackfillVerdict, redaction::LevelsInForce};
 use crate::Result;
+use crate::engine::{Engine, saved::Saved};
 
 /// Parents that nobody serves would otherwise pile up.
 const FRONTIER_LIMIT: usize = 500;
 
 /// How much history a stay fetches that no user asked for. Anyone can push an ancient event.
-pub(super) const MOST_UNASKED: u64 = 2000;
+pub(crate) const MOST_UNASKED: u64 = 2000;
 
 /// The history before a stay that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub struct History {
 pub struct Backfilled {
     /// How many events were passed, shown or not.
     pub added: usize,
-    /// [Tell](crate::Room::tell) the state before this event, and give the same history again.
+    /// [Tell](crate::Room::supply_state) the state before this event, and give the same history again.
     pub needs_state: Option<(OwnedEventId, Stop)>,
 }
 
@@ -53,28 +54,33 @@ pub enum Stop {
     /// It changes the history visibility, and nothing says from what.
     Visibility,
     /// Later events cite it, and it may be forged. Disowning it will do instead.
-    Doubt,
+    UnconfirmedAuth,
 }
 
-pub(crate) fn gap_note(stay: u32) -> String {
-    format!("gap {stay}")
+pub(crate) fn gap_field(participation: u32) -> String {
+    format!("gap {participation}")
 }
 
 impl Engine {
-    pub(super) fn open_gap(&mut self, stay: u32, first: &Event, state: State) -> Result<()> {
-        let (frontier, oldest) = (first.prev_events().to_vec(), LogIndex::start_of(stay));
+    pub(crate) fn open_gap(
+        &mut self,
+        participation: u32,
+        first: &Event,
+        state: State,
+    ) -> Result<()> {
+        let (frontier, oldest) = (first.prev_events().to_vec(), LogIndex::start_of(participation));
         let in_force = self.levels_in(state)?;
-        let (gap, levels) = self.gap(stay)?;
+        let (gap, levels) = self.gap(participation)?;
         levels.reach(&frontier, in_force);
         **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first) };
         Ok(())
     }
 
     /// What lies behind an edge need not be behind our join, and then no other way leads to it.
-    pub(super) fn widen_gap(&mut self, edge: &Event) -> Result<()> {
+    pub(crate) fn widen_gap(&mut self, boundary_event: &Event) -> Result<()> {
         let in_force = self.levels_in(self.progress.state)?;
-        let (gap, levels) = self.gap(self.progress.log_end.stay())?;
-        for id in edge.prev_events() {
+        let (gap, levels) = self.gap(self.progress.log_end.participation())?;
+        for id in boundary_event.prev_events() {
             if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
                 levels.reach(std::slice::from_ref(id), in_force);
                 gap.frontier.push(id.clone());
@@ -84,8 +90,8 @@ impl Engine {
     }
 
     /// `event` is taken for news on the word of its clock alone.
-    pub(super) fn question_date(&mut self, event: &Event) -> Result<()> {
-        let (gap, _) = self.gap(self.progress.log_end.stay())?;
+    pub(crate) fn verify_date(&mut self, event: &Event) -> Result<()> {
+        let (gap, _) = self.gap(self.progress.log_end.participation())?;
         if !gap.ancestry.will_reach(event) {
             gap.ancestry.reach(event);
         }
@@ -93,46 +99,49 @@ impl Engine {
     }
 
     /// Has history fetched back to the last stay, or as far as any is fetched unasked.
-    pub(super) fn want_recent_history(&mut self) -> Result<()> {
-        self.gap(self.progress.log_end.stay())?.0.ancestry.reach_all();
+    pub(crate) fn request_recent_history(&mut self) -> Result<()> {
+        self.gap(self.progress.log_end.participation())?.0.ancestry.reach_all();
         Ok(())
     }
 
-    pub(super) fn has_loose_ends(&self) -> bool {
-        let stay = self.progress.log_end.stay();
-        self.gaps.get(&stay).is_some_and(|(gap, _)| {
-            let fetched = LogIndex::start_of(stay).0.saturating_sub(gap.oldest.0);
+    pub(crate) fn needs_backfill(&self) -> bool {
+        let participation = self.progress.log_end.participation();
+        self.gaps.get(&participation).is_some_and(|(gap, _)| {
+            let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
             fetched < MOST_UNASKED && gap.ancestry.leaves_doubt(&gap.frontier)
         })
     }
 
     /// The rows that backfill has added to this stay.
-    pub(super) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
-        let stay = self.progress.log_end.stay();
-        Ok(self.gap(stay)?.0.oldest..LogIndex::start_of(stay))
+    pub(crate) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
+        let participation = self.progress.log_end.participation();
+        Ok(self.gap(participation)?.0.oldest..LogIndex::start_of(participation))
     }
 
-    pub(super) fn gap(&mut self, stay: u32) -> Result<&mut (Note<Gap>, Note<LevelsInForce>)> {
-        let archive = &self.ledger.archive;
-        Ok(match self.gaps.entry(stay) {
+    pub(crate) fn gap(
+        &mut self,
+        participation: u32,
+    ) -> Result<&mut (Saved<Gap>, Saved<LevelsInForce>)> {
+        let cache = &self.buffer.cache;
+        Ok(match self.gaps.entry(participation) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert((
-                Note::load(archive, &gap_note(stay))?,
-                Note::load(archive, &format!("levels in gap {stay}"))?,
+                Saved::load(cache, &gap_field(participation))?,
+                Saved::load(cache, &format!("levels in gap {participation}"))?,
             )),
         })
     }
 
-    pub(crate) fn backfill(&mut self, stay: u32, history: &History) -> Result<Backfilled> {
+    pub(crate) fn backfill(&mut self, participation: u32, history: &History) -> Result<Backfilled> {
         let mut events: HashMap<&OwnedEventId, Arc<Event>> = HashMap::new();
         for id in &history.events {
-            if let Some(index) = self.ledger.find(id)? {
-                events.insert(id, self.ledger.event(index)?);
+            if let Some(index) = self.buffer.find(id)? {
+                events.insert(id, self.buffer.event(index)?);
             }
         }
-        let (gap, levels) = self.gap(stay)?;
+        let (gap, levels) = self.gap(participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
-        let mut hindsight = self.hindsight(stay, &history.disowned)?;
+        let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
@@ -141,17 +150,17 @@ impl Engine {
         while let Some(event) = newest(&gap, &events) {
             let row = self.row_of(event.index)?.filter(|row| row.display != Display::Hidden);
             // Either an earlier stay or an earlier backfill has shown it, and all before it.
-            let is_done = row.is_some_and(|row| row.place < LogIndex::start_of(stay));
-            if stay == self.progress.log_end.stay() {
+            let is_done = row.is_some_and(|row| row.log_index < LogIndex::start_of(participation));
+            if participation == self.progress.log_end.participation() {
                 self.depose(&event)?;
             }
-            if !is_done && !self.came_as_news(&event, stay)? {
-                let display = match self.credit(&mut hindsight, &event)? {
-                    Credit::Good => Display::Quiet,
-                    Credit::Bad => Display::Hidden,
-                    Credit::Doubtful(cited) => {
-                        let cited = self.ledger.event(cited)?.id().to_owned();
-                        outcome.needs_state = Some((cited, Stop::Doubt));
+            if !is_done && !self.came_as_news(&event, participation)? {
+                let display = match self.authorize_backfilled(&mut backfill_auth, &event)? {
+                    BackfillVerdict::Good => Display::Quiet,
+                    BackfillVerdict::Bad => Display::Hidden,
+                    BackfillVerdict::Unconfirmed(cited) => {
+                        let cited = self.buffer.event(cited)?.id().to_owned();
+                        outcome.needs_state = Some((cited, Stop::UnconfirmedAuth));
                         break;
                     }
                 };
@@ -162,7 +171,7 @@ impl Engine {
                     break;
                 };
                 gap.state = state;
-                let in_force = levels.pass(&self.ledger, &event)?;
+                let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
@@ -179,23 +188,23 @@ impl Engine {
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
         gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
-        let saved = self.gap(stay)?;
+        let saved = self.gap(participation)?;
         (*saved.0, *saved.1) = (gap, levels);
         Ok(outcome)
     }
 
     /// An edge's branch may have been walked first, past the place where it left the join's.
     fn extend_ancestry(&mut self, gap: &mut Gap, event: &Arc<Event>) -> Result<()> {
-        let start = LogIndex::start_of(gap.oldest.stay());
+        let start = LogIndex::start_of(gap.oldest.participation());
         let walked = gap.oldest.max(LogIndex(start.0 - MOST_UNASKED))..start;
         let mut unvisited = vec![event.clone()];
         while let Some(event) = unvisited.pop() {
             for parent in gap.ancestry.pass(&event) {
                 if !gap.frontier.contains(parent)
-                    && let Some((index, standing)) = self.ledger.find_standing(parent)?
-                    && standing.place.is_some_and(|place| walked.contains(&place))
+                    && let Some((index, meta)) = self.buffer.find_meta(parent)?
+                    && meta.log_index.is_some_and(|log_index| walked.contains(&log_index))
                 {
-                    unvisited.push(self.ledger.event(index)?);
+                    unvisited.push(self.buffer.event(index)?);
                 }
             }
         }
@@ -203,34 +212,34 @@ impl Engine {
     }
 
     /// An edge can cite anything. What the stay itself has judged is not for backfill to revise.
-    fn came_as_news(&mut self, event: &Event, stay: u32) -> Result<bool> {
-        let (standing, start) = (self.ledger.standing(event.index)?, LogIndex::start_of(stay));
-        Ok(!standing.presumed_past
-            && standing.place.is_some_and(|place| place >= start)
-            && self.ledger.log_row(start)?.is_some_and(|first| event.index >= first.event))
+    fn came_as_news(&mut self, event: &Event, participation: u32) -> Result<bool> {
+        let (meta, start) = (self.buffer.meta(event.index)?, LogIndex::start_of(participation));
+        Ok(!meta.presumed_past
+            && meta.log_index.is_some_and(|log_index| log_index >= start)
+            && self.buffer.log_row(start)?.is_some_and(|first| event.index >= first.event))
     }
 
     /// A hidden event takes a row too, so that a long run of them counts as progress.
     fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
         gap.oldest = gap.oldest.previous();
-        let (place, state) = (gap.oldest, RoomState::Partial(PartialState(gap.state)));
-        self.ledger.set_log_row(LogRow { place, event: event.index, display, state });
+        let (log_index, state) = (gap.oldest, RoomState::Partial(PartialState(gap.state)));
+        self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         if display != Display::Hidden {
-            self.note_reliance(event, place)?;
-        } else if self.ledger.standing(event.index)?.place.is_some() {
+            self.record_reliance(event, log_index)?;
+        } else if self.buffer.meta(event.index)?.log_index.is_some() {
             return Ok(());
         }
-        self.ledger.amend(event.index, |standing| standing.place = Some(place))
+        self.buffer.amend(event.index, |meta| meta.log_index = Some(log_index))
     }
 
     /// The state before `event`, given the state after it, in the two respects that decide what
     /// our users may see. Asking a peer for every state would cost tens of megabytes each.
     fn rewind(&mut self, after: State, event: &Event) -> Result<Option<State>> {
-        let standing = self.ledger.standing(event.index)?;
-        if let Some(known) = standing.state_before().and_then(RoomState::full) {
+        let meta = self.buffer.meta(event.index)?;
+        if let Some(known) = meta.state_before().and_then(RoomState::full) {
             return Ok(Some(known.0));
         }
-        let Some(slot) = event.slot().filter(|_| !standing.is_rejected()) else {
+        let Some(slot) = event.slot().filter(|_| !meta.is_rejected()) else {
             return Ok(Some(after));
         };
         if *event.kind() == TimelineEventType::RoomHistoryVisibility
@@ -243,7 +252,7 @@ impl Engine {
         }
         // A member event cites the one that it replaces.
         let replaced =
-            AuthEvents::load(&self.ledger, &event.auth)?.in_slot(slot).and_then(|e| e.entry());
-        after.edited(&mut self.ledger, Edits::from([(slot, replaced)])).map(Some)
+            AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot).and_then(|e| e.entry());
+        after.edited(&mut self.buffer, Edits::from([(slot, replaced)])).map(Some)
     }
 }

@@ -6,19 +6,19 @@ use wade_graph::Pdu;
 
 /// Where our stay began; by default, before everything. Both halves are senders' claims, so a lie costs time and never a verdict.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Horizon {
+pub struct JoinBoundary {
     pub depth: u64,
     time: Option<MilliSecondsSinceUnixEpoch>,
 }
 
-impl Horizon {
+impl JoinBoundary {
     /// That of a stay which begins with `join`.
     pub fn at(join: &Pdu) -> Self {
         Self { depth: join.depth(), time: Some(join.origin_server_ts()) }
     }
 
     /// Moves it up to `event`.
-    pub(super) fn reach(&mut self, event: &Pdu) {
+    pub(crate) fn reach(&mut self, event: &Pdu) {
         self.depth = self.depth.max(event.depth());
         self.time = self.time.max(Some(event.origin_server_ts()));
     }

@@ -12,11 +12,11 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
 
-use super::{Engine, ledger::Ledger};
 use crate::Result;
+use crate::engine::{Engine, buffer::WriteBuffer};
 
 /// The name of the note that says whether a redaction came after its sender lost the power.
-pub(crate) fn too_late_note(redaction: EventIndex) -> String {
+pub(crate) fn too_late_field(redaction: EventIndex) -> String {
     format!("too late {}", redaction.0)
 }
 
@@ -25,36 +25,36 @@ type Levels = Option<EventIndex>;
 
 impl Engine {
     /// Whether it is a redaction that the levels which it cites allow against anyone's events.
-    pub(super) fn claims_power_to_redact(&self, event: &Event) -> Result<bool> {
+    pub(crate) fn claims_power_to_redact(&self, event: &Event) -> Result<bool> {
         Ok(*event.kind() == TimelineEventType::RoomRedaction
-            && AuthEvents::load(&self.ledger, &event.auth)?
+            && AuthEvents::load(&self.buffer, &event.auth)?
                 .may_redact(self.version, event.sender()))
     }
 
-    pub(super) fn levels_in(&self, state: State) -> Result<Levels> {
-        let entry = state.get(&self.ledger, Slot::of(StateEventType::RoomPowerLevels))?;
+    pub(crate) fn levels_in(&self, state: State) -> Result<Levels> {
+        let entry = state.get(&self.buffer, Slot::of(StateEventType::RoomPowerLevels))?;
         Ok(entry.map(|entry| entry.event))
     }
 
     /// Holds a redaction that [claims power](Self::claims_power_to_redact) to the levels in force.
-    pub(super) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
-        let cited = cited_levels(&self.ledger, redaction)?;
+    pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
+        let cited = cited_levels(&self.buffer, redaction)?;
         let others = redaction.auth.iter().copied().filter(|&index| Some(index) != cited);
-        let actual = AuthEvents::load(&self.ledger, &Vec::from_iter(others.chain(in_force)))?;
+        let actual = AuthEvents::load(&self.buffer, &Vec::from_iter(others.chain(in_force)))?;
         let is_too_late = !actual.may_redact(self.version, redaction.sender());
-        let room = self.archive().number;
-        self.ledger.batch.set_room_note(room, &too_late_note(redaction.index), &is_too_late);
+        let room = self.cache().number;
+        self.buffer.batch.set_room_field(room, &too_late_field(redaction.index), &is_too_late);
         Ok(())
     }
 }
 
 /// For each event that backfill is yet to reach, the newest levels that do not descend from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct LevelsInForce(BTreeMap<OwnedEventId, Levels>);
+pub(crate) struct LevelsInForce(BTreeMap<OwnedEventId, Levels>);
 
 impl LevelsInForce {
     /// Of two ways to an event, the one with the older levels has shown more to descend from it.
-    pub(super) fn reach(&mut self, events: &[OwnedEventId], levels: Levels) {
+    pub(crate) fn reach(&mut self, events: &[OwnedEventId], levels: Levels) {
         for id in events {
             self.0
                 .entry(id.clone())
@@ -64,14 +64,14 @@ impl LevelsInForce {
     }
 
     /// Gives the levels in force when `event` came, and hands them on to its parents.
-    pub(super) fn pass(&mut self, ledger: &Ledger, event: &Event) -> Result<Levels> {
-        let cited = cited_levels(ledger, event)?;
+    pub(crate) fn pass(&mut self, buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
+        let cited = cited_levels(buffer, event)?;
         let mut levels = self.0.remove(event.id()).unwrap_or(cited);
         if event.slot() == Some(Slot::of(StateEventType::RoomPowerLevels)) {
             // Only a change that led to these levels counts. Anyone can make others on a fork.
             let mut earlier = levels;
             while let Some(index) = earlier.filter(|&index| index > event.index) {
-                earlier = cited_levels(ledger, &*ledger.event(index)?)?;
+                earlier = cited_levels(buffer, &*buffer.event(index)?)?;
             }
             if earlier == Some(event.index) {
                 levels = cited;
@@ -81,12 +81,12 @@ impl LevelsInForce {
         Ok(levels)
     }
 
-    pub(super) fn keep_only(&mut self, frontier: &[OwnedEventId]) {
+    pub(crate) fn keep_only(&mut self, frontier: &[OwnedEventId]) {
         self.0.retain(|id, _| frontier.contains(id));
     }
 }
 
-fn cited_levels(ledger: &Ledger, event: &Event) -> Result<Levels> {
-    let cited = AuthEvents::load(ledger, &event.auth)?;
+fn cited_levels(buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
+    let cited = AuthEvents::load(buffer, &event.auth)?;
     Ok(cited.in_slot(Slot::of(StateEventType::RoomPowerLevels)).map(|levels| levels.index))
 }

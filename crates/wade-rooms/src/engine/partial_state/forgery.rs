@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use wade_graph::{Body, Edits, EventIndex, Graph, State, Verified};
 
-use super::Engine;
 use crate::Result;
+use crate::engine::Engine;
 
 /// What has been found out about a held event whose signature was in doubt.
 #[derive(Debug)]
@@ -21,15 +21,15 @@ pub enum Authenticity {
 
 impl Engine {
     pub(crate) fn authenticate(&mut self, index: EventIndex, finding: Authenticity) -> Result<()> {
-        let event = self.ledger.event(index)?;
+        let event = self.buffer.event(index)?;
         // Without its create event there is no room to be right about.
         let is_forged = matches!(finding, Authenticity::Forged) && !event.auth.is_empty();
         if let Authenticity::Proven(copy) = finding
             && (copy.hash(), copy.body()) == (event.hash(), Body::Intact)
         {
             // Ours has a signature that no other server would accept.
-            self.held_copy(&copy)?;
-            self.ledger.restore(index, copy.into_pdu())?;
+            self.stored_copy(&copy)?;
+            self.buffer.restore(index, copy.into_pdu())?;
         }
         if is_forged == self.forgeries.contains(&index) {
             return Ok(());
@@ -41,41 +41,44 @@ impl Engine {
         }
         self.merges.forget();
         self.reassess(&event)?;
-        if let Some(place) = self.ledger.standing(index)?.place {
-            self.review_from(place);
+        if let Some(log_index) = self.buffer.meta(index)?.log_index {
+            self.reauthorize_from(log_index);
         }
         self.cascade(index)?;
-        if event.state_key().is_some() { self.reopen_anchors(index) } else { Ok(()) }
+        if event.state_key().is_some() { self.purge_supplied_states(index) } else { Ok(()) }
     }
 
     /// Takes forgeries out of the states that we were told. Witnesses will say what belongs there.
-    fn reopen_anchors(&mut self, changed: EventIndex) -> Result<()> {
-        for anchor in self.anchors.clone() {
-            let Some(told) = self.ledger.standing(anchor)?.told else { continue };
-            let purged = self.without_forgeries(told)?;
-            if purged != told {
-                self.retell(anchor, told, purged)?;
+    fn purge_supplied_states(&mut self, changed: EventIndex) -> Result<()> {
+        for supplied_at in self.supplied.clone() {
+            let Some(supplied_state) = self.buffer.meta(supplied_at)?.supplied_state else {
+                continue;
+            };
+            let purged = self.without_forgeries(supplied_state)?;
+            if purged != supplied_state {
+                self.replace_supplied_state(supplied_at, supplied_state, purged)?;
             } else if self.forgeries.contains(&changed) {
                 continue;
             }
             // No one server told us the state as it now is, so every witness may be heard.
-            Arc::make_mut(&mut self.unchecked).insert(anchor, self.identity.server_name.clone());
+            Arc::make_mut(&mut self.unchecked)
+                .insert(supplied_at, self.identity.server_name.clone());
         }
         Ok(())
     }
 
     /// `state` less the forgeries, and less every event that has one in its auth chain.
-    pub(super) fn without_forgeries(&mut self, state: State) -> Result<State> {
+    pub(crate) fn without_forgeries(&mut self, state: State) -> Result<State> {
         let mut unvisited = Vec::from_iter(self.forgeries.iter().map(|&index| (index, index)));
         let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries), Edits::new());
         while let Some((cited, after)) = unvisited.pop() {
-            let citers = self.ledger.citers(cited, after)?;
+            let citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));
             unvisited.extend(citers.into_iter().filter(|&c| tainted.insert(c)).map(|c| (c, c)));
         }
         for index in tainted {
-            if let Some(entry) = self.ledger.event(index)?.entry()
-                && state.get(&self.ledger, entry.slot)? == Some(entry)
+            if let Some(entry) = self.buffer.event(index)?.entry()
+                && state.get(&self.buffer, entry.slot)? == Some(entry)
             {
                 edits.insert(entry.slot, None);
             }

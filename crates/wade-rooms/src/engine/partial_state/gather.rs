@@ -1,16 +1,16 @@
 //! The members of a resync's first state, put together one subtree at a time.
 //!
-//! Nothing rests on them until a state is [told](Engine::tell). They are kept with the join, so
+//! Nothing rests on them until a state is [told](Engine::supply_state). They are kept with the join, so
 //! that neither a crash nor a change of teller has a subtree fetched twice.
 
 use wade_graph::{Edits, Entry, EventHash, Listed, Prefix, State, Verified};
 
-use super::{Demand, Engine};
+use crate::engine::{Demand, Engine};
 use crate::{Error, Result};
 
 /// The members of one subtree that have been listed so far, less those that we reject.
 #[derive(Default)]
-pub struct Haul {
+pub struct MemberBatch {
     entries: Vec<Entry>,
     lacking: Vec<Listed>,
 }
@@ -22,37 +22,46 @@ impl Engine {
     }
 
     /// Looks `listed` up in the turn that holds `events`, when that takes no search on disk.
-    pub(crate) fn hold_listed(
+    pub(crate) fn store_listed(
         &mut self,
         events: Vec<Verified>,
         listed: Vec<Listed>,
-        haul: &mut Haul,
+        members: &mut MemberBatch,
     ) -> Result<Vec<Verified>> {
-        let early = self.hold_all(events, Demand::Seldom)?;
-        self.look_up(listed, haul).map(|()| early)
+        let early = self.store_outliers(events, Demand::Seldom)?;
+        self.look_up(listed, members).map(|()| early)
     }
 
-    pub(crate) fn gather(&mut self, within: Prefix, mut haul: Haul) -> Result<Vec<EventHash>> {
+    pub(crate) fn gather(
+        &mut self,
+        within: Prefix,
+        mut members: MemberBatch,
+    ) -> Result<Vec<EventHash>> {
         let (old, mut edits) = (self.gathered()?, Edits::new());
-        for entry in old.entries(&self.ledger, within) {
+        for entry in old.entries(&self.buffer, within) {
             edits.insert(entry?.slot, None);
         }
-        self.look_up(std::mem::take(&mut haul.lacking), &mut haul)?;
-        let entries = haul.entries.into_iter().filter(|entry| within.contains(&entry.slot));
+        self.look_up(std::mem::take(&mut members.lacking), &mut members)?;
+        let entries = members.entries.into_iter().filter(|entry| within.contains(&entry.slot));
         edits.extend(entries.map(|entry| (entry.slot, Some(entry))));
-        let new = old.edited(&mut self.ledger, edits)?;
+        let new = old.edited(&mut self.buffer, edits)?;
         self.partial.iter_mut().for_each(|partial| partial.gathered = new);
-        Ok(haul.lacking.iter().filter(|it| within.contains(&it.slot)).map(|it| it.hash).collect())
+        Ok(members
+            .lacking
+            .iter()
+            .filter(|it| within.contains(&it.slot))
+            .map(|it| it.hash)
+            .collect())
     }
 
-    fn look_up(&mut self, listed: Vec<Listed>, haul: &mut Haul) -> Result<()> {
+    fn look_up(&mut self, listed: Vec<Listed>, members: &mut MemberBatch) -> Result<()> {
         for listed @ Listed { hash, slot, membership } in listed {
-            match self.ledger.find_hash(hash)? {
-                None => haul.lacking.push(listed),
-                Some(event) if self.ledger.standing(event)?.is_rejected() => {
+            match self.buffer.find_hash(hash)? {
+                None => members.lacking.push(listed),
+                Some(event) if self.buffer.meta(event)?.is_rejected() => {
                     tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
                 }
-                Some(event) => haul.entries.push(Entry { slot, event, hash, membership }),
+                Some(event) => members.entries.push(Entry { slot, event, hash, membership }),
             }
         }
         Ok(())

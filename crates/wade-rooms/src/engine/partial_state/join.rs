@@ -5,18 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{EventId, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
-use wade_store::rooms::{Footing, LogIndex, OutboxIndex};
+use wade_store::rooms::{LogIndex, OutboxIndex, Provenance};
 
-use super::{
+use super::assumed_state::Rounds;
+use crate::engine::{
     Engine,
-    adrift::Adrift,
-    guessing::Rounds,
-    heads::{Author, Heads},
-    horizon::Horizon,
-    intake::Arrival,
-    judge::{Basis, World},
+    backfill::join_boundary::JoinBoundary,
+    receive::{
+        adrift::Adrift,
+        authorize::{AuthMode, Basis},
+        heads::{Author, Heads},
+        intake::Arrival,
+    },
 };
-use crate::{Error, Need, Result, Resync, Unchecked};
+use crate::{Error, NeededAs, Result, Resync, Unchecked};
 
 /// After this many events under partial state, the state at the join is too old to go on from.
 const LONG_RESYNC: u64 = if cfg!(test) { 32 } else { 1000 };
@@ -35,22 +37,22 @@ pub enum Members {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct PartialJoin {
-    pub(super) join: EventIndex,
-    pub(super) resident: OwnedServerName,
-    pub(super) outbox_start: OutboxIndex,
+pub(crate) struct PartialJoin {
+    pub(crate) join: EventIndex,
+    pub(crate) resident: OwnedServerName,
+    pub(crate) outbox_start: OutboxIndex,
     /// The state before the join, which stands in for the state at every edge.
-    guess: State,
+    assumed_state: State,
     /// The resident's state with our own users' changes: nothing that a third server could have
     /// forged. Our users' events cite it (ruling 5).
-    pub(super) confirmed: State,
+    pub(crate) confirmed: State,
     /// The edges that were placed by a guess and still await their state, with their origins.
-    pub(super) guessed: BTreeMap<EventIndex, OwnedServerName>,
+    pub(crate) assumed: BTreeMap<EventIndex, OwnedServerName>,
     #[serde(skip)]
-    pub(super) rounds: Rounds,
-    pub(super) last_told: State,
+    pub(crate) rounds: Rounds,
+    pub(crate) last_supplied: State,
     /// See [`super::gather`].
-    pub(super) gathered: State,
+    pub(crate) gathered: State,
     unverified: BTreeSet<Slot>,
 }
 
@@ -63,22 +65,24 @@ impl Engine {
         state: State,
         members: Members,
     ) -> Result<()> {
-        if !self.reception.is_denied && (self.local_members > 0 || self.resumes_stay(&join)?) {
+        if !self.confirmation.is_refuted
+            && (self.local_members > 0 || self.resumes_participation(&join)?)
+        {
             return self.receive(vec![join], &resident, Arrival::Pushed);
         }
-        let auth = self.held_authorizers(&join)?;
+        let auth = self.stored_authorizers(&join)?;
         self.check_cited(&join, &auth)??;
         self.check_create(state)?;
-        let world = World::Provisional { join: EventIndex(u32::MAX) };
-        self.check_at(world, &join, &auth, state)??;
-        let join = self.hold(join)?;
-        if self.ledger.standing(join.index)?.place.is_some() {
+        let mode = AuthMode::Provisional { join: EventIndex(u32::MAX) };
+        self.check_at(mode, &join, &auth, state)??;
+        let join = self.store_outlier(join)?;
+        if self.buffer.meta(join.index)?.log_index.is_some() {
             return Err(Error::invalid("that join has been made before"));
         }
 
-        self.note_partings()?;
-        let last_stay = self.fate_of_last_stay(state)?;
-        self.begin_stay(&join, state)?;
+        self.record_last_sent()?;
+        let last_participation = self.outcome_of_last_join(state)?;
+        self.begin_participation(&join, state)?;
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();
         let outbox_start = self.progress.outbox_end;
@@ -86,81 +90,84 @@ impl Engine {
             join: join.index,
             resident: resident.clone(),
             outbox_start,
-            guess: state,
+            assumed_state: state,
             confirmed: state,
-            guessed: BTreeMap::new(),
+            assumed: BTreeMap::new(),
             rounds: Rounds::default(),
-            last_told: State::EMPTY,
+            last_supplied: State::EMPTY,
             gathered: State::EMPTY,
             unverified: match &members {
                 Members::Included | Members::Doubted => BTreeSet::new(),
                 Members::Omitted { unverified, .. } => unverified.clone(),
             },
         });
-        self.place(&join, Basis::firm(state), Arrival::Pushed)?;
+        self.add_to_graph(&join, Basis::firm(state), Arrival::Pushed)?;
         let listed = match members {
             Members::Included => {
-                self.tell(join.id(), state, &resident)?;
+                self.supply_state(join.id(), state, &resident)?;
                 self.servers_in(state)?
             }
             Members::Doubted => self.servers_in(state)?,
             Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
-        self.replace_audience(listed.into_iter().chain([resident.clone()]).collect(), |_| {
+        self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| {
             outbox_start
         });
-        self.begin_reception(join.index, last_stay)?;
-        self.review_from(self.progress.floor);
+        self.begin_confirmation(join.index, last_participation)?;
+        self.reauthorize_from(self.progress.floor);
         self.resume_resync()?;
-        self.guess_at_partings(state, &resident)?;
+        self.assume_state_at_last_events(state, &resident)?;
         self.announce()
     }
 
     /// Whether a join follows straight on from an unfinished resync that our last user left. A new
     /// stay would have to ask for the whole state once more, at an event that we can work out.
-    fn resumes_stay(&mut self, join: &Verified) -> Result<bool> {
+    fn resumes_participation(&mut self, join: &Verified) -> Result<bool> {
         if self.partial.is_none() {
             return Ok(false);
         }
-        let world = self.world();
-        let basis = self.derive_now(world, join)?.filter(|basis| basis.footing == Footing::Join);
+        let mode = self.mode();
+        let basis =
+            self.derive_now(mode, join)?.filter(|basis| basis.provenance == Provenance::Join);
         let (Some(basis), Ok(auth)) = (basis, self.authorizers(join)?) else { return Ok(false) };
-        Ok(self.check_at(world, join, &auth, basis.state)?.is_ok())
+        Ok(self.check_at(mode, join, &auth, basis.state)?.is_ok())
     }
 
     /// Starts a stretch of the log whose first event is `first`, and forgets the old heads.
-    pub(super) fn begin_stay(&mut self, first: &Event, state: State) -> Result<()> {
-        let stay = self.progress.log_end.stay() + 1;
-        self.carry_speakers_into(stay)?;
-        self.progress.log_end = LogIndex::start_of(stay);
-        *self.earlier_depth = self.progress.horizon.depth.max(*self.earlier_depth);
-        self.progress.horizon = Horizon::at(first);
+    pub(crate) fn begin_participation(&mut self, first: &Event, state: State) -> Result<()> {
+        let participation = self.progress.log_end.participation() + 1;
+        self.carry_sender_order_into(participation)?;
+        self.progress.log_end = LogIndex::start_of(participation);
+        *self.earlier_depth = self.progress.join_boundary.depth.max(*self.earlier_depth);
+        self.progress.join_boundary = JoinBoundary::at(first);
         self.progress.floor = self.progress.log_end;
         self.progress.outbox_floor = self.progress.outbox_end;
-        (self.progress.review_start, self.review) = (None, None);
-        (self.rewind, self.reviewed_until) = (None, None);
+        (self.progress.reauth_start, self.reauth) = (None, None);
+        (self.rewind, self.reauthorized_until) = (None, None);
         self.set_current(state);
-        self.anchors.clear();
+        self.supplied.clear();
         *self.unchecked = Unchecked::default();
         *self.heads = Heads::default();
         self.behind.clear();
         self.pending.clear();
         self.adrift = Adrift::default();
         self.bridges.clear();
-        self.suspects.clear();
+        self.unconfirmed_auth.clear();
         self.signed.clear();
         if !first.prev_events().is_empty() {
-            self.note_leap(first);
+            self.record_skip(first);
         }
-        self.open_gap(stay, first, state)
+        self.open_gap(participation, first, state)
     }
 
     /// Asks for whatever a resync still needs, at the join and again after each restart.
-    pub(super) fn resume_resync(&mut self) -> Result<()> {
+    pub(crate) fn resume_resync(&mut self) -> Result<()> {
         let Some(partial) = &*self.partial else { return Ok(()) };
-        let (join, resident) = (self.ledger.event(partial.join)?, partial.resident.clone());
-        for (&edge, origin) in &partial.guessed {
-            self.pending.edges.insert(self.ledger.event(edge)?.id().to_owned(), origin.clone());
+        let (join, resident) = (self.buffer.event(partial.join)?, partial.resident.clone());
+        for (&boundary_event, origin) in &partial.assumed {
+            self.pending
+                .boundary_events
+                .insert(self.buffer.event(boundary_event)?.id().to_owned(), origin.clone());
         }
 
         self.resync = Some(Resync {
@@ -169,68 +176,69 @@ impl Engine {
             join_parents: join.prev_events().to_vec(),
             resident,
         });
-        self.want_join_parents()
+        self.request_join_parents()
     }
 
-    pub(super) fn want_join_parents(&mut self) -> Result<()> {
+    pub(crate) fn request_join_parents(&mut self) -> Result<()> {
         let Some(partial) = &*self.partial else { return Ok(()) };
-        let (join, resident) = (self.ledger.event(partial.join)?, partial.resident.clone());
-        if self.ledger.standing(join.index)?.told.is_some() {
+        let (join, resident) = (self.buffer.event(partial.join)?, partial.resident.clone());
+        if self.buffer.meta(join.index)?.supplied_state.is_some() {
             return Ok(());
         }
         for parent in join.prev_events() {
             // After a short absence we may know the state there already.
-            if self.ledger.find_standing(parent)?.is_none_or(|(_, s)| s.settled.is_none()) {
-                self.want_parent(parent, &join, &resident)?;
+            if self.buffer.find_meta(parent)?.is_none_or(|(_, s)| s.under_full_state.is_none()) {
+                self.request_parent(parent, &join, &resident)?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn is_guessed(&self, event: EventIndex) -> bool {
-        self.partial.as_ref().is_some_and(|partial| partial.guessed.contains_key(&event))
+    pub(crate) fn has_assumed_state(&self, event: EventIndex) -> bool {
+        self.partial.as_ref().is_some_and(|partial| partial.assumed.contains_key(&event))
     }
 
-    pub(super) fn close_edge(&mut self, index: EventIndex, id: &EventId) {
-        self.pending.edges.remove(id);
+    pub(crate) fn close_boundary_event(&mut self, index: EventIndex, id: &EventId) {
+        self.pending.boundary_events.remove(id);
         if let Some(partial) = &mut *self.partial {
-            partial.guessed.remove(&index);
+            partial.assumed.remove(&index);
         }
-        self.unblock_review();
+        self.unblock_reauth();
     }
 
     /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy
     /// room, each of theirs would fork from the join, and cost every server a merge of all that has
     /// changed since. The resident holds what it builds on, and we rely on it for the join's parents
     /// in the same way. Only a message counts, since another server may sign an invite (journal/226).
-    pub(super) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
+    pub(crate) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
         self.partial.as_ref().is_some_and(|partial| pdu.sender().server_name() == partial.resident)
             && pdu.state_key().is_none()
             && self.progress.log_end.0 - self.progress.floor.0 >= LONG_RESYNC
     }
 
-    /// Ends partial state, once a review has settled all but the `unsettled` events.
-    pub(super) fn turn_full(&mut self, unsettled: &[EventIndex]) -> Result<()> {
+    /// Ends partial state, once a review has settled all but the `without_state` events.
+    pub(crate) fn turn_full(&mut self, without_state: &[EventIndex]) -> Result<()> {
         let Some(partial) = self.partial.take() else { return Ok(()) };
         self.resync = None;
-        let join = self.ledger.event(partial.join)?;
+        let join = self.buffer.event(partial.join)?;
         self.pending.stop_waiting(&join);
-        for &event in unsettled {
-            if self.ledger.standing(event)?.settled.is_none() {
+        for &event in without_state {
+            if self.buffer.meta(event)?.under_full_state.is_none() {
                 self.withdraw(event)?;
-                let held = self.held_as_received(event)?;
-                self.pending.add(held, &partial.resident, Need::Parent, Arrival::Pushed);
+                let stored = self.stored_as_received(event)?;
+                self.pending.add(stored, &partial.resident, NeededAs::Parent, Arrival::Pushed);
             }
         }
 
-        let at_join = self.ledger.standing(join.index)?.settled.map_or(State::EMPTY, |j| j.after);
-        self.complete_audience(at_join, partial.outbox_start)?;
-        let reviewed = self.progress.log_end.0 - self.progress.floor.0;
-        tracing::info!(room = %self.archive().id, reviewed, set_aside = unsettled.len(), "the room has full state");
+        let at_join =
+            self.buffer.meta(join.index)?.under_full_state.map_or(State::EMPTY, |j| j.after);
+        self.complete_destinations(at_join, partial.outbox_start)?;
+        let reauthorized = self.progress.log_end.0 - self.progress.floor.0;
+        tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())
     }
 
-    pub(super) fn place_by_guess(
+    pub(crate) fn add_with_assumed_state(
         &mut self,
         event: &Event,
         origin: &ServerName,
@@ -239,35 +247,39 @@ impl Engine {
         let Some(partial) = &*self.partial else { return Ok(()) };
         // A parent of the join is no firmer than any other edge: we may be told the state at the
         // join itself, and then set the parent aside with all else that follows from it.
-        self.place(event, Basis { state: partial.guess, footing: Footing::Guess }, arrival)?;
-        let standing = self.ledger.standing(event.index)?;
-        if standing.state_before().is_some_and(|state| !state.is_partial())
-            || self.parents(World::Settled, event)?.is_some()
+        self.add_to_graph(
+            event,
+            Basis { state: partial.assumed_state, provenance: Provenance::Assumed },
+            arrival,
+        )?;
+        let meta = self.buffer.meta(event.index)?;
+        if meta.state_before().is_some_and(|state| !state.is_partial())
+            || self.parents(AuthMode::Full, event)?.is_some()
         {
-            self.close_edge(event.index, event.id());
+            self.close_boundary_event(event.index, event.id());
         } else if let Some(partial) = &mut *self.partial {
-            partial.guessed.insert(event.index, origin.to_owned());
-            self.pending.edges.insert(event.id().to_owned(), origin.to_owned());
+            partial.assumed.insert(event.index, origin.to_owned());
+            self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
         }
         Ok(())
     }
 
     /// Notes what an accepted event of our own users changes, unless it is from an earlier stay.
-    pub(super) fn confirm(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn confirm(&mut self, event: &Event) -> Result<()> {
         if self.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
             && self.author(event) == Author::Ours
             && let (Some(partial), Some(entry)) = (&mut *self.partial, event.entry())
         {
-            partial.confirmed = partial.confirmed.with(&mut self.ledger, entry)?;
+            partial.confirmed = partial.confirmed.with(&mut self.buffer, entry)?;
         }
         Ok(())
     }
 
-    pub(super) fn is_join_parent(&self, pdu: &Pdu) -> bool {
+    pub(crate) fn is_join_parent(&self, pdu: &Pdu) -> bool {
         self.resync.as_ref().is_some_and(|r| r.join_parents.iter().any(|id| id == pdu.id()))
     }
 
-    pub(super) fn precedes_join(&self, event: &Event) -> bool {
+    pub(crate) fn precedes_join(&self, event: &Event) -> bool {
         self.is_join_parent(event) || self.partial.as_ref().is_some_and(|p| event.index < p.join)
     }
 }

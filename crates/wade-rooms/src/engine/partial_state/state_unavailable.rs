@@ -6,28 +6,32 @@
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use super::Engine;
 use crate::Result;
+use crate::engine::Engine;
 
 impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
-        let Some(index) = self.ledger.find(id)? else { return Ok(()) };
-        let edge = self.ledger.event(index)?;
+        let Some(index) = self.buffer.find(id)? else { return Ok(()) };
+        let boundary_event = self.buffer.event(index)?;
         // Once the join is settled, its parents are edges like any other.
-        if self.is_guessed(index) && (self.is_join_settled() || !self.is_join_parent(&edge)) {
-            self.close_edge(index, id);
+        if self.has_assumed_state(index)
+            && (self.has_state_at_join() || !self.is_join_parent(&boundary_event))
+        {
+            self.close_boundary_event(index, id);
         }
-        if let Some(origin) = self.suspects.get(&index).cloned()
+        if let Some(origin) = self.unconfirmed_auth.get(&index).cloned()
             && self.pending.get(id).is_some()
         {
             // Nothing need descend from a suspect, but the state before it follows from its parents'.
-            self.want_parents(&edge, &origin)?;
+            self.request_parents(&boundary_event, &origin)?;
         }
-        self.cast_adrift(&edge)?;
+        self.cast_adrift(&boundary_event)?;
         for (child, origin) in self.pending.children_of(id) {
-            let held = self.ledger.find_standing(&child)?;
-            if held.is_some_and(|(_, standing)| standing.told.is_none() && !standing.unsound) {
-                self.pending.edges.insert(child, origin);
+            let stored = self.buffer.find_meta(&child)?;
+            if stored
+                .is_some_and(|(_, meta)| meta.supplied_state.is_none() && !meta.fails_auth_events)
+            {
+                self.pending.boundary_events.insert(child, origin);
             }
         }
         Ok(())
@@ -35,17 +39,21 @@ impl Engine {
 
     /// Our user's `event` follows an edge that is set aside, and must not wait with it (ruling 5).
     /// `state` is that of all that is settled before it, and gives way once its parents are.
-    pub(super) fn shore_up(&mut self, event: &Event, mut state: State) -> Result<()> {
+    pub(crate) fn assume_state_for_own_event(
+        &mut self,
+        event: &Event,
+        mut state: State,
+    ) -> Result<()> {
         // The sender's join may lose among only some of the branches. A later ban is another matter.
         let slot = Slot::member(event.sender());
-        if let Some(cited) = AuthEvents::load(&self.ledger, &event.auth)?.in_slot(slot)
+        if let Some(cited) = AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot)
             && let Some(membership) = cited.entry()
-            && state.get(&self.ledger, slot)?.is_none_or(|entry| entry.event < cited.index)
+            && state.get(&self.buffer, slot)?.is_none_or(|entry| entry.event < cited.index)
         {
-            state = state.with(&mut self.ledger, membership)?;
+            state = state.with(&mut self.buffer, membership)?;
         }
-        self.ledger.amend(event.index, |standing| standing.told = Some(state))?;
-        self.anchors.insert(event.index);
+        self.buffer.amend(event.index, |meta| meta.supplied_state = Some(state))?;
+        self.supplied.insert(event.index);
         self.bridge(event);
         Ok(())
     }

@@ -6,91 +6,107 @@ use ruma::{EventId, ServerName, events::StateEventType};
 use wade_graph::{EventIndex, Graph, Slot, State};
 use wade_store::rooms::LogIndex;
 
-use super::Engine;
+use crate::engine::Engine;
 use crate::{Error, Result};
 
-pub(crate) const ANCHORS_NOTE: &str = "anchors";
+pub(crate) const SUPPLIED_FIELD: &str = "anchors";
 
 /// The events of this stay whose state is a peer's word. All else is derived from them.
-pub(crate) type Anchors = BTreeSet<EventIndex>;
+pub(crate) type SuppliedAt = BTreeSet<EventIndex>;
 
 impl Engine {
-    pub(crate) fn tell(&mut self, id: &EventId, state: State, teller: &ServerName) -> Result<()> {
-        let index = self.ledger.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
+    pub(crate) fn supply_state(
+        &mut self,
+        id: &EventId,
+        state: State,
+        source: &ServerName,
+    ) -> Result<()> {
+        let index = self.buffer.find(id)?.ok_or_else(|| Error::Lacks(id.to_owned()))?;
         self.check_create(state)?;
         let state = self.without_forgeries(state)?;
-        let standing = self.ledger.standing(index)?;
-        // What we have worked out ourselves, or been told before, changes only by `retell`.
-        if standing.told.is_none() && standing.settled.is_none() {
-            self.ledger.amend(index, |standing| standing.told = Some(state))?;
-            self.anchors.insert(index);
+        let meta = self.buffer.meta(index)?;
+        // What we have worked out ourselves, or been told before, changes only by `replace_supplied_state`.
+        if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
+            self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
+            self.supplied.insert(index);
             // The rest are told for backfill, and no verdict rests on them.
-            if self.is_guessed(index) || self.pending.get(id).is_some() || self.is_at_join(index)? {
-                Arc::make_mut(&mut self.unchecked).insert(index, teller.to_owned());
+            if self.has_assumed_state(index)
+                || self.pending.get(id).is_some()
+                || self.is_at_join(index)?
+            {
+                Arc::make_mut(&mut self.unchecked).insert(index, source.to_owned());
             }
         }
-        self.pending.stop_waiting(&self.ledger.event(index)?.pdu);
+        self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
         self.pending.look_again(id);
         if let Some(partial) = &mut *self.partial {
-            partial.last_told = state;
+            partial.last_supplied = state;
         }
-        self.close_edge(index, id);
+        self.close_boundary_event(index, id);
         Ok(())
     }
 
     fn is_at_join(&self, event: EventIndex) -> Result<bool> {
         let is_join = self.partial.as_ref().is_some_and(|partial| partial.join == event);
-        Ok(is_join || self.is_join_parent(&self.ledger.event(event)?.pdu))
+        Ok(is_join || self.is_join_parent(&self.buffer.event(event)?.pdu))
     }
 
-    pub(crate) fn mark_checked(&mut self, anchor: EventIndex) {
-        Arc::make_mut(&mut self.unchecked).remove(&anchor);
+    pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
+        Arc::make_mut(&mut self.unchecked).remove(&supplied_at);
     }
 
     /// Replaces the state that we were told, unless it is no longer `old`.
-    pub(crate) fn retell(&mut self, anchor: EventIndex, old: State, new: State) -> Result<bool> {
-        let standing = self.ledger.standing(anchor)?;
-        if standing.told != Some(old) {
+    pub(crate) fn replace_supplied_state(
+        &mut self,
+        supplied_at: EventIndex,
+        old: State,
+        new: State,
+    ) -> Result<bool> {
+        let meta = self.buffer.meta(supplied_at)?;
+        if meta.supplied_state != Some(old) {
             return Ok(false);
         }
         self.check_create(new)?;
         let new = self.without_forgeries(new)?;
-        self.ledger.amend(anchor, |standing| standing.told = Some(new))?;
-        if standing.settled.is_some() {
-            self.progress.is_retold = true;
+        self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
+        if meta.under_full_state.is_some() {
+            self.progress.was_state_corrected = true;
             // A parent of the join counts from the join's row, which is before its own.
-            let is_old = self.is_edge(&self.ledger.event(anchor)?.pdu);
-            self.review_from(standing.place.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
+            let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
+            self.reauthorize_from(meta.log_index.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
         }
         Ok(true)
     }
 
     /// At the end of a review: the servers that a lie hid are owed what our users sent meanwhile.
-    pub(super) fn make_amends(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.progress.is_retold) {
+    pub(crate) fn add_hidden_destinations(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.progress.was_state_corrected) {
             return Ok(());
         }
-        let join = self.ledger.log_row(LogIndex::start_of(self.progress.log_end.stay()))?;
-        let join = join.map(|row| self.ledger.standing(row.event)).transpose()?;
-        let at_join = join.and_then(|standing| standing.settled).map_or(State::EMPTY, |j| j.after);
-        self.complete_audience(at_join, self.progress.outbox_floor)
+        let join =
+            self.buffer.log_row(LogIndex::start_of(self.progress.log_end.participation()))?;
+        let join = join.map(|row| self.buffer.meta(row.event)).transpose()?;
+        let at_join = join.and_then(|meta| meta.under_full_state).map_or(State::EMPTY, |j| j.after);
+        self.complete_destinations(at_join, self.progress.outbox_floor)
     }
 
     /// Drops a peer's word where the event's parents have turned up after all.
-    pub(super) fn forget_told(&mut self, event: EventIndex) -> Result<()> {
-        if self.anchors.contains(&event) {
-            self.anchors.remove(&event);
+    pub(crate) fn forget_supplied_state(&mut self, event: EventIndex) -> Result<()> {
+        if self.supplied.contains(&event) {
+            self.supplied.remove(&event);
             self.mark_checked(event);
-            self.ledger.amend(event, |standing| standing.told = None)?;
+            self.buffer.amend(event, |meta| meta.supplied_state = None)?;
         }
         Ok(())
     }
 
     /// A state without the room's create event is not a state of this room.
-    pub(super) fn check_create(&self, state: State) -> Result<()> {
-        let create = |state: State| state.get(&self.ledger, Slot::of(StateEventType::RoomCreate));
+    pub(crate) fn check_create(&self, state: State) -> Result<()> {
+        let create = |state: State| state.get(&self.buffer, Slot::of(StateEventType::RoomCreate));
         match (create(state)?, create(self.progress.state)?) {
-            (Some(told), known) if known.is_none_or(|known| known == told) => Ok(()),
+            (Some(supplied_state), known) if known.is_none_or(|known| known == supplied_state) => {
+                Ok(())
+            }
             _ => Err(Error::invalid("that state lacks the room's create event")),
         }
     }

@@ -13,8 +13,8 @@ use std::{
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, State};
 
-use super::{Engine, intake::Arrival, lineage::Lineage};
-use crate::{Need, Result};
+use crate::engine::{Engine, backfill::lineage::Lineage, receive::intake::Arrival};
+use crate::{NeededAs, Result};
 
 /// One that has been replaced more often than this is a suspect too.
 const STALE: usize = 64;
@@ -22,49 +22,49 @@ const STALE: usize = 64;
 const MAX_TRACED: usize = 256;
 
 /// Those that are not yet settled, each with the server that first cited it.
-pub(super) type Suspects = BTreeMap<EventIndex, OwnedServerName>;
+pub(crate) type UnconfirmedAuth = BTreeMap<EventIndex, OwnedServerName>;
 
 impl Engine {
-    pub(super) fn find_suspects(&mut self, citer: &Event, before: State) -> Result<()> {
+    pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
         let mut lineage = Lineage::of(before, STALE);
         for &cited in &citer.auth {
-            if self.ledger.standing(cited)?.settled.is_none()
-                && !self.suspects.contains_key(&cited)
-                && !lineage.includes(&self.ledger, &*self.ledger.event(cited)?)?
+            if self.buffer.meta(cited)?.under_full_state.is_none()
+                && !self.unconfirmed_auth.contains_key(&cited)
+                && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?
             {
                 let origin = citer.sender().server_name();
-                self.suspects.insert(cited, origin.to_owned());
-                self.question(cited, origin)?;
+                self.unconfirmed_auth.insert(cited, origin.to_owned());
+                self.check_unconfirmed_auth(cited, origin)?;
             }
         }
         Ok(())
     }
 
     /// What was fetched is pending in memory only, so a restart begins with this.
-    pub(super) fn question_suspects(&mut self) -> Result<()> {
-        self.suspects
+    pub(crate) fn check_all_unconfirmed_auth(&mut self) -> Result<()> {
+        self.unconfirmed_auth
             .clone()
             .iter()
-            .try_for_each(|(&suspect, origin)| self.question(suspect, origin))
+            .try_for_each(|(&auth_event, origin)| self.check_unconfirmed_auth(auth_event, origin))
     }
 
-    pub(super) fn dismiss_suspect(&mut self, settled: EventIndex) {
-        if self.suspects.contains_key(&settled) {
-            self.suspects.remove(&settled);
+    pub(crate) fn confirm_auth_event(&mut self, under_full_state: EventIndex) {
+        if self.unconfirmed_auth.contains_key(&under_full_state) {
+            self.unconfirmed_auth.remove(&under_full_state);
         }
     }
 
     /// `cited`, with each event that may yet fall with a suspect put back to the one it replaced.
     /// Resolution can raise a suspect into the state, and our users' events must not fall with it.
-    pub(super) fn clear_of_suspects(&self, cited: &AuthEvents) -> Result<AuthEvents> {
-        let doubtful = self.doubtful_behind(cited)?;
+    pub(crate) fn without_unconfirmed_auth(&self, cited: &AuthEvents) -> Result<AuthEvents> {
+        let doubtful = self.unconfirmed_behind(cited)?;
         let firm = |event: &Arc<Event>| {
             let mut event = event.clone();
             while doubtful.contains(&event.index)
                 && let Some(slot) = event.slot()
-                && let Some(replaced) = AuthEvents::load(&self.ledger, &event.auth)?.in_slot(slot)
+                && let Some(replaced) = AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot)
             {
-                event = self.ledger.event(replaced.index)?;
+                event = self.buffer.event(replaced.index)?;
             }
             Ok(event)
         };
@@ -72,20 +72,21 @@ impl Engine {
     }
 
     /// The events among `cited` and in their auth chain that are suspects, or rest on one.
-    fn doubtful_behind(&self, cited: &AuthEvents) -> Result<BTreeSet<EventIndex>> {
-        let Some(&oldest) = self.suspects.keys().next() else { return Ok(BTreeSet::new()) };
+    fn unconfirmed_behind(&self, cited: &AuthEvents) -> Result<BTreeSet<EventIndex>> {
+        let Some(&oldest) = self.unconfirmed_auth.keys().next() else { return Ok(BTreeSet::new()) };
         let (mut unvisited, mut chain) =
             (BTreeSet::from_iter(cited.iter().map(|event| event.index)), Vec::new());
         while chain.len() < MAX_TRACED
             && let Some(index) = unvisited.pop_last().filter(|&index| index >= oldest)
         {
-            let event = self.ledger.event(index)?;
+            let event = self.buffer.event(index)?;
             unvisited.extend(&event.auth);
             chain.push(event);
         }
         let mut doubtful = BTreeSet::new();
         for event in chain.iter().rev() {
-            let is_doubtful = |index| self.suspects.contains_key(index) || doubtful.contains(index);
+            let is_doubtful =
+                |index| self.unconfirmed_auth.contains_key(index) || doubtful.contains(index);
             if is_doubtful(&event.index) || event.auth.iter().any(is_doubtful) {
                 doubtful.insert(event.index);
             }
@@ -93,11 +94,15 @@ impl Engine {
         Ok(doubtful)
     }
 
-    fn question(&mut self, suspect: EventIndex, origin: &ServerName) -> Result<()> {
+    fn check_unconfirmed_auth(
+        &mut self,
+        auth_event: EventIndex,
+        origin: &ServerName,
+    ) -> Result<()> {
         // If it has a row already, the review is coming to it.
-        if self.world().judgement(&self.ledger.standing(suspect)?).is_none() {
-            let held = self.held_as_received(suspect)?;
-            self.pending.add(held, origin, Need::Parent, Arrival::Fetched);
+        if self.mode().auth_result(&self.buffer.meta(auth_event)?).is_none() {
+            let stored = self.stored_as_received(auth_event)?;
+            self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
         }
         Ok(())
     }

@@ -8,16 +8,17 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use ruma::OwnedServerName;
 use wade_graph::{Body, Event, EventIndex, Graph};
 
-use super::{Engine, pending::weight};
+use super::pending::weight;
 use crate::Result;
+use crate::engine::Engine;
 
 /// In [`weight`], and so in about kibibytes.
 const PER_SENDING_SERVER: usize = 256;
 const IN_ALL: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct Adrift {
-    pub(super) events: imbl::OrdSet<EventIndex>,
+pub(crate) struct Adrift {
+    pub(crate) events: imbl::OrdSet<EventIndex>,
     weights: HashMap<OwnedServerName, usize>,
 }
 
@@ -33,7 +34,7 @@ impl Adrift {
         }
     }
 
-    pub(super) fn remove(&mut self, event: &Event) {
+    pub(crate) fn remove(&mut self, event: &Event) {
         if self.events.remove(&event.index).is_some() {
             let server = event.sender().server_name();
             self.weights
@@ -45,20 +46,21 @@ impl Adrift {
 }
 
 impl Engine {
-    /// Every peer denies the state before `edge`. Its siblings and descendants share its fate.
-    pub(super) fn cast_adrift(&mut self, edge: &Event) -> Result<()> {
-        let mut unvisited = VecDeque::from([edge.id().to_owned()]);
-        let lacking = edge.prev_events().iter().filter(|&id| self.pending.wants.contains_key(id));
+    /// Every peer denies the state before `boundary_event`. Its siblings and descendants share its fate.
+    pub(crate) fn cast_adrift(&mut self, boundary_event: &Event) -> Result<()> {
+        let mut unvisited = VecDeque::from([boundary_event.id().to_owned()]);
+        let lacking =
+            boundary_event.prev_events().iter().filter(|&id| self.pending.missing.contains_key(id));
         unvisited.extend(lacking.cloned());
         let mut seen = HashSet::<_>::from_iter(unvisited.clone());
         while let Some(id) = unvisited.pop_front() {
             if let Some(waiting) = self.pending.get(&id)
-                && let Some((index, standing)) = self.ledger.find_standing(&id)?
-                && let event = self.ledger.event(index)?
-                && !standing.unsound
+                && let Some((index, meta)) = self.buffer.find_meta(&id)?
+                && let event = self.buffer.event(index)?
+                && !meta.fails_auth_events
                 // Ours may be the only copy even of what came before our stay (journal/311). But
                 // what we were not allowed to read must not reach its readers without its words.
-                && (!self.is_edge(&event) || waiting.event.body() == Body::Intact)
+                && (!self.is_boundary_event(&event) || waiting.event.body() == Body::Intact)
             {
                 self.adrift.add(&event);
             }

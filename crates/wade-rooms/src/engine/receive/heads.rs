@@ -4,17 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph, State};
-use wade_store::rooms::{Footing, LogIndex};
+use wade_store::rooms::{LogIndex, Provenance};
 
 use super::{
-    judge::{Basis, World},
-    ledger::Ledger,
-    merge::Merge,
+    authorize::{AuthMode, Basis},
+    resolve::Merge,
 };
 use crate::Result;
+use crate::engine::buffer::WriteBuffer;
 
 /// The most parents that the specification allows.
-pub(super) const MAX_PARENTS: usize = 20;
+pub(crate) const MAX_PARENTS: usize = 20;
 /// As many as Synapse cites. More are cited only to merge states that differ.
 const USUAL_PARENTS: usize = 10;
 
@@ -22,29 +22,29 @@ const USUAL_PARENTS: usize = 10;
 const CROWD: usize = 128;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Heads {
-    tips: BTreeMap<EventIndex, (State, Footing)>,
+pub(crate) struct Heads {
+    tips: BTreeMap<EventIndex, (State, Provenance)>,
     /// Citing these makes an event descend from every earlier event of our own users.
     own: BTreeSet<EventIndex>,
 }
 
 /// The parents of accepted edges. If one is placed later, it is not a head.
-pub(super) type Behind = BTreeSet<EventHash>;
+pub(crate) type Behind = BTreeSet<EventHash>;
 
 /// The accepted events that an event directly follows, looking through those that are never heads.
 #[derive(Default)]
-pub(super) struct Predecessors {
-    placed: Vec<EventIndex>,
-    pub(super) unplaced: Vec<EventHash>,
+pub(crate) struct Predecessors {
+    in_graph: Vec<EventIndex>,
+    pub(crate) not_in_graph: Vec<EventHash>,
 }
 
 impl Predecessors {
-    /// Only what is placed in `world` before `place` counts as placed.
-    pub(super) fn of(
-        ledger: &mut Ledger,
-        world: World,
+    /// Only what is placed in `mode` before `log_index` counts as placed.
+    pub(crate) fn of(
+        buffer: &mut WriteBuffer,
+        mode: AuthMode,
         event: &Event,
-        place: LogIndex,
+        log_index: LogIndex,
     ) -> Result<Self> {
         let mut found = Self::default();
         let parents = |event: &Event| {
@@ -52,18 +52,19 @@ impl Predecessors {
         };
         let (mut unvisited, mut seen) = (parents(event), BTreeSet::new());
         while let Some(hash) = unvisited.pop() {
-            let held = ledger.find_standing_of(hash)?;
-            match held.filter(|(_, standing)| {
-                world.judgement(standing).is_some() && standing.place.is_some_and(|its| its < place)
+            let stored = buffer.find_meta_of(hash)?;
+            match stored.filter(|(_, meta)| {
+                mode.auth_result(meta).is_some()
+                    && meta.log_index.is_some_and(|its| its < log_index)
             }) {
-                Some((index, standing)) if seen.insert(index) => {
-                    found.placed.push(index);
-                    if world.rejects(&standing) || standing.presumed_past {
-                        unvisited.extend(parents(&*ledger.event(index)?));
+                Some((index, meta)) if seen.insert(index) => {
+                    found.in_graph.push(index);
+                    if mode.rejects(&meta) || meta.presumed_past {
+                        unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
                 Some(_) => {}
-                None => found.unplaced.push(hash),
+                None => found.not_in_graph.push(hash),
             }
         }
         Ok(found)
@@ -72,57 +73,58 @@ impl Predecessors {
 
 /// Who sent an event that becomes a head.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Author {
+pub(crate) enum Author {
     Ours,
     Theirs,
 }
 
 impl Heads {
-    pub(super) fn indexes(&self) -> impl Iterator<Item = EventIndex> {
+    pub(crate) fn indexes(&self) -> impl Iterator<Item = EventIndex> {
         self.tips.keys().copied()
     }
 
     /// How many more there may be before they are a crowd.
-    pub(super) fn vacancies(&self) -> usize {
+    pub(crate) fn vacancies(&self) -> usize {
         CROWD.saturating_sub(self.tips.len())
     }
 
-    pub(super) fn merge(&self) -> Merge {
+    pub(crate) fn merge(&self) -> Merge {
         self.tips.values().map(|&(state, _)| state).collect()
     }
 
     /// Notes that an accepted event follows `predecessors`.
-    pub(super) fn supersede(&mut self, predecessors: &Predecessors) {
-        for index in &predecessors.placed {
+    pub(crate) fn supersede(&mut self, predecessors: &Predecessors) {
+        for index in &predecessors.in_graph {
             self.tips.remove(index);
         }
     }
 
-    pub(super) fn add(
+    pub(crate) fn add(
         &mut self,
         event: EventIndex,
         after: Basis,
         author: Author,
         predecessors: &Predecessors,
     ) {
-        self.tips.insert(event, (after.state, after.footing));
-        let follows_own = predecessors.placed.iter().any(|index| self.own.contains(index));
-        if author == Author::Ours || follows_own && after.footing == Footing::Join {
-            self.own.retain(|index| !predecessors.placed.contains(index));
+        self.tips.insert(event, (after.state, after.provenance));
+        let follows_own = predecessors.in_graph.iter().any(|index| self.own.contains(index));
+        if author == Author::Ours || follows_own && after.provenance == Provenance::Join {
+            self.own.retain(|index| !predecessors.in_graph.contains(index));
             self.own.insert(event);
         }
     }
 
     /// The least that a new event can cite, which merges no fork.
-    pub(super) fn to_follow(&self) -> Vec<EventIndex> {
+    pub(crate) fn to_follow(&self) -> Vec<EventIndex> {
         let own = Vec::from_iter(self.own.iter().copied());
         if own.is_empty() { self.to_cite().into_iter().take(1).collect() } else { own }
     }
 
     /// The parents for a new event. It cites no guess that the resident has not built on: if nobody
     /// could tell us the state there, the event would be lost with it (ruling 5).
-    pub(super) fn to_cite(&self) -> Vec<EventIndex> {
-        let firm = || self.tips.iter().filter(|(_, (_, footing))| *footing == Footing::Join);
+    pub(crate) fn to_cite(&self) -> Vec<EventIndex> {
+        let firm =
+            || self.tips.iter().filter(|(_, (_, provenance))| *provenance == Provenance::Join);
         let mut states = HashSet::new();
         let distinct = firm().rev().filter(|(_, (state, _))| states.insert(*state));
         let needed = self.own.iter().rev().chain(distinct.map(|(index, _)| index));

@@ -5,11 +5,9 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 use ruma::{EventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
 
-use super::{
-    Demand, Engine,
-    judge::{Basis, World},
-};
-use crate::{Error, Need, Result, Want};
+use super::authorize::{AuthMode, Basis};
+use crate::engine::{Demand, Engine};
+use crate::{Error, MissingEvent, NeededAs, Result};
 
 /// After a restart or a resync, every pending event is ready at once.
 const MOST_OWED_STEPS: usize = 1000;
@@ -29,7 +27,7 @@ impl Engine {
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
-        events.retain(|event| event.room_id() == self.archive().id);
+        events.retain(|event| event.room_id() == self.cache().id);
         match arrival {
             Arrival::Pushed
                 if !self.pending.has_room_for(origin) && !self.follow_on(&events)? =>
@@ -48,13 +46,13 @@ impl Engine {
         let mut earlier = HashSet::new();
         for event in events {
             for parent in event.prev_events().iter().filter(|&id| !earlier.contains(&**id)) {
-                let found = self.ledger.find_standing(parent)?;
-                if found.is_none_or(|(_, standing)| self.world().judgement(&standing).is_none()) {
+                let found = self.buffer.find_meta(parent)?;
+                if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
                     return Ok(false);
                 }
             }
             for cited in event.auth_events().iter().filter(|&id| !earlier.contains(&**id)) {
-                if self.ledger.find(cited)?.is_none() {
+                if self.buffer.find(cited)?.is_none() {
                     return Ok(false);
                 }
             }
@@ -64,32 +62,32 @@ impl Engine {
     }
 
     fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
-        if let Some(index) = self.held_copy(&event)? {
-            let is_placed = self.world().judgement(&self.ledger.standing(index)?).is_some();
+        if let Some(index) = self.stored_copy(&event)? {
+            let is_in_graph = self.mode().auth_result(&self.buffer.meta(index)?).is_some();
             // It is in the state that we joined with, or in history: placing it would cost a
             // request for the state before it.
-            let is_past = self.progress.horizon.is_after(&event);
-            if is_placed || is_past && self.pending.get(event.id()).is_none() {
+            let is_past = self.progress.join_boundary.is_after(&event);
+            if is_in_graph || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(());
             }
         }
-        self.pending.add(event, origin, Need::Parent, Arrival::Pushed);
+        self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
         Ok(())
     }
 
     fn take_fetched(&mut self, mut events: Vec<Verified>, origin: &ServerName) -> Result<()> {
         // Each one makes its own parents and auth events wanted, so the newest go first.
         events.sort_by_key(|event| Reverse(event.depth()));
-        let mut unwanted = usize::MAX;
-        while events.len() < unwanted {
-            unwanted = events.len();
+        let mut unneeded = usize::MAX;
+        while events.len() < unneeded {
+            unneeded = events.len();
             for event in std::mem::take(&mut events) {
-                let Some(need) = self.pending.need_for(event.id()) else {
+                let Some(needed_as) = self.pending.needed_as(event.id()) else {
                     events.push(event);
                     continue;
                 };
                 let id = event.id().to_owned();
-                self.pending.add(event, origin, need, Arrival::Fetched);
+                self.pending.add(event, origin, needed_as, Arrival::Fetched);
                 self.advance(&id)?;
             }
         }
@@ -113,85 +111,94 @@ impl Engine {
     fn advance(&mut self, id: &EventId) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
-        let need = waiting.need;
+        let needed_as = waiting.needed_as;
         // Anyone can replay an old event. Only its own server can have it shown as news.
-        let is_replay = self.is_edge(&copy) && origin != copy.sender().server_name();
+        let is_replay = self.is_boundary_event(&copy) && origin != copy.sender().server_name();
         let arrival = if is_replay { Arrival::Fetched } else { waiting.arrival };
 
-        let held = self.hold_or_want(&copy, &origin)?;
-        match held {
-            Some(_) if need == Need::Auth => self.pending.remove(id),
-            Some(event) => self.place_or_want(&event, &origin, arrival)?,
+        let stored = self.store_or_request_auth(&copy, &origin)?;
+        match stored {
+            Some(_) if needed_as == NeededAs::Auth => self.pending.remove(id),
+            Some(event) => self.add_or_request_parents(&event, &origin, arrival)?,
             // Asking for the parents meanwhile saves a round trip.
-            None if need == Need::Parent && !self.is_edge(&copy) && self.heads.vacancies() > 0 => {
-                self.want_parents(&copy, &origin)?
+            None if needed_as == NeededAs::Parent
+                && !self.is_boundary_event(&copy)
+                && self.heads.vacancies() > 0 =>
+            {
+                self.request_parents(&copy, &origin)?
             }
             None => {}
         }
         Ok(())
     }
 
-    fn hold_or_want(&mut self, copy: &Verified, origin: &ServerName) -> Result<Option<Arc<Event>>> {
-        if let Some(index) = self.held_copy(copy)? {
-            return self.ledger.event(index).map(Some);
+    fn store_or_request_auth(
+        &mut self,
+        copy: &Verified,
+        origin: &ServerName,
+    ) -> Result<Option<Arc<Event>>> {
+        if let Some(index) = self.stored_copy(copy)? {
+            return self.buffer.event(index).map(Some);
         }
         match self.authorizers(copy)? {
             Ok(auth) => self.store_event(copy.clone(), auth, Demand::Soon).map(Some),
             Err(lacking) => {
-                let want = self.want(Need::Auth, copy, origin);
-                lacking.iter().for_each(|id| self.pending.want(id, want.clone()));
+                let request = self.request(NeededAs::Auth, copy, origin);
+                lacking.iter().for_each(|id| self.pending.request(id, request.clone()));
                 Ok(None)
             }
         }
     }
 
-    fn place_or_want(
+    fn add_or_request_parents(
         &mut self,
         event: &Event,
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
         // What it cites may have been cleared since, and no index leads from there to a message.
-        if self.ledger.standing(event.index)?.unsound && self.reassess(event)? {
+        if self.buffer.meta(event.index)?.fails_auth_events && self.reassess(event)? {
             self.cascade(event.index)?;
         }
-        let (world, standing) = (self.world(), self.ledger.standing(event.index)?);
-        if world.judgement(&standing).is_some() {
+        let (mode, meta) = (self.mode(), self.buffer.meta(event.index)?);
+        if mode.auth_result(&meta).is_some() {
             self.pending.remove(event.id());
             return Ok(());
         }
-        if standing.told.is_none() && self.would_crowd_the_heads(event)? {
+        if meta.supplied_state.is_none() && self.would_crowd_the_heads(event)? {
             self.pending.defer(event.id());
             return Ok(());
         }
-        let parents = if self.is_join_parent(event) { None } else { self.parents(world, event)? };
+        let parents = if self.is_join_parent(event) { None } else { self.parents(mode, event)? };
         if let Some(parents) = parents {
             let Some(state) = self.resolve_if_cheap(&parents.states)? else {
                 self.merges.request(parents.states, Some(event.id().to_owned()));
                 return Ok(());
             };
             if self.partial.is_none() {
-                self.forget_told(event.index)?;
+                self.forget_supplied_state(event.index)?;
             }
-            let judgement = self.place(event, parents.resolved_to(state), arrival)?;
-            self.push_out_if_lost(event, judgement)?;
-        } else if let Some(state) = standing.told.filter(|_| self.partial.is_none()) {
+            let auth_result = self.add_to_graph(event, parents.resolved_to(state), arrival)?;
+            self.push_out_if_lost(event, auth_result)?;
+        } else if let Some(state) = meta.supplied_state.filter(|_| self.partial.is_none()) {
             self.bridge(event);
-            let judgement = self.place(event, Basis::firm(state), arrival)?;
+            let auth_result = self.add_to_graph(event, Basis::firm(state), arrival)?;
             self.seek_holes(event, origin)?;
-            self.push_out_if_lost(event, judgement)?;
-        } else if standing.unsound && !self.pending.is_wanted(event.id()) {
+            self.push_out_if_lost(event, auth_result)?;
+        } else if meta.fails_auth_events && !self.pending.is_needed(event.id()) {
             // Anyone can send these, so they are not worth a request until something cites them.
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
-        } else if standing.told.is_some() || self.is_edge(event) && self.may_guess() {
+        } else if meta.supplied_state.is_some()
+            || self.is_boundary_event(event) && self.may_assume_state()
+        {
             self.bridge(event);
-            self.place_by_guess(event, origin, arrival)?;
+            self.add_with_assumed_state(event, origin, arrival)?;
             self.seek_holes(event, origin)?;
-        } else if self.is_edge(event) {
+        } else if self.is_boundary_event(event) {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
-            self.pending.edges.insert(event.id().to_owned(), origin.to_owned());
+            self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
         } else {
-            self.want_parents(event, origin)?;
+            self.request_parents(event, origin)?;
         }
         self.announce()
     }
@@ -199,56 +206,61 @@ impl Engine {
     /// A banned user can mint heads on old parents for ever, and no plain peer merges them away. So
     /// in a crowd, what the current state would hide waits until something cites it (ruling 3).
     fn would_crowd_the_heads(&mut self, event: &Event) -> Result<bool> {
-        let (world, current) = (self.world(), self.progress.state);
+        let (mode, current) = (self.mode(), self.progress.state);
         Ok(self.heads.vacancies() == 0
-            && world == World::Settled
-            && !self.pending.is_wanted(event.id())
-            && self.check_at(world, event, &event.auth, current)?.is_err())
+            && mode == AuthMode::Full
+            && !self.pending.is_needed(event.id())
+            && self.check_at(mode, event, &event.auth, current)?.is_err())
     }
 
     /// Whether we would sooner be told the state before it than follow its parents.
-    pub(super) fn is_edge(&self, pdu: &Pdu) -> bool {
-        self.progress.horizon.is_after(pdu) || self.is_join_parent(pdu)
+    pub(crate) fn is_boundary_event(&self, pdu: &Pdu) -> bool {
+        self.progress.join_boundary.is_after(pdu) || self.is_join_parent(pdu)
     }
 
-    pub(super) fn want_parents(&mut self, child: &Pdu, origin: &ServerName) -> Result<()> {
-        child.prev_events().iter().try_for_each(|parent| self.want_parent(parent, child, origin))
+    pub(crate) fn request_parents(&mut self, child: &Pdu, origin: &ServerName) -> Result<()> {
+        child.prev_events().iter().try_for_each(|parent| self.request_parent(parent, child, origin))
     }
 
-    pub(super) fn want_parent(
+    pub(crate) fn request_parent(
         &mut self,
         parent: &EventId,
         child: &Pdu,
         origin: &ServerName,
     ) -> Result<()> {
         // A child is looked at again whenever any of its ten parents gets further.
-        if self.pending.is_wanted_by(parent, child.id()) {
+        if self.pending.is_needed_by(parent, child.id()) {
             return Ok(());
         }
         let is_on_its_way =
-            self.pending.get(parent).is_some() || self.pending.wants.contains_key(parent);
-        if !is_on_its_way && let Some((index, standing)) = self.ledger.find_standing(parent)? {
-            if self.world().judgement(&standing).is_some() {
+            self.pending.get(parent).is_some() || self.pending.missing.contains_key(parent);
+        if !is_on_its_way && let Some((index, meta)) = self.buffer.find_meta(parent)? {
+            if self.mode().auth_result(&meta).is_some() {
                 return Ok(());
             }
             // An outlier needs only to be placed.
-            let held = self.held_as_received(index)?;
-            self.pending.add(held, origin, Need::Parent, Arrival::Fetched);
+            let stored = self.stored_as_received(index)?;
+            self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
         }
-        self.pending.want(parent, self.want(Need::Parent, child, origin));
+        self.pending.request(parent, self.request(NeededAs::Parent, child, origin));
         Ok(())
     }
 
     /// A held event, in the form in which it can be pending.
-    pub(super) fn held_as_received(&mut self, index: wade_graph::EventIndex) -> Result<Verified> {
-        let pdu = self.ledger.event(index)?.pdu.clone();
-        let body = self.ledger.find_copy(pdu.id())?.map_or(Body::Stripped, |(_, body)| body);
+    pub(crate) fn stored_as_received(&mut self, index: wade_graph::EventIndex) -> Result<Verified> {
+        let pdu = self.buffer.event(index)?.pdu.clone();
+        let body = self.buffer.find_copy(pdu.id())?.map_or(Body::Redacted, |(_, body)| body);
         Ok(Verified::from_storage(pdu, body))
     }
 
-    pub(super) fn want(&self, need: Need, by: &Pdu, origin: &ServerName) -> Want {
+    pub(crate) fn request(
+        &self,
+        needed_as: NeededAs,
+        by: &Pdu,
+        origin: &ServerName,
+    ) -> MissingEvent {
         let author = by.sender().server_name();
         let author = if author == self.identity.server_name { origin } else { author }.to_owned();
-        Want { need, wanted_by: by.id().to_owned(), origin: origin.to_owned(), author }
+        MissingEvent { needed_as, cited_by: by.id().to_owned(), origin: origin.to_owned(), author }
     }
 }

@@ -9,31 +9,31 @@ use ruma::{
 use serde::Deserialize;
 use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Slot, Unauthorized, Verified};
 
-use super::{Demand, Engine};
+use crate::engine::{Demand, Engine};
 use crate::{Error, Result};
 
 /// Where an event's auth events are, or which of them are not held.
-pub(super) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
+pub(crate) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
 
 impl Engine {
     /// Holds as many of `events` as it can, and gives back the rest.
-    pub(crate) fn hold_all(
+    pub(crate) fn store_outliers(
         &mut self,
         mut events: Vec<Verified>,
         demand: Demand,
     ) -> Result<Vec<Verified>> {
-        events.retain(|event| event.room_id() == self.archive().id);
+        events.retain(|event| event.room_id() == self.cache().id);
         // With honest depths nothing has to wait. With others it costs a little more.
         events.sort_by_key(|event| std::cmp::Reverse(event.depth()));
         let mut waiting: HashMap<OwnedEventId, Vec<Verified>> = HashMap::new();
         while let Some(event) = events.pop() {
-            if self.held_copy(&event)?.is_some() {
+            if self.stored_copy(&event)?.is_some() {
                 continue;
             }
             match self.authorizers(&event)? {
                 Ok(auth) => {
-                    let held = self.store_event(event, auth, demand)?;
-                    events.extend(waiting.remove(held.id()).into_iter().flatten());
+                    let stored = self.store_event(event, auth, demand)?;
+                    events.extend(waiting.remove(stored.id()).into_iter().flatten());
                 }
                 Err(mut lacking) => waiting.entry(lacking.swap_remove(0)).or_default().push(event),
             }
@@ -42,71 +42,71 @@ impl Engine {
     }
 
     /// Holds an event whose auth events must be held already.
-    pub(super) fn hold(&mut self, event: Verified) -> Result<Arc<Event>> {
-        if let Some(index) = self.held_copy(&event)? {
-            return self.ledger.event(index);
+    pub(crate) fn store_outlier(&mut self, event: Verified) -> Result<Arc<Event>> {
+        if let Some(index) = self.stored_copy(&event)? {
+            return self.buffer.event(index);
         }
-        let auth = self.held_authorizers(&event)?;
+        let auth = self.stored_authorizers(&event)?;
         self.store_event(event, auth, Demand::Soon)
     }
 
     /// The event's number if it is held. If this copy is the better one, it is kept instead.
-    pub(super) fn held_copy(&mut self, event: &Verified) -> Result<Option<EventIndex>> {
-        let Some((index, body)) = self.ledger.find_copy(event.id())? else { return Ok(None) };
-        if body == Body::Stripped && event.body() == Body::Intact {
-            self.ledger.restore(index, Pdu::clone(event))?;
+    pub(crate) fn stored_copy(&mut self, event: &Verified) -> Result<Option<EventIndex>> {
+        let Some((index, body)) = self.buffer.find_copy(event.id())? else { return Ok(None) };
+        if body == Body::Redacted && event.body() == Body::Intact {
+            self.buffer.restore(index, Pdu::clone(event))?;
             self.reconsider_restored(index)?;
         }
         Ok(Some(index))
     }
 
-    pub(super) fn authorizers(&mut self, pdu: &Pdu) -> Result<Authorizers> {
-        let (mut held, mut lacking) = (Vec::new(), Vec::new());
+    pub(crate) fn authorizers(&mut self, pdu: &Pdu) -> Result<Authorizers> {
+        let (mut stored, mut lacking) = (Vec::new(), Vec::new());
         for id in pdu.authorizers(self.version) {
-            match self.ledger.find(&id)? {
-                Some(index) => held.push(index),
+            match self.buffer.find(&id)? {
+                Some(index) => stored.push(index),
                 None => lacking.push(id),
             }
         }
-        Ok(if lacking.is_empty() { Ok(held) } else { Err(lacking) })
+        Ok(if lacking.is_empty() { Ok(stored) } else { Err(lacking) })
     }
 
-    pub(super) fn held_authorizers(&mut self, pdu: &Pdu) -> Result<Vec<EventIndex>> {
-        if pdu.room_id() != self.archive().id {
+    pub(crate) fn stored_authorizers(&mut self, pdu: &Pdu) -> Result<Vec<EventIndex>> {
+        if pdu.room_id() != self.cache().id {
             return Err(Error::invalid(format!("{} belongs to another room", pdu.id())));
         }
         self.authorizers(pdu)?.map_err(|mut lacking| Error::Lacks(lacking.swap_remove(0)))
     }
 
     /// An event that fails check 4 is stored all the same, since later events may name it.
-    pub(super) fn store_event(
+    pub(crate) fn store_event(
         &mut self,
         event: Verified,
         auth: Vec<EventIndex>,
         demand: Demand,
     ) -> Result<Arc<Event>> {
-        let soundness = self.check_cited(&event, &auth)?;
+        let by_auth_events = self.check_cited(&event, &auth)?;
         let body = event.body();
-        let event = self.ledger.add_event(event.into_pdu(), auth, body, demand)?;
-        if let Err(why) = soundness {
+        let event = self.buffer.add_event(event.into_pdu(), auth, body, demand)?;
+        if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
-            self.ledger.amend(event.index, |standing| standing.unsound = true)?;
+            self.buffer.amend(event.index, |meta| meta.fails_auth_events = true)?;
         }
-        self.pending.held(event.id());
+        self.pending.stored(event.id());
         // The join is not pending, so it would not notice that its parent came as an outlier.
         if self.is_join_parent(&event) {
-            self.want_join_parents()?;
+            self.request_join_parents()?;
         }
         Ok(event)
     }
 
-    pub(super) fn check_cited(
+    pub(crate) fn check_cited(
         &mut self,
         pdu: &Pdu,
         auth: &[EventIndex],
     ) -> Result<Result<(), Unauthorized>> {
         for &cited in auth {
-            if self.ledger.standing(cited)?.is_rejected() {
+            if self.buffer.meta(cited)?.is_rejected() {
                 return Ok(Err(Unauthorized("it cites a rejected event".to_owned())));
             }
         }
@@ -114,11 +114,11 @@ impl Engine {
             return Ok(Err(Unauthorized("it is not this room's create event".to_owned())));
         }
         let standpoint = pdu.standpoint();
-        if standpoint.is_some_and(|it| self.ledger.allowed.get(&it).is_some()) {
+        if standpoint.is_some_and(|it| self.buffer.allowed.get(&it).is_some()) {
             return Ok(Ok(()));
         }
-        let verdict = AuthEvents::load(&self.ledger, auth)?.check_cited(self.version, pdu);
-        standpoint.filter(|_| verdict.is_ok()).inspect(|&it| self.ledger.allowed.insert(it, ()));
+        let verdict = AuthEvents::load(&self.buffer, auth)?.check_cited(self.version, pdu);
+        standpoint.filter(|_| verdict.is_ok()).inspect(|&it| self.buffer.allowed.insert(it, ()));
         Ok(verdict)
     }
 
@@ -128,7 +128,7 @@ impl Engine {
             room_version: String,
         }
         let version = pdu.content_as::<Content>().map(|content| content.room_version.parse().ok());
-        let known = self.progress.state.get(&self.ledger, Slot::of(StateEventType::RoomCreate))?;
+        let known = self.progress.state.get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
         // Before version 11 a redaction strips the version, and then the resident's word stands.
         Ok(version.is_none_or(|version| version == Some(self.version))
             && known.is_none_or(|known| known.hash == pdu.hash()))

@@ -10,7 +10,7 @@ use wade_store::{
 };
 
 use super::intake::Arrival;
-use crate::{Need, Want};
+use crate::{MissingEvent, NeededAs};
 
 /// With this much [`weight`] of its own pending, a server is told to wait.
 const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
@@ -21,7 +21,7 @@ const AT_MOST: usize = IN_ALL + 2 * PER_ORIGIN;
 const TRANSACTION: usize = 50;
 
 #[derive(Default)]
-pub(super) struct Pending {
+pub(crate) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
     weight: usize,
     by_origin: HashMap<OwnedServerName, usize>,
@@ -34,28 +34,28 @@ pub(super) struct Pending {
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
     /// Sought though nothing waits for them, the latest last.
-    holes: VecDeque<(OwnedEventId, Want)>,
+    holes: VecDeque<(OwnedEventId, MissingEvent)>,
 
-    pub(super) wants: imbl::OrdMap<OwnedEventId, Want>,
-    pub(super) edges: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+    pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
+    pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
 }
 
-pub(super) struct Waiting {
-    pub(super) event: std::sync::Arc<Verified>,
-    pub(super) origin: OwnedServerName,
-    pub(super) need: Need,
-    pub(super) arrival: Arrival,
-    is_wanted: bool,
+pub(crate) struct Waiting {
+    pub(crate) event: std::sync::Arc<Verified>,
+    pub(crate) origin: OwnedServerName,
+    pub(crate) needed_as: NeededAs,
+    pub(crate) arrival: Arrival,
+    is_needed: bool,
     is_ready: bool,
     is_saved: bool,
 }
 
 impl Pending {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.events.len()
     }
 
-    pub(super) fn has_room_for(&self, origin: &ServerName) -> bool {
+    pub(crate) fn has_room_for(&self, origin: &ServerName) -> bool {
         let share = match self.weight {
             ..IN_ALL => PER_ORIGIN,
             IN_ALL..AT_MOST => TRANSACTION,
@@ -66,7 +66,7 @@ impl Pending {
 
     /// One gap may take far more than a server's share. But it may be endless, so a reserve is
     /// kept for closing the others.
-    pub(super) fn may_fetch_from(&self, origin: &ServerName) -> bool {
+    pub(crate) fn may_fetch_from(&self, origin: &ServerName) -> bool {
         let reserve = if self.weight_of(origin) < PER_ORIGIN { PER_ORIGIN } else { 0 };
         self.weight < IN_ALL + reserve
     }
@@ -84,33 +84,33 @@ impl Pending {
         };
     }
 
-    pub(super) fn get(&self, id: &EventId) -> Option<&Waiting> {
+    pub(crate) fn get(&self, id: &EventId) -> Option<&Waiting> {
         self.events.get(id)
     }
 
     /// Whether another event needs this pending one as a parent.
-    pub(super) fn is_wanted(&self, id: &EventId) -> bool {
-        self.get(id).is_some_and(|waiting| waiting.is_wanted)
+    pub(crate) fn is_needed(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|waiting| waiting.is_needed)
     }
 
-    /// Whether [`Self::want`] has been told already that `child` needs this pending one as a parent.
-    pub(super) fn is_wanted_by(&self, id: &EventId, child: &EventId) -> bool {
-        self.is_wanted(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
+    /// Whether [`Self::request`] has been told already that `child` needs this pending one as a parent.
+    pub(crate) fn is_needed_by(&self, id: &EventId, child: &EventId) -> bool {
+        self.is_needed(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
     }
 
     /// The events that wait for `parent` to be placed, each with its origin.
-    pub(super) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
+    pub(crate) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
         let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
-        let children = waiters.filter(|waiting| waiting.need == Need::Parent);
+        let children = waiters.filter(|waiting| waiting.needed_as == NeededAs::Parent);
         children.map(|child| (child.event.id().to_owned(), child.origin.clone())).collect()
     }
 
     /// Adds an event, or improves on the copy that is waiting, and has it looked at.
-    pub(super) fn add(
+    pub(crate) fn add(
         &mut self,
         event: Verified,
         origin: &ServerName,
-        need: Need,
+        needed_as: NeededAs,
         arrival: Arrival,
     ) {
         let id = event.id().to_owned();
@@ -121,9 +121,9 @@ impl Pending {
             Waiting {
                 event,
                 origin,
-                need,
+                needed_as,
                 arrival,
-                is_wanted: false,
+                is_needed: false,
                 is_ready: false,
                 is_saved: false,
             }
@@ -131,95 +131,99 @@ impl Pending {
         if event.body() == Body::Intact {
             waiting.event = event;
         }
-        waiting.need = waiting.need.max(need);
-        waiting.is_wanted |= arrival == Arrival::Fetched && need == Need::Parent;
+        waiting.needed_as = waiting.needed_as.max(needed_as);
+        waiting.is_needed |= arrival == Arrival::Fetched && needed_as == NeededAs::Parent;
         if arrival == Arrival::Pushed {
             waiting.arrival = arrival;
             self.unsaved.push(id.clone());
         }
         let (origin, new) = (waiting.origin.clone(), weight(&waiting.event));
         self.reweigh(origin, old, new);
-        self.wants.remove(&id);
+        self.missing.remove(&id);
         self.holes.retain(|(hole, _)| *hole != id);
         self.look_again(&id);
     }
 
-    pub(super) fn remove(&mut self, id: &EventId) {
+    pub(crate) fn remove(&mut self, id: &EventId) {
         let Some(waiting) = self.events.remove(id) else { return };
         self.reweigh(waiting.origin, weight(&waiting.event), 0);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
-        self.edges.remove(id);
+        self.boundary_events.remove(id);
         self.deferred.remove(id);
         self.stop_waiting(&waiting.event);
     }
 
-    pub(super) fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         let saved = self.events.values().filter(|waiting| waiting.is_saved);
         let obsolete = saved.map(|w| w.event.hash()).chain(self.obsolete.drain(..)).collect();
         *self = Self { obsolete, ..Self::default() };
     }
 
     /// Has `waiter` looked at again when `awaited` gets further.
-    pub(super) fn wait(&mut self, waiter: &EventId, awaited: &EventId) {
+    pub(crate) fn wait(&mut self, waiter: &EventId, awaited: &EventId) {
         self.waiters.entry(awaited.to_owned()).or_default().insert(waiter.to_owned());
     }
 
     /// As [`Self::wait`], and sees to it that `awaited`, which is not held, does get further.
-    pub(super) fn want(&mut self, awaited: &EventId, want: Want) {
-        self.wait(&want.wanted_by, awaited);
+    pub(crate) fn request(&mut self, awaited: &EventId, request: MissingEvent) {
+        self.wait(&request.cited_by, awaited);
         if let Some(waiting) = self.events.get_mut(awaited) {
-            if want.need == Need::Parent && !waiting.is_wanted {
-                (waiting.need, waiting.is_wanted) = (Need::Parent, true);
+            if request.needed_as == NeededAs::Parent && !waiting.is_needed {
+                (waiting.needed_as, waiting.is_needed) = (NeededAs::Parent, true);
                 self.look_again(awaited);
             }
-        } else if self.wants.get(awaited).is_none_or(|known| known.need < want.need) {
-            self.wants.insert(awaited.to_owned(), want);
+        } else if self.missing.get(awaited).is_none_or(|known| known.needed_as < request.needed_as)
+        {
+            self.missing.insert(awaited.to_owned(), request);
         }
     }
 
     /// Has `hole` sought, in place of the oldest if there are `at_most` already.
-    pub(super) fn seek(&mut self, hole: &EventId, want: Want, at_most: usize) {
+    pub(crate) fn seek(&mut self, hole: &EventId, request: MissingEvent, at_most: usize) {
         self.holes.retain(|(other, _)| other != hole);
-        self.holes.push_back((hole.to_owned(), want));
+        self.holes.push_back((hole.to_owned(), request));
         self.holes.drain(..self.holes.len().saturating_sub(at_most));
     }
 
     /// What a fetched event is kept as, if at all.
-    pub(super) fn need_for(&self, id: &EventId) -> Option<Need> {
+    pub(crate) fn needed_as(&self, id: &EventId) -> Option<NeededAs> {
         let is_hole = self.holes.iter().any(|(hole, _)| hole == id);
-        is_hole.then_some(Need::Parent).or_else(|| Some(self.wants.get(id)?.need))
+        is_hole.then_some(NeededAs::Parent).or_else(|| Some(self.missing.get(id)?.needed_as))
     }
 
-    pub(super) fn wants_and_holes(&self) -> imbl::OrdMap<OwnedEventId, Want> {
-        let mut all = self.wants.clone();
-        all.extend(self.holes.iter().filter(|(id, _)| !self.wants.contains_key(id)).cloned());
+    pub(crate) fn all_missing(&self) -> imbl::OrdMap<OwnedEventId, MissingEvent> {
+        let mut all = self.missing.clone();
+        all.extend(self.holes.iter().filter(|(id, _)| !self.missing.contains_key(id)).cloned());
         all
     }
 
-    pub(super) fn stop_waiting(&mut self, waiter: &Pdu) {
+    pub(crate) fn stop_waiting(&mut self, waiter: &Pdu) {
         for awaited in waiter.prev_events().iter().chain(waiter.auth_events()) {
             let Some(waiters) = self.waiters.get_mut(awaited) else { continue };
             waiters.remove(waiter.id());
             let Some(other) = waiters.first() else {
                 self.waiters.remove(awaited);
-                self.wants.remove(awaited);
+                self.missing.remove(awaited);
                 continue;
             };
-            // Whoever fetches it asks about `wanted_by`, which must therefore still be waiting.
-            if let Some(want) = self.wants.get_mut(awaited).filter(|w| w.wanted_by == waiter.id()) {
-                want.wanted_by = other.clone();
-                want.origin = self.events.get(other).map_or(&want.origin, |w| &w.origin).clone();
+            // Whoever fetches it asks about `cited_by`, which must therefore still be waiting.
+            if let Some(request) =
+                self.missing.get_mut(awaited).filter(|w| w.cited_by == waiter.id())
+            {
+                request.cited_by = other.clone();
+                request.origin =
+                    self.events.get(other).map_or(&request.origin, |w| &w.origin).clone();
             }
         }
     }
 
-    pub(super) fn held(&mut self, id: &EventId) {
-        self.wants.remove(id);
+    pub(crate) fn stored(&mut self, id: &EventId) {
+        self.missing.remove(id);
         self.look_again(id);
         self.wake_waiters(id);
     }
 
-    pub(super) fn placed(&mut self, id: &EventId) {
+    pub(crate) fn in_graph(&mut self, id: &EventId) {
         self.remove(id);
         self.wake_waiters(id);
     }
@@ -228,40 +232,40 @@ impl Pending {
         self.waiters.remove(id).iter().flatten().for_each(|waiter| self.look_again(waiter));
     }
 
-    pub(super) fn look_again(&mut self, id: &EventId) {
+    pub(crate) fn look_again(&mut self, id: &EventId) {
         if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
             waiting.is_ready = true;
             self.ready.push_back(id.to_owned());
         }
     }
 
-    pub(super) fn defer(&mut self, id: &EventId) {
+    pub(crate) fn defer(&mut self, id: &EventId) {
         self.deferred.insert(id.to_owned());
     }
 
-    pub(super) fn has_deferred(&self) -> bool {
+    pub(crate) fn has_deferred(&self) -> bool {
         !self.deferred.is_empty()
     }
 
-    pub(super) fn resume_deferred(&mut self, at_most: usize) {
+    pub(crate) fn resume_deferred(&mut self, at_most: usize) {
         for _ in 0..at_most {
             let Some(id) = self.deferred.pop_first() else { break };
             self.look_again(&id);
         }
     }
 
-    pub(super) fn look_at_all(&mut self) {
+    pub(crate) fn look_at_all(&mut self) {
         let mut all: Vec<_> =
             self.events.iter().map(|(id, w)| (w.event.depth(), id.clone())).collect();
         all.sort_unstable();
         all.iter().for_each(|(_, id)| self.look_again(id));
     }
 
-    pub(super) fn ready(&self) -> usize {
+    pub(crate) fn ready(&self) -> usize {
         self.ready.len()
     }
 
-    pub(super) fn next_ready(&mut self) -> Option<OwnedEventId> {
+    pub(crate) fn next_ready(&mut self) -> Option<OwnedEventId> {
         let id = self.ready.pop_front()?;
         if let Some(waiting) = self.events.get_mut(&id) {
             waiting.is_ready = false;
@@ -269,7 +273,7 @@ impl Pending {
         Some(id)
     }
 
-    pub(super) fn save(&mut self, room: RoomNumber, batch: &mut Batch) {
+    pub(crate) fn save(&mut self, room: RoomNumber, batch: &mut Batch) {
         self.obsolete.drain(..).for_each(|hash| batch.remove_pending(room, hash));
         for id in self.unsaved.drain(..) {
             if let Some(waiting) = self.events.get_mut(&id) {
@@ -281,7 +285,7 @@ impl Pending {
 }
 
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
-pub(super) fn weight(event: &Pdu) -> usize {
+pub(crate) fn weight(event: &Pdu) -> usize {
     event.json().get().len().div_ceil(1024)
 }
 
@@ -291,7 +295,7 @@ impl FromIterator<PendingRecord> for Pending {
         records.sort_by_key(|record| record.event.depth());
         let mut pending = Self::default();
         for PendingRecord { event, origin } in records {
-            pending.add(event, &origin, Need::Parent, Arrival::Pushed);
+            pending.add(event, &origin, NeededAs::Parent, Arrival::Pushed);
         }
         pending.unsaved.clear();
         pending.events.values_mut().for_each(|waiting| waiting.is_saved = true);

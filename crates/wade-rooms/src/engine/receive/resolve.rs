@@ -10,8 +10,8 @@ use quick_cache::unsync::Cache;
 use ruma::OwnedEventId;
 use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Resolution, State, resolve};
 
-use super::{Engine, ledger::Ledger};
-use crate::{Error, Result, archive::Archive, scratch::Scratch};
+use crate::engine::{Engine, buffer::WriteBuffer};
+use crate::{Error, Result, cache::ReadCache, scratch::Scratch};
 
 /// A wide graph merges the same few sets of states again and again.
 const RESOLUTIONS_KEPT: usize = 1024;
@@ -19,12 +19,12 @@ const RESOLUTIONS_KEPT: usize = 1024;
 /// The tests' rooms are tiny, so there it is set where they take both ways.
 const READS_AT_ONCE: u32 = if cfg!(test) { 150 } else { 3000 };
 /// A review can do nothing else meanwhile, and would lose two turns by asking another thread.
-const READS_IN_A_REVIEW: u32 = if cfg!(test) { 200 } else { 30_000 };
+const READS_DURING_REAUTH: u32 = if cfg!(test) { 200 } else { 30_000 };
 const RUNNING_AT_ONCE: usize = 2;
 
 /// States to be resolved, sorted and distinct.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Merge(Vec<State>);
+pub(crate) struct Merge(Vec<State>);
 
 impl FromIterator<State> for Merge {
     fn from_iter<I: IntoIterator<Item = State>>(states: I) -> Self {
@@ -37,7 +37,7 @@ impl FromIterator<State> for Merge {
 
 /// A merge that is to be worked out away from the writer.
 #[derive(Clone)]
-pub(crate) struct Errand {
+pub(crate) struct MergeJob {
     merge: Merge,
     edition: Edition,
 }
@@ -46,14 +46,14 @@ pub(crate) struct Errand {
 #[derive(Clone, Default)]
 struct Edition(Arc<()>);
 
-impl Errand {
+impl MergeJob {
     /// The work itself, for any thread. The states must have been committed.
-    pub(crate) fn work_out(&self, archive: &Archive) -> Result<Resolution> {
-        resolve(&Scratch::over(archive), archive.version, &self.merge.0)
+    pub(crate) fn work_out(&self, cache: &ReadCache) -> Result<Resolution> {
+        resolve(&Scratch::over(cache), cache.version, &self.merge.0)
     }
 }
 
-pub(super) struct Merges {
+pub(crate) struct Merges {
     known: Cache<Merge, State>,
     edition: Edition,
     /// Every merge that is queued or running, with the pending events that wait for it.
@@ -74,36 +74,36 @@ impl Default for Merges {
 
 impl Merges {
     /// Has `merge` worked out in the background, and `waiter` looked at again afterwards.
-    pub(super) fn request(&mut self, merge: Merge, waiter: Option<OwnedEventId>) {
+    pub(crate) fn request(&mut self, merge: Merge, waiter: Option<OwnedEventId>) {
         if !self.awaited.contains_key(&merge) {
             self.queued.push_back(merge.clone());
         }
         self.awaited.entry(merge).or_default().extend(waiter);
     }
 
-    pub(super) fn known(&self, merge: &Merge) -> Option<State> {
+    pub(crate) fn known(&self, merge: &Merge) -> Option<State> {
         if let [state] = merge.0[..] { Some(state) } else { self.known.get(merge).copied() }
     }
 
     /// For when an event's content has changed, and with it what resolves to what.
-    pub(super) fn forget(&mut self) {
+    pub(crate) fn forget(&mut self) {
         self.known.clear();
         self.edition = Edition::default();
     }
 
-    pub(super) fn errand(&self, merge: Merge) -> Errand {
-        Errand { merge, edition: self.edition.clone() }
+    pub(crate) fn job(&self, merge: Merge) -> MergeJob {
+        MergeJob { merge, edition: self.edition.clone() }
     }
 }
 
 impl Engine {
     /// `None` if it would hold up the room.
-    pub(super) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
+    pub(crate) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
         self.resolve_within(merge, READS_AT_ONCE)
     }
 
-    pub(super) fn resolve_for_review(&mut self, merge: &Merge) -> Result<Option<State>> {
-        self.resolve_within(merge, READS_IN_A_REVIEW)
+    pub(crate) fn resolve_for_reauth(&mut self, merge: &Merge) -> Result<Option<State>> {
+        self.resolve_within(merge, READS_DURING_REAUTH)
     }
 
     fn resolve_within(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
@@ -111,7 +111,7 @@ impl Engine {
         if known.is_some() || self.merges.awaited.contains_key(merge) {
             return Ok(known);
         }
-        let metered = Metered { ledger: &self.ledger, reads_left: Cell::new(reads) };
+        let metered = Metered { buffer: &self.buffer, reads_left: Cell::new(reads) };
         match resolve(&metered, self.version, &merge.0) {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),
@@ -119,23 +119,23 @@ impl Engine {
         }
     }
 
-    pub(super) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
+    pub(crate) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
         match self.merges.known(merge) {
             Some(state) => Ok(state),
-            None => self.remember(merge, resolve(&self.ledger, self.version, &merge.0)?),
+            None => self.remember(merge, resolve(&self.buffer, self.version, &merge.0)?),
         }
     }
 
-    /// The merges to [work out](Errand::work_out) now. Call it after a commit.
-    pub(crate) fn merges_to_start(&mut self) -> Vec<Errand> {
+    /// The merges to [work out](MergeJob::work_out) now. Call it after a commit.
+    pub(crate) fn merges_to_start(&mut self) -> Vec<MergeJob> {
         let Merges { awaited, queued, .. } = &mut self.merges;
         let free = RUNNING_AT_ONCE.saturating_sub(awaited.len() - queued.len());
         let starting = Vec::from_iter(queued.drain(..free.min(queued.len())));
-        starting.into_iter().map(|merge| self.merges.errand(merge)).collect()
+        starting.into_iter().map(|merge| self.merges.job(merge)).collect()
     }
 
-    pub(crate) fn merged(&mut self, errand: &Errand, resolution: Resolution) -> Result<()> {
-        let Errand { merge, edition } = errand;
+    pub(crate) fn merged(&mut self, job: &MergeJob, resolution: Resolution) -> Result<()> {
+        let MergeJob { merge, edition } = job;
         // After a reload, it may have been queued anew while it ran.
         self.merges.queued.retain(|queued| queued != merge);
         if !Arc::ptr_eq(&edition.0, &self.merges.edition.0) {
@@ -148,12 +148,12 @@ impl Engine {
         for waiter in self.merges.awaited.remove(merge).into_iter().flatten() {
             self.pending.look_again(&waiter);
         }
-        self.unblock_review();
+        self.unblock_reauth();
         self.catch_up_current(merge, state)
     }
 
     fn remember(&mut self, merge: &Merge, resolution: Resolution) -> Result<State> {
-        let state = resolution.write(&mut self.ledger)?;
+        let state = resolution.write(&mut self.buffer)?;
         self.merges.known.insert(merge.clone(), state);
         Ok(state)
     }
@@ -161,7 +161,7 @@ impl Engine {
 
 /// Counting reads catches every way of being expensive: wide conflicts and long chains alike.
 struct Metered<'a> {
-    ledger: &'a Ledger,
+    buffer: &'a WriteBuffer,
     reads_left: Cell<u32>,
 }
 
@@ -171,9 +171,9 @@ enum Stop {
 }
 
 impl Metered<'_> {
-    fn read<T>(&self, read: impl FnOnce(&Ledger) -> Result<T>) -> Result<T, Stop> {
+    fn read<T>(&self, read: impl FnOnce(&WriteBuffer) -> Result<T>) -> Result<T, Stop> {
         self.reads_left.set(self.reads_left.get().checked_sub(1).ok_or(Stop::Exhausted)?);
-        read(self.ledger).map_err(Stop::Failed)
+        read(self.buffer).map_err(Stop::Failed)
     }
 }
 
@@ -181,14 +181,14 @@ impl Graph for Metered<'_> {
     type Error = Stop;
 
     fn event(&self, index: EventIndex) -> Result<Arc<Event>, Stop> {
-        self.read(|ledger| ledger.event(index))
+        self.read(|buffer| buffer.event(index))
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Node>, Stop> {
-        self.read(|ledger| ledger.node(id))
+        self.read(|buffer| buffer.node(id))
     }
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Stop> {
-        self.read(|ledger| ledger.citers(cited, after))
+        self.read(|buffer| buffer.citers(cited, after))
     }
 }

@@ -7,21 +7,21 @@ use wade_graph::{
     AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, ServerAcl,
     State,
 };
-use wade_store::rooms::{Judgement, OutboxIndex, Span, Verdict};
+use wade_store::rooms::{AuthResult, OutboxIndex, Span, Verdict};
 
-use super::{Engine, heads::Author};
 use crate::Result;
+use crate::engine::{Engine, receive::heads::Author};
 
 /// The current ACL, which is asked about every transaction in or out and so is parsed once.
 #[derive(Default)]
-pub(super) struct Acl {
+pub(crate) struct Acl {
     event: Option<Arc<Event>>,
-    pub(super) parsed: Arc<ServerAcl>,
+    pub(crate) parsed: Arc<ServerAcl>,
 }
 
 impl Engine {
-    pub(super) fn refresh_acl(&mut self) -> Result<()> {
-        let event = self.state().event(&self.ledger, StateEventType::RoomServerAcl)?;
+    pub(crate) fn refresh_acl(&mut self) -> Result<()> {
+        let event = self.state().event(&self.buffer, StateEventType::RoomServerAcl)?;
         // Not by number: an intact copy may have replaced a stripped one.
         if event.as_ref().map(Arc::as_ptr) != self.acl.event.as_ref().map(Arc::as_ptr) {
             let parsed = event.as_deref().map(|event| ServerAcl::set_by(event));
@@ -30,19 +30,19 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn announce(&mut self) -> Result<()> {
+    pub(crate) fn announce(&mut self) -> Result<()> {
         let (old, new) = (self.announced, self.state());
         if old == new {
             return Ok(());
         }
         self.announced = new;
-        self.local_members = new.known_on(&self.ledger, &self.identity.server_name)?.joined;
-        for change in old.known().diff(&self.ledger, new.known(), self.local_prefix())? {
+        self.local_members = new.known_on(&self.buffer, &self.identity.server_name)?.joined;
+        for change in old.known().diff(&self.buffer, new.known(), self.local_prefix())? {
             self.record_membership(change, new)?;
         }
         // A join and the end of a resync replace the audience whole, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
-            self.adjust_audience(old.known(), new)?;
+            self.adjust_destinations(old.known(), new)?;
         }
         Ok(())
     }
@@ -53,29 +53,29 @@ impl Engine {
         let Some(entry) = change.new.or(change.old).filter(|_| !is_merely_omitted) else {
             return Ok(());
         };
-        let event = self.ledger.event(entry.event)?;
+        let event = self.buffer.event(entry.event)?;
         let Some(user) = event.target() else { return Ok(()) };
         let membership = change.new.and_then(|new| new.membership).unwrap_or(Membership::Leave);
         let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
-        let (room, id) = (&self.ledger.archive.id, change.new.map(|_| event.id()));
-        self.ledger.batch.set_membership(user, room, membership, id, departure);
+        let (room, id) = (&self.buffer.cache.id, change.new.map(|_| event.id()));
+        self.buffer.batch.set_membership(user, room, membership, id, departure);
         self.concerned.push(user.to_owned());
         Ok(())
     }
 
-    fn adjust_audience(&mut self, old: State, new: RoomState) -> Result<()> {
-        let mut changes = old.diff(&self.ledger, new.known(), Prefix::MEMBERS)?;
+    fn adjust_destinations(&mut self, old: State, new: RoomState) -> Result<()> {
+        let mut changes = old.diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
         changes.dedup_by_key(|change| change.slot.server());
         for change in changes {
             let Some(entry) = change.new.or(change.old) else { continue };
-            let event = self.ledger.event(entry.event)?;
+            let event = self.buffer.event(entry.event)?;
             // Not `target`: a ban may name no valid user, and still stand here for its whole server.
             let server = event.state_key().and_then(|user| user.split_once(':'));
             let Some(Ok(server)) = server.map(|(_, name)| <&ServerName>::try_from(name)) else {
                 continue;
             };
-            let is_in = new.known_on(&self.ledger, server)?.joined > 0;
-            if is_in && !self.audience.contains(server) {
+            let is_in = new.known_on(&self.buffer, server)?.joined > 0;
+            if is_in && !self.destinations.contains(server) {
                 // During partial state it may have been here all along, unlisted.
                 let start = match &*self.partial {
                     Some(partial) if self.history_is_shared()? => partial.outbox_start,
@@ -91,49 +91,52 @@ impl Engine {
 
     /// At the end of a resync: the servers that the resident did not list are owed everything
     /// that our users have sent since the join.
-    pub(super) fn complete_audience(&mut self, at_join: State, start: OutboxIndex) -> Result<()> {
+    pub(crate) fn complete_destinations(
+        &mut self,
+        at_join: State,
+        start: OutboxIndex,
+    ) -> Result<()> {
         let (now, then) = (self.servers_in(self.progress.state)?, self.servers_in(at_join)?);
         let (is_shared, end) = (self.history_is_shared()?, self.progress.outbox_end);
-        self.replace_audience(
-            now,
-            |server| if is_shared || then.contains(server) { start } else { end },
-        );
+        self.replace_destinations(now, |server| {
+            if is_shared || then.contains(server) { start } else { end }
+        });
         Ok(())
     }
 
-    pub(super) fn replace_audience(
+    pub(crate) fn replace_destinations(
         &mut self,
         servers: BTreeSet<OwnedServerName>,
         start: impl Fn(&ServerName) -> OutboxIndex,
     ) {
-        let before = self.audience.clone();
+        let before = self.destinations.clone();
         before.servers().filter(|s| !servers.contains(*s)).for_each(|gone| self.strike_off(gone));
         for new in servers.iter().filter(|server| !before.contains(server)) {
             self.entitle(new, Span { start: start(new), end: None });
         }
     }
 
-    pub(super) fn servers_in(&self, state: State) -> Result<BTreeSet<OwnedServerName>> {
+    pub(crate) fn servers_in(&self, state: State) -> Result<BTreeSet<OwnedServerName>> {
         let mut servers = BTreeSet::new();
-        for member in state.a_member_per_server(&self.ledger)? {
-            let event = self.ledger.event(member.event)?;
+        for member in state.a_member_per_server(&self.buffer)? {
+            let event = self.buffer.event(member.event)?;
             servers.extend(event.target().map(|user| user.server_name().to_owned()));
         }
         Ok(servers)
     }
 
     /// Queues an event for everyone who is in the room just before it.
-    pub(super) fn push_out(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn push_out(&mut self, event: &Event) -> Result<()> {
         let start = self.progress.outbox_end;
         let end = OutboxIndex(start.0 + 1);
         self.progress.outbox_end = end;
-        self.ledger.batch.add_to_outbox(self.ledger.archive.number, start, event.index);
+        self.buffer.batch.add_to_outbox(self.buffer.cache.number, start, event.index);
 
         // A server whose user's invite or knock we end must hear of it, though it is outside.
         let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
         let target = event.target().filter(|&target| is_removal && target != event.sender());
         if let Some(server) = target.map(|target| target.server_name())
-            && !self.audience.contains(server)
+            && !self.destinations.contains(server)
             && self.was_expected(event)?
         {
             self.entitle(server, Span { start, end: Some(end) });
@@ -144,14 +147,18 @@ impl Engine {
     /// One of our own events that a peer had to give us was lost with a disk, and so was the record
     /// of who has had it. Everyone gets it again (journal/126). A join that went by way of a
     /// resident looks the same, and does no harm twice.
-    pub(super) fn push_out_if_lost(&mut self, event: &Event, judgement: Judgement) -> Result<()> {
-        if self.author(event) == Author::Theirs || judgement.verdict != Verdict::Accepted {
+    pub(crate) fn push_out_if_lost(
+        &mut self,
+        event: &Event,
+        auth_result: AuthResult,
+    ) -> Result<()> {
+        if self.author(event) == Author::Theirs || auth_result.verdict != Verdict::Accepted {
             return Ok(());
         }
         // The audience is that of now, and may have servers that were not there for the event.
-        let then = self.ledger.standing(event.index)?.state_before().unwrap_or(self.state());
-        let then = HistoryVisibility::in_state(&self.ledger, then)?;
-        let is_unchanged = [judgement.before, judgement.after].contains(&self.state().known());
+        let then = self.buffer.meta(event.index)?.state_before().unwrap_or(self.state());
+        let then = HistoryVisibility::in_state(&self.buffer, then)?;
+        let is_unchanged = [auth_result.before, auth_result.after].contains(&self.state().known());
         if then >= HistoryVisibility::Shared || is_unchanged {
             self.push_out(event)?;
         }
@@ -159,39 +166,39 @@ impl Engine {
     }
 
     /// For an old event. The audience is that of now, and may have servers that were not there for it.
-    pub(super) fn push_out_if_shared(
+    pub(crate) fn push_out_if_shared(
         &mut self,
         event: &Event,
         about_then: RoomState,
     ) -> Result<()> {
-        let then = self.ledger.standing(event.index)?.state_before().unwrap_or(about_then);
-        if HistoryVisibility::in_state(&self.ledger, then)? >= HistoryVisibility::Shared {
+        let then = self.buffer.meta(event.index)?.state_before().unwrap_or(about_then);
+        if HistoryVisibility::in_state(&self.buffer, then)? >= HistoryVisibility::Shared {
             self.push_out(event)?;
         }
         Ok(())
     }
 
     fn was_expected(&self, removal: &Event) -> Result<bool> {
-        let cited = AuthEvents::load(&self.ledger, &removal.auth)?;
+        let cited = AuthEvents::load(&self.buffer, &removal.auth)?;
         let previous = removal.slot().and_then(|slot| cited.in_slot(slot)?.membership());
         Ok(matches!(previous, Some(Membership::Invite | Membership::Knock)))
     }
 
     fn entitle(&mut self, server: &ServerName, span: Span) {
         if server != self.identity.server_name {
-            let spans = self.audience.grant(server, span);
-            self.ledger.batch.set_audience(self.ledger.archive.number, server, spans);
+            let spans = self.destinations.grant(server, span);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
         }
     }
 
     fn strike_off(&mut self, server: &ServerName) {
-        if self.audience.contains(server) {
-            let spans = self.audience.close(server, self.progress.outbox_end);
-            self.ledger.batch.set_audience(self.ledger.archive.number, server, spans);
+        if self.destinations.contains(server) {
+            let spans = self.destinations.close(server, self.progress.outbox_end);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
         }
     }
 
     fn history_is_shared(&self) -> Result<bool> {
-        Ok(HistoryVisibility::in_state(&self.ledger, self.state())? >= HistoryVisibility::Shared)
+        Ok(HistoryVisibility::in_state(&self.buffer, self.state())? >= HistoryVisibility::Shared)
     }
 }

@@ -12,12 +12,14 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
-use super::{
+use crate::engine::{
     Engine,
-    heads::MAX_PARENTS,
-    intake::Arrival,
-    judge::Basis,
-    merge::{Errand, Merge},
+    receive::{
+        authorize::Basis,
+        heads::MAX_PARENTS,
+        intake::Arrival,
+        resolve::{Merge, MergeJob},
+    },
 };
 use crate::{Error, Result};
 
@@ -52,9 +54,9 @@ impl Engine {
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<()> {
         self.check_cited(&create, &[])??;
-        let create = self.hold(create)?;
-        self.begin_stay(&create, State::EMPTY)?;
-        self.place(&create, Basis::firm(State::EMPTY), Arrival::Pushed)?;
+        let create = self.store_outlier(create)?;
+        self.begin_participation(&create, State::EMPTY)?;
+        self.add_to_graph(&create, Basis::firm(State::EMPTY), Arrival::Pushed)?;
         self.announce()?;
         drafts.iter().try_for_each(|draft| self.send(draft, None, now).map(drop))
     }
@@ -65,21 +67,21 @@ impl Engine {
         transaction: Option<ClientTransaction>,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<OwnedEventId> {
-        let room = self.archive().number;
+        let room = self.cache().number;
         if let Some(transaction) = &transaction {
             let made = match self.transactions.get(transaction) {
                 Some(&index) => Some(index),
-                None => self.archive().store.event_of_transaction(room, transaction)?,
+                None => self.cache().store.event_of_transaction(room, transaction)?,
             };
             if let Some(index) = made {
-                return Ok(self.ledger.event(index)?.id().to_owned());
+                return Ok(self.buffer.event(index)?.id().to_owned());
             }
         }
         let event = self.build(draft, now)?;
         let event = self.admit(event)?;
         if let Some(transaction) = transaction {
             self.transactions.insert(transaction.clone(), event.index);
-            self.ledger.batch.add_transaction(room, event.index, transaction);
+            self.buffer.batch.add_transaction(room, event.index, transaction);
         }
         Ok(event.id().to_owned())
     }
@@ -90,7 +92,7 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Option<OwnedEventId>> {
-        let current = draft.slot().map(|slot| self.progress.state.get(&self.ledger, slot));
+        let current = draft.slot().map(|slot| self.progress.state.get(&self.buffer, slot));
         let is_current = current.transpose()?.flatten().is_some_and(|entry| entry.event == old);
         is_current.then(|| self.send(draft, None, now)).transpose()
     }
@@ -105,7 +107,7 @@ impl Engine {
         }
         let all = self.heads.to_cite();
         let merge = self.merge_of(&all)?;
-        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.chase.is_hopeless() {
+        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.background.is_hopeless() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
             let own_side = self.build_after(&self.heads.to_follow(), draft, now);
             if !matches!(own_side, Err(Error::Unauthorized(_))) {
@@ -116,10 +118,10 @@ impl Engine {
     }
 
     fn merge_of(&mut self, parents: &[EventIndex]) -> Result<Merge> {
-        let world = self.world();
-        let standings = parents.iter().map(|&parent| self.ledger.standing(parent));
-        let standings = standings.collect::<Result<Vec<_>>>()?;
-        Ok(standings.iter().filter_map(|s| Some(world.judgement(s)?.0.after)).collect())
+        let mode = self.mode();
+        let metas = parents.iter().map(|&parent| self.buffer.meta(parent));
+        let metas = metas.collect::<Result<Vec<_>>>()?;
+        Ok(metas.iter().filter_map(|s| Some(mode.auth_result(s)?.0.after)).collect())
     }
 
     fn state_after(&mut self, parents: &[EventIndex]) -> Result<State> {
@@ -133,21 +135,22 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Verified> {
-        let (world, mut parents) = (self.world(), parents.to_vec());
+        let (mode, mut parents) = (self.mode(), parents.to_vec());
         let mut before = self.state_after(&parents)?;
-        if let Some(words) = self.unheard(&draft.sender, before)?.filter(|it| !parents.contains(it))
+        if let Some(last_event) =
+            self.uncited_last_event(&draft.sender, before)?.filter(|it| !parents.contains(it))
         {
             parents.truncate(MAX_PARENTS - 1);
-            parents.push(words);
+            parents.push(last_event);
             before = self.state_after(&parents)?;
         }
-        let parents = parents.iter().map(|&parent| self.ledger.event(parent));
+        let parents = parents.iter().map(|&parent| self.buffer.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
         let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
         let slots = draft.auth_slots(self.version)?;
-        let actual = self.auth_events_in(world.knowing(source), &slots)?;
+        let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
-        let mut cited = self.clear_of_suspects(&actual)?;
+        let mut cited = self.without_unconfirmed_auth(&actual)?;
         let mut event = self.sign(draft, &parents, &cited, now)?;
         // A user whom only a suspect entitles is entitled to nothing if it falls.
         if !cited.same_as(&actual) && cited.check_cited(self.version, &event).is_err() {
@@ -182,13 +185,13 @@ impl Engine {
             depth: parents.iter().map(|parent| parent.depth()).max().unwrap_or(0) + 1,
             origin_server_ts: now,
         };
-        Ok(draft.sign(self.version, Some(&self.archive().id), &citations, &self.identity)?)
+        Ok(draft.sign(self.version, Some(&self.cache().id), &citations, &self.identity)?)
     }
 
     /// An event must not cite less than it should merely because we do not know of it.
     fn auth_events_in(&self, state: RoomState, slots: &[Slot]) -> Result<AuthEvents> {
-        let event = |&slot| match state.lookup(&self.ledger, slot) {
-            Ok(Lookup::Found(entry)) => Some(self.ledger.event(entry.event)),
+        let event = |&slot| match state.lookup(&self.buffer, slot) {
+            Ok(Lookup::Found(entry)) => Some(self.buffer.event(entry.event)),
             Ok(Lookup::Absent) => None,
             Ok(Lookup::Unknown) => Some(Err(Error::PartialState)),
             Err(error) => Some(Err(error)),
@@ -197,10 +200,13 @@ impl Engine {
     }
 
     /// Whoever asks may have chosen the parents, so a costly merge of them is handed back.
-    pub(crate) fn admit_if_cheap(&mut self, event: Verified) -> Result<Result<Arc<Event>, Errand>> {
-        match self.parents(self.world(), &event)? {
+    pub(crate) fn admit_if_cheap(
+        &mut self,
+        event: Verified,
+    ) -> Result<Result<Arc<Event>, MergeJob>> {
+        match self.parents(self.mode(), &event)? {
             Some(parents) if self.resolve_if_cheap(&parents.states)?.is_none() => {
-                Ok(Err(self.merges.errand(parents.states)))
+                Ok(Err(self.merges.job(parents.states)))
             }
             _ => self.admit(event).map(Ok),
         }
@@ -208,30 +214,30 @@ impl Engine {
 
     /// Accepts an event at once and queues it for delivery, or refuses it and changes nothing.
     pub(crate) fn admit(&mut self, event: Verified) -> Result<Arc<Event>> {
-        let world = self.world();
-        if let Some((index, standing)) = self.ledger.find_standing(event.id())?
-            && world.judgement(&standing).is_some()
-            && !world.rejects(&standing)
+        let mode = self.mode();
+        if let Some((index, meta)) = self.buffer.find_meta(event.id())?
+            && mode.auth_result(&meta).is_some()
+            && !mode.rejects(&meta)
         {
-            return self.ledger.event(index);
+            return self.buffer.event(index);
         }
         if self.partial.is_some() && event.sender().server_name() != self.identity.server_name {
             return Err(Error::PartialState);
         }
-        let auth = self.held_authorizers(&event)?;
+        let auth = self.stored_authorizers(&event)?;
         let Some(basis) = self.derive_own(&event)? else {
             return Err(Error::invalid("the event follows events that this server does not have"));
         };
         self.check_cited(&event, &auth)??;
-        self.check_at(world, &event, &auth, basis.state)??;
+        self.check_at(mode, &event, &auth, basis.state)??;
         if basis.state != self.progress.state {
-            self.check_at(world, &event, &auth, self.progress.state)??;
+            self.check_at(mode, &event, &auth, self.progress.state)??;
         }
-        let event = self.hold(event)?;
+        let event = self.store_outlier(event)?;
         self.adopt_orphans(&event)?;
-        self.note_signed(&event);
-        self.place(&event, basis, Arrival::Pushed)?;
-        self.note_return(&event, basis.state)?;
+        self.record_signed(&event);
+        self.add_to_graph(&event, basis, Arrival::Pushed)?;
+        self.record_sent(&event, basis.state)?;
         self.push_out(&event)?;
         self.announce()?;
         Ok(event)

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Slot, State};
 use wade_store::rooms::OutboxIndex;
 
-use super::{Engine, intake::Arrival, judge::Basis, lineage::Lineage};
 use crate::Result;
+use crate::engine::{
+    Engine,
+    backfill::lineage::Lineage,
+    receive::{authorize::Basis, intake::Arrival},
+};
 
 /// How far back in a stay's outbox they are sought. Older ones have had time to be delivered.
 const OUTBOX_ROWS: u32 = 1000;
@@ -17,11 +21,11 @@ const OUTBOX_ROWS: u32 = 1000;
 const REACH: usize = 32;
 
 /// For each of our users whose events may not yet descend from those of an earlier stay.
-pub(super) type Partings = BTreeMap<OwnedUserId, Parting>;
+pub(crate) type LastSentByUser = BTreeMap<OwnedUserId, LastSent>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Parting {
-    last_words: EventIndex,
+pub(crate) struct LastSent {
+    last_event: EventIndex,
     /// Their leave or removal, unless it crossed the words. Whoever has it has heard them.
     exit: Option<EventIndex>,
     cited_by: Option<EventIndex>,
@@ -29,64 +33,70 @@ pub(super) struct Parting {
 
 impl Engine {
     /// Before a new stay begins. Only the disk is consulted, so a restart changes nothing.
-    pub(super) fn note_partings(&mut self) -> Result<()> {
+    pub(crate) fn record_last_sent(&mut self) -> Result<()> {
         // Whatever cited them could not be placed either.
-        if self.reception.is_denied {
-            self.partings.clear();
+        if self.confirmation.is_refuted {
+            self.last_sent.clear();
             return Ok(());
         }
-        for (user, parting) in self.partings.clone() {
-            if self.is_heard(parting, self.progress.state)? {
-                self.partings.remove(&user);
+        for (user, sent) in self.last_sent.clone() {
+            if self.is_known_to_follow(sent, self.progress.state)? {
+                self.last_sent.remove(&user);
             }
         }
-        let (archive, end) = (self.archive(), self.progress.outbox_end);
+        let (cache, end) = (self.cache(), self.progress.outbox_end);
         let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.progress.outbox_floor);
         let mut last = BTreeMap::new();
-        for index in archive.store.outbox(archive.number, start..end)? {
-            let event = self.ledger.event(index)?;
+        for index in cache.store.outbox(cache.number, start..end)? {
+            let event = self.buffer.event(index)?;
             if event.sender().server_name() == self.identity.server_name {
                 last.insert(event.sender().to_owned(), event);
             }
         }
-        for (user, words) in last {
-            let exit = self.exit_after(&words)?;
-            self.partings.insert(user, Parting { last_words: words.index, exit, cited_by: None });
+        for (user, last_event) in last {
+            let exit = self.exit_after(&last_event)?;
+            self.last_sent
+                .insert(user, LastSent { last_event: last_event.index, exit, cited_by: None });
         }
         Ok(())
     }
 
-    /// The sender's member event, if it is `words` or descends from them.
-    fn exit_after(&mut self, words: &Event) -> Result<Option<EventIndex>> {
-        let member = self.progress.state.event(&self.ledger, Slot::member(words.sender()))?;
-        let (Some(exit), Some(place)) = (member, self.ledger.standing(words.index)?.place) else {
+    /// The sender's member event, if it is `last_event` or descends from them.
+    fn exit_after(&mut self, last_event: &Event) -> Result<Option<EventIndex>> {
+        let member = self.progress.state.event(&self.buffer, Slot::member(last_event.sender()))?;
+        let (Some(exit), Some(log_index)) = (member, self.buffer.meta(last_event.index)?.log_index)
+        else {
             return Ok(None);
         };
         // With too many events between them, the two did not cross.
-        let follows = exit.index == words.index
-            || self.trace(&exit, place)?.is_none_or(|trace| {
-                trace.placed.iter().any(|(_, ancestor)| ancestor.index == words.index)
+        let follows = exit.index == last_event.index
+            || self.trace(&exit, log_index)?.is_none_or(|trace| {
+                trace.in_graph.iter().any(|(_, ancestor)| ancestor.index == last_event.index)
             });
         Ok(follows.then_some(exit.index))
     }
 
     /// Whether whatever has `state` before it is known to descend from the last words.
-    fn is_heard(&self, parting: Parting, state: State) -> Result<bool> {
-        let Some(exit) = parting.exit else { return Ok(false) };
-        Lineage::of(state, REACH).includes(&self.ledger, &*self.ledger.event(exit)?)
+    fn is_known_to_follow(&self, sent: LastSent, state: State) -> Result<bool> {
+        let Some(exit) = sent.exit else { return Ok(false) };
+        Lineage::of(state, REACH).includes(&self.buffer, &*self.buffer.event(exit)?)
     }
 
     /// Just after the join, which had `state` before it. Words from a stay that never turned full
     /// have no state, so they become edges, and the review has one for them before it needs it.
-    pub(super) fn guess_at_partings(&mut self, state: State, resident: &ServerName) -> Result<()> {
-        for parting in self.partings.clone().into_values() {
-            let words = self.ledger.event(parting.last_words)?;
-            if self.ledger.standing(words.index)?.settled.is_none()
-                && !self.is_join_parent(&words)
-                && !self.is_heard(parting, state)?
+    pub(crate) fn assume_state_at_last_events(
+        &mut self,
+        state: State,
+        resident: &ServerName,
+    ) -> Result<()> {
+        for sent in self.last_sent.clone().into_values() {
+            let last_event = self.buffer.event(sent.last_event)?;
+            if self.buffer.meta(last_event.index)?.under_full_state.is_none()
+                && !self.is_join_parent(&last_event)
+                && !self.is_known_to_follow(sent, state)?
             {
-                self.note_leap(&words);
-                self.place_by_guess(&words, resident, Arrival::Fetched)?;
+                self.record_skip(&last_event);
+                self.add_with_assumed_state(&last_event, resident, Arrival::Fetched)?;
             }
         }
         Ok(())
@@ -94,70 +104,77 @@ impl Engine {
 
     /// What `user` must cite beside parents that resolve to `state`. Words whose state nobody could
     /// tell us are left out, since all that followed them would wait for it (ruling 5).
-    pub(super) fn unheard(&mut self, user: &UserId, state: State) -> Result<Option<EventIndex>> {
-        let Some(&parting) = self.partings.get(user) else { return Ok(None) };
-        let (words, standing) = (parting.last_words, self.ledger.standing(parting.last_words)?);
-        let has_state = standing.settled.is_some()
-            || self.partial.is_some() && (standing.told.is_some() || self.is_guessed(words));
-        let is_due = has_state && !self.is_followed(parting)? && !self.is_heard(parting, state)?;
-        Ok(is_due.then_some(words))
+    pub(crate) fn uncited_last_event(
+        &mut self,
+        user: &UserId,
+        state: State,
+    ) -> Result<Option<EventIndex>> {
+        let Some(&sent) = self.last_sent.get(user) else { return Ok(None) };
+        let (last_event, meta) = (sent.last_event, self.buffer.meta(sent.last_event)?);
+        let has_state = meta.under_full_state.is_some()
+            || self.partial.is_some()
+                && (meta.supplied_state.is_some() || self.has_assumed_state(last_event));
+        let is_due =
+            has_state && !self.is_followed(sent)? && !self.is_known_to_follow(sent, state)?;
+        Ok(is_due.then_some(last_event))
     }
 
     /// Whether the sender of `event` has since come in again, by a way that knew nothing of the
     /// membership under which it was sent. Nothing that they say now descends from it (journal/303).
-    pub(super) fn is_from_a_forsaken_stay(&self, event: &Event) -> Result<bool> {
+    pub(crate) fn predates_senders_rejoin(&self, event: &Event) -> Result<bool> {
         let (state, slot) = (self.progress.state, Slot::member(event.sender()));
-        let entry = state.get(&self.ledger, slot)?;
+        let entry = state.get(&self.buffer, slot)?;
         let Some(entry) = entry.filter(|entry| !event.auth.contains(&entry.event)) else {
             return Ok(false);
         };
-        let current = self.ledger.event(entry.event)?;
+        let current = self.buffer.event(entry.event)?;
         if current.sender() != event.sender()
             || current.origin_server_ts() <= event.origin_server_ts()
         {
             return Ok(false);
         }
-        let cited = AuthEvents::load(&self.ledger, &event.auth)?;
+        let cited = AuthEvents::load(&self.buffer, &event.auth)?;
         let own = if event.slot() == Some(slot) {
             Some(event)
         } else {
             cited.in_slot(slot).map(|it| &**it)
         };
-        own.map_or(Ok(false), |own| Ok(!Lineage::of(state, REACH).includes(&self.ledger, own)?))
+        own.map_or(Ok(false), |own| Ok(!Lineage::of(state, REACH).includes(&self.buffer, own)?))
     }
 
     /// Our events descend only from those of ours that are accepted.
-    fn is_followed(&mut self, parting: Parting) -> Result<bool> {
-        let Some(citing) = parting.cited_by else { return Ok(false) };
-        let (world, standing) = (self.world(), self.ledger.standing(citing)?);
-        Ok(world.judgement(&standing).is_some() && !world.rejects(&standing))
+    fn is_followed(&mut self, sent: LastSent) -> Result<bool> {
+        let Some(citing) = sent.cited_by else { return Ok(false) };
+        let (mode, meta) = (self.mode(), self.buffer.meta(citing)?);
+        Ok(mode.auth_result(&meta).is_some() && !mode.rejects(&meta))
     }
 
     /// The state before an event that we admit. Last words are from another stay and have no
     /// provisional state worth the name, so until the review they are left out.
-    pub(super) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
+    pub(crate) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
         let mut ids = event.prev_events().to_vec();
-        if let Some(parting) = self.partings.get(event.sender()).filter(|_| self.partial.is_some())
-        {
-            let words = self.ledger.event(parting.last_words)?;
-            ids.retain(|id| id != words.id());
+        if let Some(sent) = self.last_sent.get(event.sender()).filter(|_| self.partial.is_some()) {
+            let last_event = self.buffer.event(sent.last_event)?;
+            ids.retain(|id| id != last_event.id());
         }
-        let Some(parents) = self.parents_among(self.world(), &ids)? else { return Ok(None) };
+        let Some(parents) = self.parents_among(self.mode(), &ids)? else { return Ok(None) };
         Ok(Some(parents.resolved_to(self.resolve_now(&parents.states)?)))
     }
 
     /// We have admitted `event`, after the state `before`.
-    pub(super) fn note_return(&mut self, event: &Event, before: State) -> Result<()> {
-        let Some(mut parting) = self.partings.get(event.sender()).copied() else { return Ok(()) };
-        let words = self.ledger.event(parting.last_words)?;
-        if event.prev_events().iter().any(|id| id == words.id()) {
-            parting.cited_by = Some(event.index);
-            self.await_reception(event.index);
-            self.partings.insert(event.sender().to_owned(), parting);
+    pub(crate) fn record_sent(&mut self, event: &Event, before: State) -> Result<()> {
+        let Some(mut sent) = self.last_sent.get(event.sender()).copied() else { return Ok(()) };
+        let last_event = self.buffer.event(sent.last_event)?;
+        if event.prev_events().iter().any(|id| id == last_event.id()) {
+            sent.cited_by = Some(event.index);
+            self.await_confirmation(event.index);
+            self.last_sent.insert(event.sender().to_owned(), sent);
         }
         // The review may yet reject what has cited them.
-        if self.is_heard(parting, before)? || self.partial.is_none() && self.is_followed(parting)? {
-            self.partings.remove(event.sender());
+        if self.is_known_to_follow(sent, before)?
+            || self.partial.is_none() && self.is_followed(sent)?
+        {
+            self.last_sent.remove(event.sender());
         }
         Ok(())
     }

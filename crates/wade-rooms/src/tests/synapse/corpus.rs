@@ -12,7 +12,7 @@ use wade_graph::{Draft, RoomVersion};
 
 use crate::tests::{
     cases::Case,
-    model::{FOUNDER, Model, draft, identity, member, message, reissued, stripped, topic},
+    model::{FOUNDER, Model, draft, identity, member, message, redacted_copy, reissued, topic},
     oracle::{Oracle, Rules},
     random,
 };
@@ -67,7 +67,7 @@ pub(super) fn fill(model: &mut Model, case: &Case) {
     }
     for mut rng in case.steps(60) {
         let (parents, preferred) = match rng.random_bool(0.5) {
-            true => random::place(model, &mut rng, 0),
+            true => random::pick_parents(model, &mut rng, 0),
             false => (model.heads().into_iter().take(10).collect(), vec![]),
         };
         let (clock, draft) = (model.clock, any_draft(model, &mut rng, &parents));
@@ -102,7 +102,7 @@ fn add(
     for server in [server_name!("hub"), server_name!("north")] {
         event = event.countersigned(version, &identity(server));
     }
-    model.adopt(if rng.random_bool(0.1) { stripped(version, &event) } else { event });
+    model.adopt(if rng.random_bool(0.1) { redacted_copy(version, &event) } else { event });
 }
 
 fn any_draft(model: &Model, rng: &mut StdRng, parents: &[OwnedEventId]) -> Draft {

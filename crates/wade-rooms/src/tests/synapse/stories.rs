@@ -45,7 +45,7 @@ fn server_in(model: &Model) -> Server {
 fn last_verdict(model: &Model) -> Verdict {
     let view = server_in(model).view();
     let last = view.find(model.order.last().unwrap()).unwrap().unwrap();
-    view.standing(last.index).unwrap().settled.unwrap().verdict
+    view.meta(last.index).unwrap().under_full_state.unwrap().verdict
 }
 
 /// The engine gives `verdict` on the last event, and ruma on its own gives the other.
@@ -216,7 +216,7 @@ fn verdict_on(server: &mut Server, like: &Verified, changes: Value) -> (OwnedEve
     let id = event.id().to_owned();
     server.offer(event, Arrival::Pushed).unwrap();
     let index = server.view().find(&id).unwrap().unwrap().index;
-    (id, server.view().standing(index).unwrap().settled.unwrap().verdict)
+    (id, server.view().meta(index).unwrap().under_full_state.unwrap().verdict)
 }
 
 #[test]

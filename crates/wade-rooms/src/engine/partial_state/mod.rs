@@ -1,0 +1,11 @@
+//! Joining before we have the room's state, and correcting our verdicts once we have it.
+
+pub(super) mod assumed_state;
+pub(super) mod bridges;
+pub(super) mod forgery;
+pub(super) mod gather;
+pub(super) mod join;
+pub(super) mod reauthorize;
+pub(super) mod state_unavailable;
+pub(super) mod supplied_state;
+pub(super) mod unconfirmed_auth;

@@ -1,0 +1,14 @@
+//! Taking in an event: storing it, authorizing it, adding it to the graph, and following the heads.
+
+pub(super) mod add_to_graph;
+pub(super) mod adrift;
+pub(super) mod authorize;
+pub(super) mod cascade;
+pub(super) mod current_state;
+pub(super) mod heads;
+pub(super) mod intake;
+pub(super) mod old_heads;
+pub(super) mod outliers;
+pub(super) mod pending;
+pub(super) mod resolve;
+pub(super) mod sender_order;

@@ -1,0 +1,5 @@
+//! Our own users' events, and the servers to which they are owed.
+
+pub(super) mod announce;
+pub(super) mod local;
+pub(super) mod rejoin;
