@@ -6,7 +6,10 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 
-use crate::graph::{Membership, StateKey};
+use crate::{
+    graph::{Membership, StateKey},
+    prose,
+};
 
 pub(crate) struct Draft {
     pub(crate) sender: OwnedUserId,
@@ -17,12 +20,12 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub(crate) fn message(sender: &UserId, rng: &mut impl Rng) -> Self {
-        let length = rng.random_range(2..24);
+        let body = prose::sentences(rng.random_range(1..=2), rng);
         Self {
             sender: sender.to_owned(),
             event_type: TimelineEventType::RoomMessage,
             state_key: None,
-            content: strings([("body", words(length, rng)), ("msgtype", "m.text".into())]),
+            content: strings([("body", body), ("msgtype", "m.text".into())]),
         }
     }
 
@@ -38,7 +41,8 @@ impl Draft {
 
     /// A join under a fresh display name, which for a joined user is a rename.
     pub(crate) fn join(user: &UserId, rng: &mut impl Rng) -> Self {
-        let mut content = strings([("displayname", words(2, rng)), ("membership", "join".into())]);
+        let mut content =
+            strings([("displayname", prose::display_name(rng)), ("membership", "join".into())]);
         if rng.random() {
             let url = format!("mxc://{}/{:024x}", user.server_name(), rng.random::<u128>() >> 32);
             content.insert("avatar_url".into(), url.into());
@@ -75,23 +79,6 @@ pub(crate) fn strings<const N: usize>(
 
 /// A user whom `number` tells apart from all others.
 pub(crate) fn user(number: usize, server: &ServerName, rng: &mut impl Rng) -> OwnedUserId {
-    let id = format!("@{}{number}:{server}", words(1, rng));
+    let id = format!("@{}{number}:{server}", prose::nickname(rng));
     id.try_into().expect("letters and digits make a valid localpart")
-}
-
-/// Pronounceable nonsense, which compresses about as well as chat does.
-pub(crate) fn words(count: usize, rng: &mut impl Rng) -> String {
-    const CONSONANTS: &[u8; 16] = b"bdfghklmnprstvwz";
-    const VOWELS: &[u8; 8] = b"aaeeioou";
-
-    let mut text = String::with_capacity(count * 7);
-    for _ in 0..count {
-        let [length, syllables @ ..] = rng.next_u32().to_le_bytes();
-        for bits in syllables.into_iter().take(1 + usize::from(length % 3)).map(usize::from) {
-            text.extend([CONSONANTS[bits % 16], VOWELS[bits / 16 % 8]].map(char::from));
-        }
-        text.push(' ');
-    }
-    text.pop();
-    text
 }

@@ -13,6 +13,7 @@ mod generate;
 mod graph;
 mod key;
 mod pdu;
+mod prose;
 mod room;
 mod server;
 mod sockets;

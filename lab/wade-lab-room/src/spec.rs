@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ruma::{OwnedServerName, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
-/// Create, the founder's join, power levels, join rules, history visibility, name and topic.
-pub(crate) const FOUNDING_EVENTS: usize = 7;
+/// Create, the founder's join, power levels, join rules, history visibility, name, alias and topic.
+pub(crate) const FOUNDING_EVENTS: usize = 8;
 
 /// Everything that decides a room's events. Equal specs give equal rooms, byte for byte.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +105,11 @@ impl RoomSpec {
     /// rotated their keys.
     pub fn graveyard(self) -> Self {
         Self { dead_share: 0.3, silent_share: 0.5, rotated_share: 0.05, ..self }
+    }
+
+    /// The room's canonical alias, which is on the founder's server.
+    pub fn alias(&self) -> String {
+        format!("#open-hardware:{}", self.servers[0])
     }
 
     /// The state events that a room of this shape has before anybody renames, leaves or is banned.

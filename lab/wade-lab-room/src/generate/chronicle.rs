@@ -16,9 +16,10 @@ use super::{
 };
 use crate::{
     Fate, Form, RoomSpec, Server,
-    draft::{self, Draft, strings},
+    draft::{Draft, strings},
     graph::{Frontier, Graph},
     pdu::Unsigned,
+    prose,
     server::Rank,
 };
 
@@ -151,7 +152,7 @@ impl<'a> Chronicle<'a> {
             }
             Step::Pin(nth) => {
                 let by = self.one_of(Staff::moderators, age);
-                let content = strings([("summary", draft::words(40, &mut self.rng))]);
+                let content = strings([("summary", prose::sentences(5, &mut self.rng))]);
                 let kind = "org.riverbendcommons.project";
                 (by, Draft::state(&self.people[by].id, kind, &nth.to_string(), content))
             }
@@ -177,6 +178,7 @@ impl<'a> Chronicle<'a> {
             3 => set(StateEventType::RoomJoinRules, "join_rule", "public"),
             4 => set(StateEventType::RoomHistoryVisibility, "history_visibility", "shared"),
             5 => set(StateEventType::RoomName, "name", "Open Hardware"),
+            6 => set(StateEventType::RoomCanonicalAlias, "alias", &self.spec.alias()),
             _ => set(StateEventType::RoomTopic, "topic", "Boards, tools and repairs"),
         }
     }

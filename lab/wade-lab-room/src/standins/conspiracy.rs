@@ -12,8 +12,9 @@ use wade_lab_check::history::Id;
 
 use super::{StandIn, short, traffic::Stage};
 use crate::{
-    draft::{self, Draft, strings},
+    draft::{Draft, strings},
     graph::{Index, StateKey, member_key},
+    prose,
 };
 
 const OUTCASTS: usize = 20;
@@ -107,7 +108,7 @@ impl Conspiracy {
             }
             20..30 => {
                 let (kind, key) = ("org.riverbendcommons.notice", rng.random_range(0..NOTICES));
-                let content = strings([("text", draft::words(8, rng))]);
+                let content = strings([("text", prose::sentences(1, rng))]);
                 Draft::state(&self.puppet, kind, &key.to_string(), content)
             }
             30..55 => Draft::message(&self.puppet, rng),

@@ -124,6 +124,13 @@ impl User {
         room.clone_into(&mut self.room);
     }
 
+    /// Makes `alias` lead to the room.
+    pub(crate) async fn publish(&self, alias: &str) -> Result<(), Failure> {
+        let (path, body) =
+            (format!("/v3/directory/room/{}", escape(alias)), json!({ "room_id": self.room }));
+        self.request(Method::PUT, &path, Some(&body)).await?.json::<IgnoredAny>().map(drop)
+    }
+
     pub(crate) async fn join(&self, via: &[String]) -> Result<(), Failure> {
         let via: Vec<_> = via.iter().map(|server| format!("via={}", escape(server))).collect();
         let path = format!("/v3/join/{}?{}", escape(&self.room), via.join("&"));

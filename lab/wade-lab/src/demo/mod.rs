@@ -70,6 +70,9 @@ pub(crate) fn demo(args: DemoArgs) -> Result<u8> {
 
 async fn welcome(lab: &Lab) -> Result<()> {
     let mut nodes = lab.nodes.values();
+    let founder = nodes.next().context("nobody founded the room")?.first_user();
+    let alias = lab.plan.room.spec().alias();
+    founder.publish(&alias).await.map_err(|failure| anyhow!("cannot add {alias}: {failure}"))?;
     let node = nodes.find(|node| node.part.role == Role::Joiner).context("nobody joined")?;
     let password = Alphanumeric.sample_string(&mut rand::rng(), 12);
     let user = node.register(GUEST, Some(&password)).await?;
@@ -77,7 +80,8 @@ async fn welcome(lab: &Lab) -> Result<()> {
     lab.stand_ins.set_traffic(CHATTER);
     println!(
         "The server that joined stays up until Ctrl-C. Point any Matrix client at it:\n\n  \
-         homeserver  http://{}\n  user        {GUEST}\n  password    {password}\n",
+         homeserver  http://{}\n  user        {GUEST}\n  password    {password}\n  \
+         room        {alias}\n",
         node.part.client_address(),
     );
     Ok(())

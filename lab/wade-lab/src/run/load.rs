@@ -131,7 +131,7 @@ async fn play_founders(lab: &Arc<Lab>, start: Time) {
 }
 
 fn message(number: usize) -> Draft {
-    let body = format!("Message {number}: has anyone seen the river this high before?");
+    let body = format!("Message {number}: has anyone else built this board at home?");
     Draft::Message { transaction: format!("load{number}"), body }
 }
 
