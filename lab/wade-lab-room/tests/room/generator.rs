@@ -140,7 +140,7 @@ fn the_dead_have_fallen_silent_and_retired_keys_signed_only_older_events() {
 fn the_least_room_can_be_made_and_a_lesser_one_is_refused() {
     let least = RoomSpec {
         members: 1,
-        state_events: 7,
+        state_events: 8,
         power_level_edits: 0,
         other_state: 0,
         history_messages: 1,
@@ -151,7 +151,7 @@ fn the_least_room_can_be_made_and_a_lesser_one_is_refused() {
     assert_eq!(import(&room, Form::Whole).current_state(), room.state());
 
     let lesser = Room::generate(RoomSpec { members: 2, ..least });
-    assert!(matches!(lesser, Err(SpecError::TooFewStateEvents(8))));
+    assert!(matches!(lesser, Err(SpecError::TooFewStateEvents(9))));
 }
 
 /// No key is valid for an event of the future, so nobody could join a room that ended there.
