@@ -4,6 +4,7 @@
 //! how an event is authorized, stored or sent to another server.
 
 mod account;
+mod account_data;
 mod discovery;
 mod filters;
 mod profile;
@@ -53,6 +54,7 @@ pub fn router(settings: Settings, store: Store, rooms: Rooms, remote: Remote) ->
 fn routes(services: Services) -> Routes<Services> {
     let areas = [
         account::routes,
+        account_data::routes,
         discovery::routes,
         filters::routes,
         profile::routes,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
+use wade_account_data::AccountData;
 use wade_federation::Remote;
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -15,7 +16,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{Directory, Memberships, Patience},
     session::Sessions,
-    sync::LastAnswers,
+    sync::{Poller, SentMembersCache},
 };
 
 macro_rules! services {
@@ -33,17 +34,19 @@ macro_rules! services {
 }
 
 services! {
+    account_data: AccountData,
     accounts: Arc<Accounts>,
     directory: Directory,
     filters: Filters,
-    last_answers: LastAnswers,
     limiters: Arc<Limiters>,
     memberships: Memberships,
     nonces: Arc<Nonces>,
     patience: Patience,
+    poller: Poller,
     profiles: Profiles,
     remote: Remote,
     rooms: Rooms,
+    sent_members: SentMembersCache,
     sessions: Sessions,
     settings: Arc<Settings>,
     store: Store,
@@ -53,17 +56,19 @@ impl Services {
     pub(crate) fn new(settings: Settings, store: Store, rooms: Rooms, remote: Remote) -> Self {
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         Self {
+            account_data: AccountData::new(store.clone()),
             accounts: Arc::new(Accounts::new(us.clone(), store.clone())),
             directory: Directory::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
             filters: Filters::new(store.clone()),
-            last_answers: LastAnswers::default(),
             limiters: Arc::new(Limiters::new(settings.rate_limits)),
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
             patience,
+            poller: Poller::start(&store, rooms.clone()),
             profiles: Profiles::new(us.clone(), store.clone(), remote.clone()),
             remote,
             rooms,
+            sent_members: SentMembersCache::default(),
             sessions: Sessions::new(store.clone()),
             settings: Arc::new(settings),
             store,

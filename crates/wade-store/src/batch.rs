@@ -4,6 +4,7 @@ use wade_graph::EventHash;
 
 use crate::{
     Error, Result, StreamPosition, Transaction, Value,
+    change_index::{Kind, Subject},
     rooms::RoomNumber,
     tables::{Changes, Table},
 };
@@ -17,6 +18,8 @@ pub struct Batch {
     pub(crate) marks: Vec<(RoomNumber, Vec<u8>)>,
     /// What the redactions among the statements name.
     pub(crate) targets: Vec<EventHash>,
+    /// What the commit records in the index of changes.
+    pub(crate) touched: Vec<(Subject, Kind)>,
 }
 
 #[derive(Debug)]

@@ -3,9 +3,12 @@
 //! There is no thread for it. Whoever gets the turn commits all that is waiting, so a lone writer
 //! wakes nobody.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Batch, Database, Error, Limits, Result,
+    change_index::{ChangeIndex, Kind, Subject},
     rooms::Targets,
     runs::{Run, last_position},
     tables::{Changes, Memory},
@@ -41,6 +45,7 @@ pub(crate) struct Committer {
     /// Everything up to here is on disk.
     durable: AtomicU64,
     pub(crate) targets: Targets,
+    pub(crate) change_index: ChangeIndex,
 }
 
 struct Turn {
@@ -49,6 +54,8 @@ struct Turn {
     unrecorded: Option<Run>,
     /// The memory as it was before a failure. Loading it anew each time would stall a full disk.
     doubted: Option<Memory>,
+    /// What is not yet in the index of changes. That of a failed commit goes in with the next.
+    touched: HashSet<(Subject, Kind)>,
 }
 
 impl Committer {
@@ -58,7 +65,13 @@ impl Committer {
             targets: Targets::load(&*database)?,
             database,
             waiting: Mutex::default(),
-            turn: Mutex::new(Turn { given: last, unrecorded: Some(run), doubted: None }),
+            turn: Mutex::new(Turn {
+                given: last,
+                unrecorded: Some(run),
+                doubted: None,
+                touched: HashSet::new(),
+            }),
+            change_index: ChangeIndex::new(last, run.number),
             durable: last.0.into(),
         })
     }
@@ -99,6 +112,7 @@ impl Committer {
         limits: Limits,
     ) -> Result<Vec<Outcome>> {
         self.recall(turn)?;
+        batches.iter_mut().for_each(|batch| turn.touched.extend(batch.touched.drain(..)));
         let (mut outcomes, mut changes, mut written) = (Vec::new(), Changes::default(), None);
         self.database.transaction(&mut |transaction| {
             turn.unrecorded.map(|run| run.record(transaction)).transpose()?;
@@ -123,6 +137,7 @@ impl Committer {
         }
         turn.unrecorded = None;
         self.durable.store(turn.given.0, Ordering::Release);
+        self.change_index.record(turn.given, std::mem::take(&mut turn.touched));
         Ok(outcomes)
     }
 
@@ -138,7 +153,7 @@ impl Committer {
 
     /// For a reader who has found `position` in a table, which memory follows a moment later.
     pub(crate) fn catch_up_with(&self, position: StreamPosition) {
-        if position > self.durable() {
+        if position > self.change_index.head().position {
             drop(self.turn.lock());
         }
     }

@@ -9,9 +9,11 @@
 //!
 //! This crate knows what the records are, and never what they mean for a room or a user.
 
+pub mod account_data;
 pub mod accounts;
 pub mod aliases;
 mod batch;
+pub mod change_index;
 mod commit;
 mod damage;
 mod database;

@@ -16,7 +16,7 @@ pub struct Moment {
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
     start: StreamPosition,
-    number: u64,
+    pub(crate) number: u64,
 }
 
 impl Run {

@@ -73,6 +73,12 @@ impl Store {
         Self { limits, ..self.clone() }
     }
 
+    /// The same store with a queue of its own for [`Self::read`], `at_once` reads wide. Work that
+    /// comes in floods reads through such a handle, so that it delays nobody else.
+    pub fn with_own_reads(&self, at_once: usize) -> Self {
+        Self { reads: Arc::new(Semaphore::new(at_once)), ..self.clone() }
+    }
+
     /// Every batch up to this position is durable and can be read.
     pub fn position(&self) -> StreamPosition {
         self.committer.durable()

@@ -15,11 +15,14 @@ pub(crate) fn allows_room(
     allows(rooms, not_rooms, |listed| listed == room)
 }
 
+pub(crate) fn allows_type(types: Option<&[String]>, not_types: &[String], kind: &str) -> bool {
+    allows(types, not_types, |pattern| fits(pattern, kind))
+}
+
 pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
-    let kind = event.type_name();
     allows_room(filter.rooms.as_deref(), &filter.not_rooms, event.room_id())
         && allows(filter.senders.as_deref(), &filter.not_senders, |user| user == event.sender())
-        && allows(filter.types.as_deref(), &filter.not_types, |pattern| fits(pattern, kind))
+        && allows_type(filter.types.as_deref(), &filter.not_types, event.type_name())
         && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
 }
 

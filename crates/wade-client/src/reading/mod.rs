@@ -11,7 +11,7 @@ mod viewer;
 
 pub(crate) use self::{
     event::{ClientEvent, Context},
-    filter::{allows_event, allows_room},
+    filter::{allows_event, allows_room, allows_type},
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
     token::Token,

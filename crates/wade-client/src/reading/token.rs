@@ -6,23 +6,26 @@ use ruma::api::Direction;
 use serde::{Serialize, Serializer};
 use wade_http::MatrixError;
 use wade_rooms::{Display, LogIndex, Mark, Result, View};
-use wade_store::{Moment, Store, StreamPosition};
+use wade_store::{
+    Moment, Store, StreamPosition,
+    change_index::{Cursor, MemoryPosition},
+};
 
 /// Either kind may stand wherever a request about one room takes a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Token {
-    /// Just after a commit, in every room.
-    Stream(Moment),
+    /// Just after a commit, in every room, and after some of the changes that are only in memory.
+    Stream(Moment, MemoryPosition),
     /// Just before a place in one room's log, as that was at some moment.
     Place(LogIndex, Moment),
 }
 
 impl Token {
     /// A token from a future that an old disk has lost is refused, now and for ever. We cannot
-    /// know what its holder was shown, so only starting afresh can put them right (journal/100).
+    /// know what its holder was shown, so only starting afresh can put them right.
     pub(crate) fn parse(text: Option<&str>, store: &Store) -> Result<Option<Self>, MatrixError> {
         let Some(text) = text.filter(|text| !text.is_empty()) else { return Ok(None) };
-        let token @ (Self::Stream(moment) | Self::Place(_, moment)) = Self::read(text)
+        let token @ (Self::Stream(moment, _) | Self::Place(_, moment)) = Self::read(text)
             .ok_or_else(|| MatrixError::invalid_param("That is not a token of this server"))?;
         if !store.has_seen(moment) {
             let why = "The server was restored to a time before this token: sync again without it";
@@ -37,7 +40,13 @@ impl Token {
             numbers.split('_').map(|n| n.parse().ok()).collect::<Option<_>>()?;
         let moment = |position, run| Moment { position: StreamPosition(position), run };
         match (kind, &numbers[..]) {
-            ("s", &[position, run]) => Some(Self::Stream(moment(position, run))),
+            ("s", &[position, run]) => {
+                Some(Self::Stream(moment(position, run), MemoryPosition::default()))
+            }
+            ("s", &[position, run, serial, memory_run]) => {
+                let memory = MemoryPosition { run: memory_run, serial };
+                Some(Self::Stream(moment(position, run), memory))
+            }
             ("t", &[place, position, run]) => {
                 Some(Self::Place(LogIndex(place).min(LogIndex::MAX), moment(position, run)))
             }
@@ -45,10 +54,18 @@ impl Token {
         }
     }
 
+    /// For where only a token from a sync will do.
+    pub(crate) fn cursor(self) -> Result<Cursor, MatrixError> {
+        match self {
+            Self::Stream(Moment { position, .. }, memory) => Ok(Cursor { position, memory }),
+            Self::Place(..) => Err(MatrixError::invalid_param("That token is not from a sync")),
+        }
+    }
+
     /// Where the room stood at the token. `None` if it was not here yet.
     pub(crate) fn mark(self, view: &View) -> Result<Option<Mark>> {
         match self {
-            Self::Stream(moment) => view.mark(moment.position),
+            Self::Stream(moment, _) => view.mark(moment.position),
             Self::Place(log_end, _) => {
                 let next = view.log(log_end..LogIndex::MAX, Direction::Forward, Display::Hidden, 1);
                 let state = next?.pop().map_or(view.status().state, |entry| entry.state);
@@ -65,7 +82,13 @@ impl Token {
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Stream(Moment { position, run }) => write!(f, "s{}_{run}", position.0),
+            Self::Stream(Moment { position, run }, memory) => {
+                write!(f, "s{}_{run}", position.0)?;
+                match memory {
+                    MemoryPosition { serial: 0, .. } => Ok(()),
+                    MemoryPosition { serial, run } => write!(f, "_{serial}_{run}"),
+                }
+            }
             Self::Place(place, Moment { position, run }) => {
                 write!(f, "t{}_{}_{run}", place.0, position.0)
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ruma::{OwnedEventId, OwnedRoomId};
 use serde::Serialize;
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use wade_http::{JsonStream, MatrixError, Result};
 
 use super::{Style, summary::Summary};
@@ -16,10 +16,16 @@ const MAX_EVENTS_AT_ONCE: usize = 256;
 #[derive(Serialize)]
 pub(super) struct Response {
     pub next_batch: Token,
+    pub account_data: Events<BasicEvent>,
     pub rooms: Sections,
 }
 
 impl Response {
+    /// Whether it has no news, so that a client would rather go on waiting.
+    pub(super) fn is_empty(&self) -> bool {
+        self.rooms.is_empty() && self.account_data.is_empty()
+    }
+
     /// This blocks. The usual answer is a few messages, and not worth a thread of its own.
     pub(super) fn into_body(self) -> Result<JsonStream> {
         let rooms = self.rooms.join.values().chain(self.rooms.leave.values());
@@ -40,7 +46,7 @@ pub(super) struct Sections {
 }
 
 impl Sections {
-    pub(super) fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         let Self { join, invite, knock, leave } = self;
         join.is_empty() && invite.is_empty() && knock.is_empty() && leave.is_empty()
     }
@@ -70,6 +76,46 @@ pub(super) struct RoomEntry {
         skip_serializing_if = "Withdrawn::is_empty"
     )]
     pub withdrawn: Withdrawn,
+    #[serde(flatten)]
+    pub extras: Extras,
+}
+
+/// What a room's entry says beside the room's own events.
+#[derive(Default, Serialize)]
+pub(super) struct Extras {
+    #[serde(skip_serializing_if = "Events::is_empty")]
+    pub account_data: Events<BasicEvent>,
+}
+
+impl Extras {
+    pub(super) fn is_empty(&self) -> bool {
+        self.account_data.is_empty()
+    }
+}
+
+#[derive(Serialize)]
+pub(super) struct Events<T> {
+    pub events: Vec<T>,
+}
+
+impl<T> Default for Events<T> {
+    fn default() -> Self {
+        Self { events: Vec::new() }
+    }
+}
+
+impl<T> Events<T> {
+    pub(super) fn is_empty(&self) -> bool {
+        self.events.is_empty()
+    }
+}
+
+/// An event that is in no room's graph: account data, receipts or typing.
+#[derive(Serialize)]
+pub(super) struct BasicEvent {
+    #[serde(rename = "type")]
+    pub event_type: String,
+    pub content: Box<RawValue>,
 }
 
 #[derive(Serialize)]

@@ -6,8 +6,10 @@ use wade_store::{Moment, StreamPosition};
 
 use super::{
     Ask, Style,
-    given::GivenInRoom,
-    response::{RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn},
+    response::{
+        Extras, RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn,
+    },
+    sent_members::SentMembers,
     state::StateUpdate,
     summary::Summary,
     timeline::Timeline,
@@ -62,44 +64,64 @@ fn is_held_back(ask: &Ask, mark: Mark) -> bool {
 }
 
 fn mark_at_since(view: &View, ask: &Ask) -> Result<Option<Mark>> {
-    Ok(ask.since.map(|since| view.mark(since)).transpose()?.flatten())
+    Ok(ask.position().map(|since| view.mark(since)).transpose()?.flatten())
 }
 
-/// `None` if there is nothing to say.
-pub(super) fn joined(
-    view: &View,
-    ask: &Ask,
-    record: &MembershipRecord,
+/// A room that the user is in, between the token and now.
+pub(super) struct Joined<'a> {
+    window: Window<'a>,
+    at_since: Option<Mark>,
     now: Moment,
-    given: &mut GivenInRoom,
-) -> Result<Option<RoomEntry>> {
-    let Some(end) = view.mark(now.position)?.filter(|&end| !is_held_back(ask, end)) else {
-        return Ok(None);
-    };
-    let at_since = mark_at_since(view, ask)?;
-    if at_since == Some(end) && !ask.full_state {
-        return Ok(None);
+}
+
+impl<'a> Joined<'a> {
+    /// `None` if the client is not to be shown the room yet.
+    pub(super) fn of(
+        view: &View,
+        ask: &'a Ask,
+        record: &MembershipRecord,
+        now: Moment,
+    ) -> Result<Option<Self>> {
+        let Some(end) = view.mark(now.position)?.filter(|&end| !is_held_back(ask, end)) else {
+            return Ok(None);
+        };
+        let at_since = mark_at_since(view, ask)?;
+        let start = Start::of(view, ask, record, at_since)?;
+        let viewer = Viewer::joined(view, ask.session.clone());
+        Ok(Some(Self { window: Window { ask, viewer, start, end }, at_since, now }))
     }
-    let start = Start::of(view, ask, record, at_since)?;
-    let window = Window { ask, viewer: Viewer::joined(view, ask.session.clone()), start, end };
 
-    let timeline = Timeline::of(&window)?;
-    let summary = Summary::of(&window)?;
-    let heroes = summary.iter().flat_map(|summary| summary.heroes()).map(Slot::member);
-    let state = StateUpdate::of(&window, &timeline, heroes, given)?;
-    let has_state = !state.events.is_empty();
+    /// Whether the client does not follow the room yet, and so needs all that there is of it.
+    pub(super) fn is_new(&self) -> bool {
+        self.window.start.followed().is_none()
+    }
 
-    let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
-    let mut entry = window.entry(timeline, state, ask.since.filter(|_| has_withdrawals), now)?;
-    let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
-    entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
-    entry.summary = summary;
-    let is_news = has_state
-        || !entry.timeline.events.is_empty()
-        || entry.timeline.limited
-        || !entry.withdrawn.is_empty()
-        || end.state.is_partial() != was_partial;
-    Ok(is_news.then_some(entry))
+    /// `None` if there is nothing to say.
+    pub(super) fn entry(self, extras: Extras, sent: &mut SentMembers) -> Result<Option<RoomEntry>> {
+        let Self { window: ref window @ Window { ask, end, .. }, at_since, now } = self;
+        if at_since == Some(end) && !ask.full_state && extras.is_empty() {
+            return Ok(None);
+        }
+        let timeline = Timeline::of(window)?;
+        let summary = Summary::of(window)?;
+        let heroes = summary.iter().flat_map(|summary| summary.heroes()).map(Slot::member);
+        let state = StateUpdate::of(window, &timeline, heroes, sent)?;
+        let has_state = !state.events.is_empty();
+
+        let has_withdrawals = at_since.is_none_or(|mark| mark.withdrawals != end.withdrawals);
+        let withdrawn_since = ask.position().filter(|_| has_withdrawals);
+        let mut entry = window.entry(timeline, state, withdrawn_since, now)?;
+        let was_partial = at_since.is_some_and(|mark| mark.state.is_partial());
+        entry.partial_state = entry.partial_state.or(was_partial.then_some(false));
+        (entry.summary, entry.extras) = (summary, extras);
+        let is_news = has_state
+            || !entry.timeline.events.is_empty()
+            || entry.timeline.limited
+            || !entry.withdrawn.is_empty()
+            || !entry.extras.is_empty()
+            || end.state.is_partial() != was_partial;
+        Ok(is_news.then_some(entry))
+    }
 }
 
 /// The room up to where the user left it, and then the member event that keeps them out.
@@ -119,7 +141,7 @@ pub(super) fn left(
     if let Some(end) = record.departure.filter(|left| is_untold(left) || ask.full_state) {
         window = Window { ask, viewer, start, end };
         timeline = Timeline::of(&window)?;
-        state = StateUpdate::of(&window, &timeline, [], &mut GivenInRoom::default())?;
+        state = StateUpdate::of(&window, &timeline, [], &mut SentMembers::default())?;
     } else {
         // An invite or a knock has ended, or a ban has followed a leave.
         let end = Mark { log_end: seen, state: view.status().state, withdrawals: 0 };
@@ -135,13 +157,13 @@ pub(super) fn left(
         let entry =
             view.log_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
         let entry = entry.filter(|entry| entry.log_index >= seen);
-        let entry = entry.filter(|entry| allows_event(&ask.filter.timeline, &entry.event));
+        let entry = entry.filter(|entry| allows_event(&ask.filter.room.timeline, &entry.event));
         if entry.is_none() || ask.style != Style::StateBefore {
             state.events.push(last.index);
         }
         timeline.entries.extend(entry);
     }
-    window.entry(timeline, state, ask.since, now)
+    window.entry(timeline, state, ask.position(), now)
 }
 
 impl Window<'_> {
@@ -157,7 +179,7 @@ impl Window<'_> {
         let present = |event| viewer.present(event, Context::InRoom).map(TimelineEvent::InLog);
         let events = timeline.entries.into_iter().map(|entry| present(entry.event));
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
-        let listing = Box::new(listing.filtered(ask.filter.state.clone()));
+        let listing = Box::new(listing.filtered(ask.filter.room.state.clone()));
         let withdrawn =
             since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {
@@ -170,6 +192,7 @@ impl Window<'_> {
             summary: None,
             partial_state: self.end.state.is_partial().then_some(true),
             withdrawn: Withdrawn { events: withdrawn.unwrap_or_default(), state: state.removed },
+            extras: Extras::default(),
         })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use wade_graph::{Change, Entry, EventIndex, Graph, Prefix, RoomState, Slot, State};
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 
-use super::{Style, given::GivenInRoom, room::Window, timeline::Timeline};
+use super::{Style, room::Window, sent_members::SentMembers, timeline::Timeline};
 
 #[derive(Default)]
 pub(super) struct StateUpdate {
@@ -20,7 +20,7 @@ impl StateUpdate {
         window: &Window,
         timeline: &Timeline,
         heroes: impl IntoIterator<Item = Slot>,
-        given: &mut GivenInRoom,
+        sent: &mut SentMembers,
     ) -> Result<Self> {
         let mut plan = Plan::new(window, timeline)?;
         let ask = window.ask;
@@ -48,10 +48,10 @@ impl StateUpdate {
             }
             let mut wanted = Vec::from_iter(heroes);
             if same_stay.is_none() || ask.full_state {
-                *given = GivenInRoom::default();
+                sent.forget(plan.view);
                 wanted.push(Slot::member(&ask.session.user_id));
             }
-            plan.add_members(timeline, wanted, given)?;
+            plan.add_members(timeline, wanted, sent)?;
         }
         plan.finish(timeline)
     }
@@ -150,7 +150,7 @@ impl<'w> Plan<'w> {
         &mut self,
         timeline: &Timeline,
         wanted: Vec<Slot>,
-        given: &mut GivenInRoom,
+        sent: &mut SentMembers,
     ) -> Result<()> {
         let senders = timeline.entries.iter().rev().map(|entry| &entry.event);
         let senders = senders.map(|event| (Slot::member(event.sender()), Some(event)));
@@ -165,7 +165,7 @@ impl<'w> Plan<'w> {
                 None => self.to_tell(slot, at_end),
             };
             if let Some(member) = member
-                && (self.removed.remove(&slot).is_some() | given.give(member))
+                && (self.removed.remove(&slot).is_some() | sent.add(self.view, member))
             {
                 self.events.push(member);
             }

@@ -39,7 +39,7 @@ impl Timeline {
         let stay = end.log_end.participation();
         let floor = shown_until.max(LogIndex::start_of(stay));
 
-        let filter = &ask.filter.timeline;
+        let filter = &ask.filter.room.timeline;
         let limit = filter.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
         let (direction, display, limit) =
             (Direction::Backward, Display::Live, limit.min(MAX_LIMIT));

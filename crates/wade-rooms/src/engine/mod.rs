@@ -224,7 +224,7 @@ impl Engine {
         let is_news = mark != self.marked.1;
         let WriteBuffer { cache, batch, .. } = &mut self.buffer;
         if is_news {
-            batch.add_mark(cache.number, mark);
+            batch.add_mark(cache.number, &cache.id, mark);
         }
         self.progress.save(cache, batch);
         self.heads.save(cache, batch);

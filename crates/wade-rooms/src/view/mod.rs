@@ -13,13 +13,15 @@ mod visibility;
 
 use std::{ops::Range, sync::Arc};
 
-use ruma::{EventId, OwnedEventId, api::Direction};
+use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use wade_graph::{
     Body, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
 };
 use wade_store::{
     StreamPosition,
-    rooms::{ClientTransaction, Display, EventMeta, LogIndex, LogRow, Mark, OutboxIndex},
+    rooms::{
+        ClientTransaction, Display, EventMeta, LogIndex, LogRow, Mark, OutboxIndex, RoomNumber,
+    },
 };
 
 pub use self::heads::{HeadStatus, LaggingPeer, Missed};
@@ -65,6 +67,14 @@ impl View {
         current_until: StreamPosition,
     ) -> Self {
         Self { cache, status, current_until }
+    }
+
+    pub fn id(&self) -> &RoomId {
+        &self.cache.id
+    }
+
+    pub fn number(&self) -> RoomNumber {
+        self.cache.number
     }
 
     pub fn version(&self) -> RoomVersion {

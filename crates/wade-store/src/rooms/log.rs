@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use ruma::{EventId, OwnedEventId, api::Direction};
+use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventIndex, RoomState};
 
 use super::RoomNumber;
 use crate::{
     Batch, Result, Store, StreamPosition,
+    change_index::Kind,
     tables::Table,
     value::{column_type, pack, params, unpack},
 };
@@ -159,8 +160,9 @@ impl Batch {
         );
     }
 
-    pub fn add_mark(&mut self, room: RoomNumber, mark: Mark) {
+    pub fn add_mark(&mut self, room: RoomNumber, id: &RoomId, mark: Mark) {
         self.marks.push((room, pack(&mark)));
+        self.touch(id, Kind::Events);
     }
 
     pub fn add_withdrawal(&mut self, room: RoomNumber, event: &EventId) {

@@ -10,6 +10,7 @@ use wade_graph::Membership;
 use super::Mark;
 use crate::{
     Batch, Result, Store, StreamPosition,
+    change_index::Kind,
     value::{Packed, column_type, params},
 };
 
@@ -102,11 +103,13 @@ impl Batch {
                     THEN memberships.position ELSE excluded.position END",
             params![user, room, Packed(membership), event, departure.map(Packed)],
         );
+        self.touch(user, Kind::Memberships);
     }
 
     pub fn forget_membership(&mut self, user: &UserId, room: &RoomId, position: StreamPosition) {
         let sql = "UPDATE memberships SET forgotten = ?3 WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room, position]);
+        self.touch(user, Kind::Memberships);
     }
 
     /// Nobody outside the room's graph can end a join.
@@ -127,5 +130,6 @@ impl Batch {
                 AND memberships.event_id IS DISTINCT FROM excluded.event_id",
             params![user, room, Packed(membership), event, outside, Packed(Membership::Join)],
         );
+        self.touch(user, Kind::Memberships);
     }
 }

@@ -14,6 +14,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("joins.sql"),
     include_str!("speakers.sql"),
     include_str!("stripped.sql"),
+    include_str!("account_data.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -1,5 +1,6 @@
 //! `/sync`, as seen by clients that add their syncs up.
 
+mod account_data;
 mod corrections;
 mod follower;
 mod partial;

@@ -1,0 +1,61 @@
+//! The account data that an answer carries.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedRoomId, RoomId, UserId};
+use wade_store::{
+    Result, Store, StreamPosition,
+    account_data::AccountDataRecord,
+    change_index::{Kind, Kinds},
+};
+
+use super::response::BasicEvent;
+
+/// What a user has set since a token, or all that they have.
+#[derive(Default)]
+pub(super) struct AccountDataUpdate {
+    pub global: Vec<BasicEvent>,
+    pub by_room: BTreeMap<OwnedRoomId, Vec<BasicEvent>>,
+    is_complete: bool,
+}
+
+impl AccountDataUpdate {
+    pub(super) fn read(
+        store: &Store,
+        user: &UserId,
+        since: Option<StreamPosition>,
+        changed: Kinds,
+    ) -> Result<Self> {
+        let mut update = Self { is_complete: since.is_none(), ..Self::default() };
+        if changed.has(Kind::AccountData) {
+            for mut record in store.account_data_since(user, since.unwrap_or_default())? {
+                match record.room_id.take() {
+                    Some(room) => update.by_room.entry(room).or_default().push(event(record)),
+                    None => update.global.push(event(record)),
+                }
+            }
+        }
+        Ok(update)
+    }
+
+    pub(super) fn take_changes_in(&mut self, room: &RoomId) -> Vec<BasicEvent> {
+        self.by_room.remove(room).unwrap_or_default()
+    }
+
+    /// For a room that is new to the client, which may have been tagged long before.
+    pub(super) fn take_all_in(
+        &mut self,
+        store: &Store,
+        user: &UserId,
+        room: &RoomId,
+    ) -> Result<Vec<BasicEvent>> {
+        if self.is_complete {
+            return Ok(self.take_changes_in(room));
+        }
+        Ok(store.account_data_in(user, Some(room))?.into_iter().map(event).collect())
+    }
+}
+
+fn event(record: AccountDataRecord) -> BasicEvent {
+    BasicEvent { event_type: record.event_type, content: record.content }
+}

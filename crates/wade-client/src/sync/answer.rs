@@ -1,0 +1,208 @@
+//! Which rooms an answer speaks of, and in which section.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedRoomId, RoomId, serde::Raw};
+use serde_json::{Map, Value, value::RawValue};
+use wade_graph::{Membership, Slot};
+use wade_rooms::{MembershipRecord, Outside, Result, View};
+use wade_store::{Store, change_index::Kind};
+
+use super::{
+    Ask, Style,
+    account_data::AccountDataUpdate,
+    poll::Snapshot,
+    response::{
+        BasicEvent, Events, Extras, Preview, Response, RoomEntry, Sections, StateEvents,
+        StateSection, TimelineEvent, TimelineSection, Withdrawn,
+    },
+    room::{self, Joined},
+    sent_members::SentMembers,
+    user_rooms::{Source, UserRoom},
+};
+use crate::reading::{allows_room, allows_type};
+
+pub(super) fn answer(
+    store: &Store,
+    snapshot: &Snapshot,
+    ask: &Ask,
+    sent: &mut SentMembers,
+) -> Result<Response> {
+    let (user, changed) = (&ask.session.user_id, &snapshot.changed);
+    let account_data = AccountDataUpdate::read(store, user, ask.position(), changed.user)?;
+    let mut answer =
+        Answer { store, snapshot, ask, sent, account_data, rooms: Sections::default() };
+    for id in answer.rooms_to_visit() {
+        snapshot.rooms.by_id.get(&id).map(|room| answer.add(room)).transpose()?;
+    }
+
+    let Answer { account_data: AccountDataUpdate { global, .. }, rooms, .. } = answer;
+    let filter = &ask.filter.account_data;
+    Ok(Response {
+        next_batch: snapshot.token(),
+        account_data: filtered(global, filter.types.as_deref(), &filter.not_types),
+        rooms,
+    })
+}
+
+struct Answer<'a> {
+    store: &'a Store,
+    snapshot: &'a Snapshot,
+    ask: &'a Ask,
+    sent: &'a mut SentMembers,
+    account_data: AccountDataUpdate,
+    rooms: Sections,
+}
+
+impl Answer<'_> {
+    /// The rooms about which there may be something to say.
+    fn rooms_to_visit(&self) -> BTreeSet<OwnedRoomId> {
+        let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = self;
+        let mut ids = BTreeSet::from_iter(changed.rooms.keys());
+        ids.extend(self.account_data.by_room.keys());
+        if ask.full_state || changed.user.has(Kind::Memberships) {
+            let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, ask);
+            ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
+        }
+        let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
+        ids.into_iter().filter(|id| allows_room(only, not, id)).cloned().collect()
+    }
+
+    fn add(&mut self, room: &UserRoom) -> Result<()> {
+        let (ask, UserRoom { record, source }) = (self.ask, room);
+        if !is_due(record, ask) && !self.owes_notice(room)? {
+            return Ok(());
+        }
+        let id = record.room_id.clone();
+        match (record.membership, source) {
+            (Membership::Invite, _) => {
+                let events = self.preview(source)?;
+                self.rooms.invite.insert(id, Preview::InviteState { events });
+            }
+            (Membership::Knock, _) => {
+                let events = self.preview(source)?;
+                self.rooms.knock.insert(id, Preview::KnockState { events });
+            }
+            (Membership::Join, Source::Graph(room)) => {
+                let entry = self.joined(&room.view(), record)?;
+                self.rooms.join.extend(entry.map(|entry| (id, entry)));
+            }
+            (_, Source::Graph(room)) => {
+                let view = room.view();
+                self.sent.forget(&view);
+                let mut entry = room::left(&view, ask, record, self.snapshot.now)?;
+                let account_data = self.account_data.take_changes_in(&id);
+                entry.extras.account_data = self.room_account_data(&id, account_data);
+                self.rooms.leave.insert(id, entry);
+            }
+            (_, Source::Outside(outside)) => {
+                self.rooms.leave.insert(id, left_outside(ask, record, outside));
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if there is nothing to say.
+    fn joined(&mut self, view: &View, record: &MembershipRecord) -> Result<Option<RoomEntry>> {
+        let (id, user) = (&record.room_id, &self.ask.session.user_id);
+        let Some(joined) = Joined::of(view, self.ask, record, self.snapshot.now)? else {
+            return Ok(None);
+        };
+        let account_data = match joined.is_new() {
+            true => self.account_data.take_all_in(self.store, user, id)?,
+            false => self.account_data.take_changes_in(id),
+        };
+        let extras = Extras { account_data: self.room_account_data(id, account_data) };
+        joined.entry(extras, self.sent)
+    }
+
+    fn room_account_data(&self, id: &RoomId, mut events: Vec<BasicEvent>) -> Events<BasicEvent> {
+        let filter = &self.ask.filter.room.account_data;
+        events.retain(|_| allows_room(filter.rooms.as_deref(), &filter.not_rooms, id));
+        filtered(events, filter.types.as_deref(), &filter.not_types)
+    }
+
+    /// Whether a correction has taken back events from a room that the user has left.
+    fn owes_notice(&self, room: &UserRoom) -> Result<bool> {
+        match (&room.source, self.ask.position()) {
+            (Source::Graph(graph), Some(since)) if room.left_early() => {
+                Ok(!graph.view().withdrawn(since, self.snapshot.now.position)?.is_empty())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// What someone who is invited or has knocked may know of a room, with their own member event.
+    fn preview(&self, source: &Source) -> Result<Vec<Value>> {
+        match source {
+            Source::Graph(room) => {
+                let (view, now) = (room.view(), self.snapshot.now.position);
+                let state = view.mark(now)?.map_or(view.status().state, |mark| mark.state);
+                let mut events = view.preview(state)?;
+                let (user, state) = (&self.ask.session.user_id, state.known());
+                let own = state.event(&view, Slot::member(user))?;
+                if let Some(invite) = own.as_ref().filter(|own| own.sender() != user) {
+                    events.extend(state.event(&view, Slot::member(invite.sender()))?);
+                }
+                let events = events.into_iter().chain(own).map(|event| view.shown(event));
+                events.map(|shown| Ok(fields(shown?.event.json(), &STRIPPED))).collect()
+            }
+            Source::Outside(outside) => {
+                let events = outside.stripped_state.iter().map(Raw::json).chain([&*outside.pdu]);
+                Ok(events.map(|event| fields(event, &STRIPPED)).collect())
+            }
+        }
+    }
+}
+
+fn filtered(
+    mut events: Vec<BasicEvent>,
+    types: Option<&[String]>,
+    not_types: &[String],
+) -> Events<BasicEvent> {
+    events.retain(|event| allows_type(types, not_types, &event.event_type));
+    Events { events }
+}
+
+/// Whether the user's member event has changed since the token.
+fn has_moved(record: &MembershipRecord, ask: &Ask) -> bool {
+    ask.position().is_some_and(|since| record.position > since)
+}
+
+/// Whether the answer may have to speak of the room.
+fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
+    let wants_all = ask.since.is_none() || ask.full_state;
+    match record.membership {
+        Membership::Join => true,
+        Membership::Invite | Membership::Knock => has_moved(record, ask) || wants_all,
+        Membership::Leave | Membership::Ban => {
+            has_moved(record, ask)
+                || wants_all && ask.filter.room.include_leave && !record.is_forgotten
+        }
+    }
+}
+
+fn left_outside(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> RoomEntry {
+    let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
+    event["event_id"] = record.event_id.as_ref().map(|id| id.as_str()).into();
+    let is_news = ask.position().is_none_or(|since| record.position > since);
+    let is_state = ask.style != Style::StateBefore || !is_news;
+    let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
+    let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));
+    RoomEntry {
+        timeline: TimelineSection { events, limited: false, prev_batch: None },
+        state: StateSection::new(ask.style, state),
+        summary: None,
+        partial_state: None,
+        withdrawn: Withdrawn::default(),
+        extras: Extras::default(),
+    }
+}
+
+const STRIPPED: [&str; 4] = ["type", "state_key", "sender", "content"];
+
+fn fields(event: &RawValue, names: &[&str]) -> Value {
+    let mut event: Map<_, _> = serde_json::from_str(event.get()).unwrap_or_default();
+    event.retain(|name, _| names.contains(&name.as_str()));
+    event.into()
+}

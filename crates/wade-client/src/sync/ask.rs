@@ -1,0 +1,87 @@
+//! What a device asks of `/sync`.
+
+use std::time::Duration;
+
+use axum::extract::Query;
+use ruma::api::client::{
+    filter::{FilterDefinition, LazyLoadOptions},
+    sync::sync_events::v3::{Filter, Request},
+};
+use serde::Deserialize;
+use wade_http::{Incoming, MatrixError, Result};
+use wade_store::{Store, StreamPosition, change_index::Cursor};
+
+use crate::{filters::Filters, reading::Token, session::Session};
+
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(super) struct Ask {
+    pub session: Session,
+    pub since: Option<Cursor>,
+    pub filter: FilterDefinition,
+    pub full_state: bool,
+    pub style: Style,
+    /// How long the answer may wait for news.
+    pub timeout: Duration,
+}
+
+/// How a client adds up the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Style {
+    /// `state`, and then the state events of the timeline.
+    StateBefore,
+    StateAfter,
+    /// The same, under the name it had as MSC4222.
+    UnstableStateAfter,
+}
+
+impl Ask {
+    pub(super) async fn parse(
+        store: &Store,
+        filters: &Filters,
+        session: Session,
+        incoming: &Incoming,
+    ) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Unstable {
+            #[serde(default, rename = "org.matrix.msc4222.use_state_after")]
+            use_state_after: bool,
+        }
+        let request: Request = incoming.parse()?;
+        let Query(unstable) = Query::<Unstable>::try_from_uri(incoming.http().uri())
+            .map_err(MatrixError::invalid_param)?;
+        let since =
+            Token::parse(request.since.as_deref(), store)?.map(Token::cursor).transpose()?;
+        let filter = match request.filter {
+            Some(Filter::FilterDefinition(filter)) => filter,
+            Some(Filter::FilterId(id)) if id.starts_with('{') => {
+                return Err(MatrixError::invalid_param("That is not a valid filter"));
+            }
+            Some(Filter::FilterId(id)) => filters.load(&session.user_id, id).await?,
+            _ => FilterDefinition::default(),
+        };
+        let style = match (request.use_state_after, unstable.use_state_after) {
+            (true, _) => Style::StateAfter,
+            (false, true) => Style::UnstableStateAfter,
+            (false, false) => Style::StateBefore,
+        };
+        let may_wait = since.is_some() && !request.full_state;
+        let timeout = request.timeout.filter(|_| may_wait).unwrap_or_default().min(MAX_TIMEOUT);
+        Ok(Self { session, since, filter, full_state: request.full_state, style, timeout })
+    }
+
+    /// The part of `since` that concerns what is on disk.
+    pub(super) fn position(&self) -> Option<StreamPosition> {
+        self.since.map(|since| since.position)
+    }
+
+    pub(super) fn is_lazy(&self) -> bool {
+        !self.filter.room.state.lazy_load_options.is_disabled()
+    }
+
+    /// Whether member events that the device has been sent before are left out.
+    pub(super) fn omits_known_members(&self) -> bool {
+        let options = self.filter.room.state.lazy_load_options;
+        matches!(options, LazyLoadOptions::Enabled { include_redundant_members: false })
+    }
+}

@@ -1,0 +1,100 @@
+//! The rooms that a user has to do with. They are read once, and kept until a membership changes.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedRoomId, UserId};
+use wade_graph::Membership;
+use wade_rooms::{MembershipRecord, Outside, Result, Room, Rooms};
+use wade_store::{
+    Store, StreamPosition,
+    change_index::{Cursor, Kind, Subject},
+};
+
+use super::subscriptions::{Subscription, Subscriptions};
+
+pub(super) struct UserRooms {
+    pub by_id: BTreeMap<OwnedRoomId, UserRoom>,
+    /// Follows the user, and each room that can still have news for them.
+    pub subscription: Subscription,
+    /// The head of the index of changes just before the records were read.
+    read_at: Cursor,
+    /// The latest position of any record.
+    newest: StreamPosition,
+}
+
+pub(super) struct UserRoom {
+    pub record: MembershipRecord,
+    pub source: Source,
+}
+
+pub(super) enum Source {
+    Graph(Room),
+    Outside(Outside),
+}
+
+impl UserRooms {
+    /// `None` if one of the rooms cannot be found yet. Going on without it would lose its start.
+    pub(super) fn read(
+        store: &Store,
+        rooms: &Rooms,
+        subscriptions: &Subscriptions,
+        user: &UserId,
+    ) -> Result<Option<Self>> {
+        let read_at = store.changes().head();
+        let mut by_id = BTreeMap::new();
+        for mut record in store.memberships(user)? {
+            let source = match (record.outside.take(), rooms.get(&record.room_id)) {
+                (Some(outside), _) => Source::Outside(outside),
+                (None, Some(room)) => Source::Graph(room),
+                (None, None) => return Ok(None),
+            };
+            by_id.insert(record.room_id.clone(), UserRoom { record, source });
+        }
+        let newest = by_id.values().map(|room| room.record.position).max().unwrap_or_default();
+        let followed = by_id.iter().filter(|(_, room)| room.is_joined() || room.left_early());
+        let subjects = followed.map(|(id, _)| Subject::Room(id.clone())).chain([user.into()]);
+        let subscription = subscriptions.subscribe(subjects.collect());
+        Ok(Some(Self { by_id, subscription, read_at, newest }))
+    }
+
+    /// The head of the index of changes, if the records are still exactly those of that moment.
+    pub(super) fn current_at(&self, store: &Store, user: &UserId) -> Option<Cursor> {
+        let head = store.changes().head();
+        let is_stale = store.changes().changed(&user.into(), self.read_at).has(Kind::Memberships);
+        (!is_stale && self.newest <= head.position).then_some(head)
+    }
+
+    /// A moment at which the records were exact, however soon they changed again.
+    pub(super) fn exact_at(&self, store: &Store) -> Option<Cursor> {
+        // Records keep no past. One that is ahead was read with every commit before its own.
+        let position = self.newest.max(self.read_at.position);
+        // It is ahead of the head only if its commit failed, and is on the disk all the same.
+        (position <= store.changes().head().position).then_some(Cursor { position, ..self.read_at })
+    }
+
+    /// Roughly the bytes of memory that it holds, with its subscription.
+    pub(super) fn weight(&self) -> usize {
+        const ROOM: usize = 600;
+        let outside = self.by_id.values().map(|room| match &room.source {
+            Source::Outside(Outside { pdu, stripped_state }) => {
+                let state = stripped_state.iter().map(|event| event.json().get().len());
+                pdu.get().len() + state.sum::<usize>()
+            }
+            Source::Graph(_) => 0,
+        });
+        ROOM * (self.by_id.len() + 2) + outside.sum::<usize>()
+    }
+}
+
+impl UserRoom {
+    pub(super) fn is_joined(&self) -> bool {
+        self.record.membership == Membership::Join
+    }
+
+    /// Whoever left during partial state may have been shown what a correction takes back.
+    pub(super) fn left_early(&self) -> bool {
+        matches!(self.record.membership, Membership::Leave | Membership::Ban)
+            && self.record.departure.is_some_and(|mark| mark.state.is_partial())
+            && !self.record.is_forgotten
+    }
+}
