@@ -1,4 +1,43 @@
-//! The table of what peers may ask.
+//! What peers may ask of us: the table of routes, and a module for each group of handlers.
+//!
+//! A room is read only through the [`gate`], which applies its ACL and knows who is entitled.
+//! During partial state we give single events and auth chains, which peers need in order to accept
+//! what our users send, and refuse whatever would pass our state off as complete.
+
+pub(crate) mod about;
+mod chunk;
+mod delegation;
+mod events;
+mod feed;
+pub(crate) mod gate;
+mod gossip;
+mod heads;
+pub(crate) mod invite;
+mod key_hints;
+mod keys;
+mod large_answer;
+mod membership;
+mod offer;
+mod pace;
+pub(crate) mod peer;
+mod query;
+mod read_limiter;
+mod send;
+mod state;
+pub(crate) mod welcome;
+
+use wade_delivery::{
+    gossip::Relay,
+    inbound::Inbox,
+    outbound::{Delivery, Depot},
+    repair::Repair,
+};
+use wade_keys::KeyRing;
+use wade_protocol::Dialect;
+use wade_resync::{cross_check::digests::Digests, snapshot::Checkpoints};
+
+use self::{about::Delegation, membership::Resident};
+pub(crate) use self::{key_hints::Outlooks, large_answer::Streams, read_limiter::Favours};
 
 use std::sync::Arc;
 
@@ -7,23 +46,6 @@ use wade_graph::Identity;
 use wade_http::Routes;
 use wade_rooms::Rooms;
 use wade_store::Store;
-
-use crate::{
-    Dialect, KeyRing,
-    about::{self, Delegation},
-    checkpoint::Checkpoints,
-    delivery::{self, Delivery, Depot},
-    digests::{self, Digests},
-    inbox::Inbox,
-    keys,
-    relay::Relay,
-    repair::Repair,
-    serve::{
-        Favours, Outlooks, Streams, chunk, events, feed, heads, invite,
-        membership::{self, Resident},
-        query, relay, state,
-    },
-};
 
 /// A full transaction of the largest events and EDUs, with room to spare.
 const MAX_BODY_BYTES: usize = 200 * 65_536;
@@ -98,7 +120,7 @@ impl Api {
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)
-            .serve(digests::send)
+            .serve(send::send)
             .serve(invite::invite)
             .serve(membership::make_join)
             .serve(membership::send_join)
@@ -115,13 +137,13 @@ impl Api {
             .serve(state::event_auth);
         match dialect {
             Dialect::Extended => routes
-                .serve(delivery::carry)
+                .serve(delegation::carry)
                 .serve(heads::heads)
                 .serve(heads::missed)
                 .serve(state::states)
                 .serve(chunk::chunk)
                 .serve(feed::feed)
-                .serve(relay::stream),
+                .serve(gossip::stream),
             Dialect::Plain => routes,
         }
     }

@@ -1,69 +1,42 @@
-//! The server-server API, in both directions.
+//! The server-server API: what a peer may ask of us, and joining and leaving rooms through one.
 //!
-//! This crate owns every conversation with other servers: whose keys to believe, what a peer may
-//! ask of us, joining through one, and getting our events to all of them. It never decides whether
-//! an event is authorized or what a room's state is, and it never knows a client.
+//! It also starts and connects the crates below it: keys, resync and delivery. It never decides
+//! whether an event is authorized or what a room's state is, and it never knows a client.
 
-mod about;
 mod api;
-mod audit;
-mod background;
-mod bulk;
-mod checkpoint;
-mod checks;
-mod delivery;
-mod digests;
-mod examine;
-mod extension;
-mod failure;
-mod fetch;
-mod inbox;
-mod keys;
-mod outside;
-mod peer;
-mod places;
-mod relay;
-mod remote;
-mod repair;
-mod roster;
-mod second_opinion;
-mod serve;
-mod source;
-mod turns;
-mod witnesses;
+mod membership;
+mod restricted;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
 use ruma::OwnedServerName;
+use wade_delivery::{
+    gossip::{self, Relay},
+    inbound::{Inbox, Reminders, joins::Joins},
+    outbound::{self, Delivery},
+    repair::Repair,
+    roster::Rosters,
+};
 use wade_graph::Identity;
+use wade_keys::KeyRing;
+use wade_keys::verify::Examiner;
 use wade_net::Transport;
+pub use wade_protocol::Dialect;
+pub use wade_resync::failure::RemoteError;
+use wade_resync::{
+    cross_check::{Checks, digests::Digests},
+    fetch, key_revocation,
+    peer_client::Retrieval,
+    snapshot::Checkpoints,
+};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::{
-    about::Delegation,
-    api::Api,
-    checkpoint::Checkpoints,
-    checks::Checks,
-    delivery::Delivery,
-    digests::Digests,
-    examine::Examiner,
-    inbox::{Inbox, Reminders},
-    peer::Peer,
-    relay::Relay,
-    remote::Joins,
-    repair::Repair,
-    roster::Rosters,
-    serve::{Favours, Outlooks, Streams},
-    source::Retrieval,
-};
+use self::api::{Api, Favours, Outlooks, Streams, about::Delegation};
 pub use self::{
-    extension::{Dialect, backfill, carry, chunk, feed, heads, missed, relay as stream, states},
-    failure::RemoteError,
-    keys::{KeyRing, Need, Unproven},
-    remote::Remote,
-    serve::{AUTHORISER, vouch_for},
+    membership::Remote,
+    restricted::{AUTHORISER, vouch_for},
 };
 
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].
@@ -131,15 +104,15 @@ impl Federation {
         let inbox =
             Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone(), reminders)
                 .await?;
-        tokio::spawn(audit::supervise(rooms.clone(), retrieval.clone()));
+        tokio::spawn(key_revocation::supervise(rooms.clone(), retrieval.clone()));
         let us = identity.server_name.clone();
         let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
         let rosters = Rosters::new(keys.clone(), dialect, relay_above);
         let (repair, repairing) =
             Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
-        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), repair.clone()));
-        let relay = Relay::new(relay::Means {
+        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), Arc::new(repair.clone())));
+        let relay = Relay::new(gossip::Means {
             rooms: rooms.clone(),
             rosters: rosters.clone(),
             retrieval: retrieval.clone(),
@@ -164,7 +137,7 @@ impl Federation {
         tokio::spawn(remote.clone().tie_loose_ends());
         tokio::spawn(remote.clone().watch_receptions());
         tokio::spawn(remote.clone().heed(reminded));
-        let means = delivery::Means {
+        let means = outbound::Means {
             us,
             store: store.clone(),
             rooms: rooms.clone(),

@@ -3,8 +3,8 @@
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use wade_federation::carry::{Commission, Request, Task};
 use wade_graph::Verified;
+use wade_protocol::delegation::{Commission, Request, Task};
 
 use crate::{
     harness::{Answer, Puppet, Speaks, World, eventually},

@@ -5,7 +5,7 @@
 use futures_util::{StreamExt, future::join_all, stream};
 use ruma::api::federation::event::get_event;
 use serde_json::{Value, json};
-use wade_federation::stream::{Request, Role};
+use wade_protocol::gossip::{Request, Role};
 
 use crate::{
     harness::{Puppet, Speaks, World, escape, eventually},

@@ -18,9 +18,9 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use tokio::sync::watch;
-use wade_federation::stream;
 use wade_graph::{Identity, RoomVersion, Unverified};
 use wade_net::{FederationRequest, Limits, Listening, Settings, Transport, testing::Site};
+use wade_protocol::gossip;
 
 use super::{Answer, PATIENCE, Server, World, patiently};
 
@@ -110,7 +110,7 @@ impl Puppet {
     pub(crate) async fn visit(&self, server: &str, room: &str, pdus: &[Value]) -> Listening {
         let lines = pdus.iter().map(|pdu| format!("data: pdu {pdu}\n\n")).collect();
         self.inbox.send_modify(|inbox| inbox.stream = lines);
-        let request = stream::Request::new(room.parse().unwrap(), stream::Role::Guest);
+        let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
         let server = server.try_into().unwrap();
         self.transport.listen(server, request, PATIENCE, PATIENCE).await.unwrap()
     }

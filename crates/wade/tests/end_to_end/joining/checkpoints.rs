@@ -3,8 +3,8 @@
 use std::fs;
 
 use serde_json::json;
-use wade_federation::chunk;
 use wade_lab_room::{Form, Room, RoomSpec};
+use wade_protocol::chunk;
 
 use super::converge;
 use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use serde_json::json;
-use wade_federation::feed;
+use wade_protocol::feed;
 
 use super::{converge, public_room};
 use crate::harness::{Gate, Puppet, Speaks, User, World, escape, eventually, texts};

@@ -19,8 +19,8 @@ use ruma::{
     uint,
 };
 use serde_json::{Value, json};
-use wade_federation::{carry, chunk, feed, heads, missed, states, stream};
 use wade_graph::Verified;
+use wade_protocol::{chunk, delegation, feed, gossip, heads, missed, states};
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
@@ -189,7 +189,7 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Same, peer.ask(us, request).await)
         }
         "POST /org.riverbendcommons.carry" => {
-            (Refused, peer.ask(us, carry::Request::new(room, vec![])).await)
+            (Refused, peer.ask(us, delegation::Request::new(room, vec![])).await)
         }
         "POST /org.riverbendcommons.heads" => {
             (Same, peer.ask(us, heads::Request::new(room, vec![])).await)
@@ -207,7 +207,7 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "GET /org.riverbendcommons.relay" => {
             // Nobody is followed back who was not chosen, so this one ends at once.
-            (Same, peer.ask(us, stream::Request::new(room, stream::Role::Host)).await)
+            (Same, peer.ask(us, gossip::Request::new(room, gossip::Role::Host)).await)
         }
         "GET /org.riverbendcommons.chunk" => {
             (Same, peer.ask(us, chunk::Request::new(room, 1, "A".repeat(43))).await)

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use futures_util::{StreamExt, stream};
-use wade_federation::missed;
+use wade_protocol::missed;
 
 use super::{Member, Scene};
 use crate::{

@@ -2,7 +2,7 @@
 
 use ruma::OwnedRoomId;
 use serde_json::json;
-use wade_federation::{heads, missed};
+use wade_protocol::{heads, missed};
 
 use super::{Member, Scene};
 use crate::harness::Puppet;

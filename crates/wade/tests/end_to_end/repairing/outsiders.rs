@@ -2,7 +2,7 @@
 
 use ruma::OwnedRoomId;
 use serde_json::{Value, json};
-use wade_federation::{heads, missed};
+use wade_protocol::{heads, missed};
 
 use super::Scene;
 use crate::{

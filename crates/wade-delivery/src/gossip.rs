@@ -1,0 +1,126 @@
+//! Passing a large room's events on among its Wade servers (journal/140).
+//!
+//! Each server has a few [`neighbours`], drawn at random, and streams them its log. A log has
+//! parents first, so every stream has too, and the first copy of an event can always be placed.
+//! Each event comes by several paths, so a neighbour that dies or censors is not even noticed.
+//!
+//! In each room a [`driver`] keeps the neighbours and writes the [`tail`] of the log to them. A
+//! [`link`] reads one neighbour's stream, and the [`intake`] gives the room what is new in any of
+//! them. Nothing is saved, and no backlog is streamed: that is pulled, once, by [`crate::repair`].
+
+mod driver;
+mod intake;
+mod link;
+mod neighbours;
+mod seen;
+mod strangers;
+mod tail;
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use tokio::sync::{mpsc, oneshot, watch};
+use wade_protocol::gossip::Role;
+use wade_resync::peer_client::Retrieval;
+use wade_rooms::{Room, Rooms};
+
+use self::driver::{Driver, Input};
+use crate::{
+    inbound::Inbox,
+    repair::Repair,
+    roster::{Rosters, Servers, Survey},
+};
+
+/// Clones share their rooms.
+#[derive(Clone)]
+pub struct Relay {
+    means: Arc<Means>,
+    hubs: Arc<Mutex<HashMap<OwnedRoomId, Hub>>>,
+}
+
+/// What the relays of all rooms use.
+pub struct Means {
+    pub rooms: Rooms,
+    pub rosters: Rosters,
+    pub retrieval: Retrieval,
+    pub inbox: Inbox,
+    pub repair: Repair,
+}
+
+/// A handle on one room's driver.
+#[derive(Clone)]
+struct Hub {
+    inputs: mpsc::Sender<Input>,
+    /// `None` while no neighbour can be found.
+    entries: watch::Receiver<Option<Vec<OwnedServerName>>>,
+}
+
+/// How our own events reach a room's Wade servers.
+#[derive(Clone, Debug, Default)]
+pub struct Route {
+    /// These are pushed each event, and their answers show that it is safely elsewhere.
+    pub entries: Vec<OwnedServerName>,
+    /// These get it from others.
+    pub(crate) relayed: Servers,
+    /// So do these, most likely. Any that turns out not to is still owed all of it.
+    pub(crate) presumed: Servers,
+}
+
+impl Route {
+    pub(crate) fn reaches(&self, server: &ServerName) -> bool {
+        self.relayed.contains(server) || self.presumed.contains(server)
+    }
+}
+
+impl Relay {
+    pub fn new(means: Means) -> Self {
+        Self { means: means.into(), hubs: Arc::default() }
+    }
+
+    /// Starts a driver for each room that is or becomes large.
+    pub async fn supervise(self) {
+        let mut survey = Survey::new(self.means.rosters.clone(), self.means.rooms.clone());
+        loop {
+            for room in self.means.rooms.awaiting_destination_changes().await {
+                survey.cover(&room);
+                if self.means.rosters.of(&room).is_large {
+                    self.hub(&room);
+                }
+            }
+        }
+    }
+
+    /// Nobody is relayed in a small room, or when we have no neighbours. Nor once we have left,
+    /// since we then compare heads with nobody. A change has the room's delivery looked at again.
+    pub(crate) fn route(&self, room: &Room) -> Route {
+        let roster = self.means.rosters.of(room);
+        let is_relayed = roster.is_large && room.status().local_members > 0;
+        let entries = is_relayed.then(|| self.hub(room).entries.borrow().clone()).flatten();
+        let Some(entries) = entries else { return Route::default() };
+        let relayed = entries.iter().fold(roster.wade, |rest, entry| rest.without(entry));
+        Route { entries, relayed, presumed: roster.likely_wade }
+    }
+
+    /// The stream for a server that is in the room, unless we have no place for it.
+    pub async fn admit(
+        &self,
+        room: &Room,
+        server: OwnedServerName,
+        role: Role,
+    ) -> Option<mpsc::Receiver<Bytes>> {
+        let (answer, stream) = oneshot::channel();
+        self.hub(room).inputs.try_send(Input::Asked { server, role, answer }).ok()?;
+        stream.await.ok()
+    }
+
+    fn hub(&self, room: &Room) -> Hub {
+        let mut hubs = self.hubs.lock();
+        let hub = hubs.entry(room.id().to_owned());
+        hub.or_insert_with(|| Driver::spawn(room.clone(), self.means.clone())).clone()
+    }
+}

@@ -1,0 +1,176 @@
+//! Giving a room the first copy of each event, whichever stream it came in.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use ruma::OwnedServerName;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{self, Instant},
+};
+use wade_graph::{Unverified, Verified};
+use wade_keys::{KeyRing, Unproven};
+use wade_resync::failure::{Failure, Result};
+use wade_rooms::{Arrival, LogIndex, Room};
+
+use super::{
+    Means,
+    driver::Input,
+    seen::{Print, Seen},
+};
+
+/// What comes sooner after the last commit waits, and shares the next. So do the frames and the
+/// syncs that follow from it (journal/142).
+const SHORTEST_TICK: Duration = Duration::from_millis(100);
+
+/// A server that is slow to take a tick's events, for whatever reason, takes more at a time. That
+/// costs it less for each (journal/261).
+const TICK_TO_WORK: u32 = 12;
+const LONGEST_TICK: Duration = Duration::from_millis(200);
+
+/// If fewer events than this make a tick long, then it is not the streams that strain us.
+const STRAINING: usize = 12;
+
+/// Streams are not read while this much waits.
+const MAX_WAITING_BYTES: u32 = 1 << 20;
+
+/// Clones share their queue.
+#[derive(Clone)]
+pub(super) struct Intake {
+    seen: Arc<Mutex<Seen>>,
+    /// Bounded by `space`.
+    queue: mpsc::UnboundedSender<Run>,
+    space: Arc<Semaphore>,
+}
+
+/// Events that came together from one neighbour.
+struct Run {
+    neighbour: OwnedServerName,
+    events: Vec<(Print, Unverified)>,
+    _space: OwnedSemaphorePermit,
+}
+
+/// A run whose signatures have been checked.
+struct Checked {
+    neighbour: OwnedServerName,
+    prints: Vec<Print>,
+    outcomes: Vec<Result<Verified, Unproven>>,
+}
+
+struct Worker {
+    room: Room,
+    means: Arc<Means>,
+    seen: Arc<Mutex<Seen>>,
+    driver: mpsc::Sender<Input>,
+}
+
+impl Intake {
+    pub(super) fn spawn(
+        room: Room,
+        means: Arc<Means>,
+        seen: Arc<Mutex<Seen>>,
+        driver: mpsc::Sender<Input>,
+    ) -> Self {
+        let (queue, runs) = mpsc::unbounded_channel();
+        tokio::spawn(Worker { room, means, seen: seen.clone(), driver }.run(runs));
+        Self { seen, queue, space: Semaphore::new(MAX_WAITING_BYTES as usize).into() }
+    }
+
+    pub(super) fn has_seen(&self, event: Print) -> bool {
+        self.seen.lock().contains(event)
+    }
+
+    /// Takes a stretch of a stream, in which what had been seen before is not parsed.
+    pub(super) async fn offer(
+        &self,
+        neighbour: &OwnedServerName,
+        copies: Vec<(Print, Option<Unverified>)>,
+    ) {
+        let events = copies.iter().filter_map(|(_, event)| event.as_ref());
+        let size = events.map(|event| event.json().get().len() as u32).sum::<u32>();
+        let space = self.space.clone().acquire_many_owned(size.min(MAX_WAITING_BYTES));
+        let Ok(_space) = space.await else { return };
+
+        // Under one lock, so that whatever counts as seen is ahead of its children in the queue.
+        let mut seen = self.seen.lock();
+        let first = |(print, event): (_, Option<_>)| {
+            let is_noted = event.is_some() || seen.contains(print);
+            let is_first = is_noted && seen.note_from(print, neighbour);
+            Some((print, event.filter(|_| is_first)?))
+        };
+        let events = Vec::from_iter(copies.into_iter().filter_map(first));
+        if !events.is_empty() {
+            self.queue.send(Run { neighbour: neighbour.clone(), events, _space }).ok();
+        }
+    }
+}
+
+impl Worker {
+    async fn run(self, mut queue: mpsc::UnboundedReceiver<Run>) {
+        let mut runs = Vec::new();
+        while queue.recv_many(&mut runs, usize::MAX).await > 0 {
+            let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
+            let keys = self.means.retrieval.keys.clone();
+            let events = runs.iter().flat_map(|run| &run.events);
+            let (count, log_end) = (events.clone().count(), self.log_end());
+            let bytes = events.map(|(_, event)| event.json().get().len()).sum();
+            let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&keys, r)));
+            let checked = self.means.retrieval.examiner.check(bytes, check).await;
+            // They reach the room's writer in this order, and together.
+            join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
+            let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
+            let placed = self.log_end().0.saturating_sub(log_end.0) as usize;
+            if tick == LONGEST_TICK && placed >= STRAINING.max(count / 2) {
+                self.means.retrieval.strain.note(&self.room);
+            }
+            time::sleep_until(began + tick).await;
+        }
+    }
+
+    fn log_end(&self) -> LogIndex {
+        self.room.watch().borrow().log_end
+    }
+
+    /// A neighbour whose events cannot be taken loses its link. The next link begins with heads,
+    /// which make up for it.
+    async fn hand_over(&self, Checked { neighbour, prints, outcomes }: Checked) {
+        if let Err(failure) = self.receive(&neighbour, outcomes).await {
+            tracing::debug!(room = %self.room.id(), "relayed events were not taken: {failure}");
+            prints.into_iter().for_each(|print| self.seen.lock().forget(print));
+            self.driver.send(Input::Failed(neighbour)).await.ok();
+        }
+    }
+
+    async fn receive(
+        &self,
+        neighbour: &OwnedServerName,
+        outcomes: Vec<Result<Verified, Unproven>>,
+    ) -> Result<()> {
+        if !self.room.watch().borrow().acl.allows(neighbour) {
+            return Err(Failure::bad_answer(neighbour, "it is banned from the room"));
+        }
+        let (mut verified, mut unproven) = (Vec::new(), Vec::new());
+        for outcome in outcomes {
+            outcome.map_or_else(|why| unproven.push(why), |event| verified.push(event));
+        }
+        if !verified.is_empty() && self.room.watch().borrow().is_live() {
+            self.room.receive(verified, neighbour.clone(), Arrival::Pushed).await?;
+        }
+        for why in unproven {
+            match why {
+                Unproven::KeyUnavailable { event, .. } => {
+                    let parked = self.means.inbox.park(&event, neighbour).await?;
+                    parked.map_err(|full| Failure::bad_answer(neighbour, full))?;
+                }
+                Unproven::BadSignature(_) => return Err(Failure::bad_answer(neighbour, why)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check(keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
+    let (prints, events) = events.into_iter().unzip();
+    Checked { neighbour, prints, outcomes: keys.check_all(events) }
+}

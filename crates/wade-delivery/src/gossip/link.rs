@@ -1,0 +1,149 @@
+//! Reading one neighbour's stream.
+//!
+//! Whatever has to wait, waits here, so that a neighbour can hold up nothing but its own stream.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use ruma::{OwnedServerName, ServerName};
+use tokio::{sync::mpsc, time::Instant};
+use wade_graph::{Body, Unverified};
+use wade_keys::{
+    Need,
+    verify::{KeySearch, parse},
+};
+use wade_protocol::gossip::{Request, Role};
+use wade_resync::failure::{Failure, Result};
+use wade_rooms::Room;
+
+use super::{
+    Means,
+    driver::{HEARTBEAT_EVERY, Input},
+    intake::Intake,
+    seen::Print,
+    strangers::Strangers,
+    wire::{Message, Reader},
+};
+
+/// A cold request that has the other side fetch our key is six round trips.
+const BEGINNING: Duration = Duration::from_secs(10);
+const SILENCE: Duration = HEARTBEAT_EVERY.saturating_mul(2);
+
+const KEY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A neighbour can make us ask for keys this often, and for a burst's worth at once.
+const STRANGER_INTERVAL: Duration = Duration::from_millis(100);
+const STRANGER_BURST: Duration = Duration::from_secs(5);
+
+pub(super) struct Link {
+    pub(super) room: Room,
+    pub(super) neighbour: OwnedServerName,
+    pub(super) means: Arc<Means>,
+    pub(super) intake: Intake,
+    pub(super) strangers: Arc<Mutex<Strangers>>,
+    pub(super) driver: mpsc::Sender<Input>,
+}
+
+impl Link {
+    /// Reads until the stream fails or ends.
+    pub(super) async fn follow(&self, role: Role) -> Result<()> {
+        let (neighbour, transport) = (&self.neighbour, &self.means.retrieval.transport);
+        let request = Request::new(self.room.id().to_owned(), role);
+        let stream = transport.listen(neighbour, request, BEGINNING, SILENCE).await;
+        let mut stream = stream.map_err(Failure::at(neighbour))?;
+
+        let (mut reader, mut has_begun, mut paid_until) =
+            (Reader::default(), false, Instant::now());
+        while let Some(chunk) = stream.chunk().await.map_err(Failure::at(neighbour))? {
+            if !mem::replace(&mut has_begun, true) {
+                self.driver.send(Input::Began(neighbour.clone())).await.ok();
+            }
+            let mut pdus = Vec::new();
+            for message in reader.feed(&chunk).map_err(|e| Failure::bad_answer(neighbour, e))? {
+                match message {
+                    Message::Pdu(json) => pdus.push(json),
+                    Message::Heads(heads) => {
+                        self.take(mem::take(&mut pdus)).await?;
+                        self.means.repair.draw_level(&self.room, neighbour, heads).await?;
+                    }
+                    Message::Stranger(server) => {
+                        let now = Instant::now();
+                        if paid_until < now + STRANGER_BURST
+                            && self.may_ask(&server)
+                            && self.meet(server)
+                        {
+                            paid_until = paid_until.max(now) + STRANGER_INTERVAL;
+                        }
+                    }
+                }
+            }
+            self.take(pdus).await?;
+        }
+        Ok(())
+    }
+
+    async fn take(&self, pdus: Vec<&str>) -> Result<()> {
+        let mut copies = Vec::new();
+        for json in pdus {
+            let print = Print::of(json);
+            let is_new = !self.intake.has_seen(print);
+            copies.push((print, is_new.then(|| self.parse(json)).transpose()?));
+        }
+        let events = copies.iter().filter_map(|(_, event)| event.as_ref());
+        self.find_keys(events.flat_map(Need::of).collect()).await;
+        let is_stripped = |(_, event): &mut (_, Option<Unverified>)| {
+            event.as_ref().is_some_and(|event| event.body() == Body::Redacted)
+        };
+        let stripped = copies.extract_if(.., is_stripped).filter_map(|(_, event)| event);
+        let stripped = Vec::from_iter(stripped.map(|event| event.json().to_owned()));
+        // The inbox looks for better copies first. What it has no room for is left to repair.
+        if !stripped.is_empty() {
+            let (inbox, room) = (self.means.inbox.clone(), self.room.id().to_owned());
+            let neighbour = self.neighbour.clone();
+            tokio::spawn(async move { inbox.take(room, stripped, &neighbour).await });
+        }
+        self.intake.offer(&self.neighbour, copies).await;
+        Ok(())
+    }
+
+    fn parse(&self, json: &str) -> Result<Unverified> {
+        let json =
+            serde_json::from_str(json).map_err(|e| Failure::bad_answer(&self.neighbour, e))?;
+        parse(self.room.version(), self.room.id(), json)
+            .map_err(|flaw| Failure::bad_answer(&self.neighbour, flaw))
+    }
+
+    async fn find_keys(&self, mut needs: Vec<Need>) {
+        let retrieval = &self.means.retrieval;
+        needs.retain(|need| !retrieval.keys.meets(need, self.room.id()));
+        if !needs.is_empty() {
+            for need in &needs {
+                self.meet(need.server().to_owned());
+            }
+            // To park an event would only make all that follows it pending.
+            let lateness = retrieval.keys.lateness();
+            if lateness.is_some() {
+                retrieval.strain.note(&self.room);
+            }
+            let patience = KEY_PATIENCE + 2 * lateness.unwrap_or_default();
+            retrieval.examiner.find_keys(needs, &KeySearch::new(&self.room, patience)).await;
+        }
+    }
+
+    fn may_ask(&self, stranger: &ServerName) -> bool {
+        let destinations = self.room.status().destinations;
+        self.strangers
+            .lock()
+            .may_ask(Instant::now().into(), stranger, |it| destinations.contains(it))
+    }
+
+    /// Asks an unknown server for its keys, and has our neighbours do so too. Otherwise each hop
+    /// would begin to ask only when the last had its answer. Says whether it was unknown.
+    fn meet(&self, server: OwnedServerName) -> bool {
+        let is_asked = self.means.retrieval.keys.ask_ahead(&server);
+        if is_asked {
+            self.driver.try_send(Input::Stranger(server)).ok();
+        }
+        is_asked
+    }
+}

@@ -1,0 +1,209 @@
+//! `PUT /send`: the events that other servers push to us.
+//!
+//! Each event stands alone, so a bad one is reported and the rest are taken. A transaction as a
+//! whole fails only when its sender should try again: when the room is busy, or the disk fails.
+
+mod admission;
+pub mod joins;
+mod key_queue;
+mod reminders;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::future::join_all;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time;
+use wade_graph::{Body, Membership, Unverified, Verified};
+use wade_keys::{
+    Unproven, Witnesses,
+    verify::{KeySearch, parse, usable},
+};
+use wade_resync::peer_client::Retrieval;
+use wade_rooms::{Error, Result, Room, Rooms};
+use wade_store::Store;
+
+pub use self::reminders::{Reminder, Reminders};
+use self::{
+    admission::Admission,
+    joins::Joins,
+    key_queue::{Full, Parking},
+};
+use crate::outside::outside_event;
+
+/// An origin has one transaction in flight, so a missing key must not hold it up for long.
+const KEY_PATIENCE: Duration = Duration::from_secs(1);
+/// Less than senders wait for an answer.
+const JOIN_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What we say of each event whose ID is known. One that is rejected, or that waits for others,
+/// has been taken like any other.
+pub type Report = BTreeMap<OwnedEventId, Result<(), String>>;
+
+#[derive(Clone)]
+pub struct Inbox {
+    store: Store,
+    rooms: Rooms,
+    retrieval: Retrieval,
+    joins: Joins,
+    reminders: Reminders,
+    parking: Parking,
+    admission: Admission,
+}
+
+/// Without a room there is no room version, and so no event ID to report.
+fn by_room(pdus: Vec<Box<RawValue>>) -> BTreeMap<OwnedRoomId, Vec<Box<RawValue>>> {
+    #[derive(Deserialize)]
+    struct Address {
+        room_id: OwnedRoomId,
+    }
+    let mut rooms = BTreeMap::<_, Vec<_>>::new();
+    for pdu in pdus {
+        if let Some(Address { room_id }) = usable(serde_json::from_str(pdu.get())) {
+            rooms.entry(room_id).or_default().push(pdu);
+        }
+    }
+    rooms
+}
+
+impl Inbox {
+    /// Resumes with the events that were parked.
+    pub async fn open(
+        store: Store,
+        rooms: Rooms,
+        retrieval: Retrieval,
+        joins: Joins,
+        reminders: Reminders,
+    ) -> wade_store::Result<Self> {
+        let parking = Parking::open(store.clone(), rooms.clone(), retrieval.clone()).await?;
+        Ok(Self {
+            store,
+            rooms,
+            retrieval,
+            joins,
+            reminders,
+            parking,
+            admission: Admission::default(),
+        })
+    }
+
+    /// Takes the events of a transaction, each room's side by side.
+    pub async fn take_all(
+        &self,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Result<Report> {
+        let takes = by_room(pdus).into_iter().map(|(room, pdus)| self.take(room, pdus, origin));
+        let reports = join_all(takes).await.into_iter().collect::<Result<Vec<_>>>()?;
+        Ok(reports.into_iter().flatten().collect())
+    }
+
+    /// Takes events of one room that `origin` has pushed, or given as if it had.
+    pub async fn take(
+        &self,
+        id: OwnedRoomId,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Result<Report> {
+        let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
+        let _ticket = self.admission.admit(&id, origin, bytes).ok_or(Error::Busy)?;
+        let live = || self.rooms.get(&id).filter(|room| room.watch().borrow().is_live());
+        if live().is_none() {
+            // The room starts sending when the resident has taken our join, before we have.
+            time::timeout(JOIN_PATIENCE, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
+        }
+        let room = self.rooms.get(&id);
+        if room.as_ref().is_none_or(|room| room.watch().borrow().local_members == 0)
+            && !self.reminders.find_in(&pdus, &id, origin)
+            && let Some(room) = room.filter(|room| room.status().destinations.contains(origin))
+        {
+            self.reminders.infer(&room, origin).await?;
+        }
+        if let Some(room) = live() {
+            return self.take_inside(&room, pdus, origin).await;
+        }
+        let mut report = Report::new();
+        for pdu in pdus {
+            report.extend(self.take_outside(&id, &pdu).await?.map(|id| (id, Ok(()))));
+        }
+        Ok(report)
+    }
+
+    /// Keeps an event that `origin` gave us until a key for it turns up.
+    pub(crate) async fn park(
+        &self,
+        event: &Unverified,
+        origin: &OwnedServerName,
+    ) -> Result<Result<(), Full>> {
+        self.parking.park(event, origin).await
+    }
+
+    async fn take_inside(
+        &self,
+        room: &Room,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+    ) -> Result<Report> {
+        let (id, version) = (room.id().to_owned(), room.version());
+        let parse = move |pdu: Box<RawValue>| usable(parse(version, &id, &pdu));
+        if !room.watch().borrow().acl.allows(origin) {
+            let events = self.retrieval.examiner.map(pdus, parse).await.into_iter().flatten();
+            let banned = || Err("Your server is banned from the room".to_owned());
+            return Ok(events.map(|event| (event.id().to_owned(), banned())).collect());
+        }
+
+        let search = KeySearch::new(room, KEY_PATIENCE);
+        let (mut report, mut verified) = (Report::new(), Vec::new());
+        for (id, outcome) in self.retrieval.examiner.examine(pdus, parse, &search).await {
+            let taken = match outcome {
+                Ok(event) => {
+                    verified.push(event);
+                    Ok(())
+                }
+                Err(Unproven::KeyUnavailable { event, .. }) => {
+                    self.parking.park(&event, origin).await?.map_err(|full| full.to_string())
+                }
+                Err(bad) => Err(bad.to_string()),
+            };
+            report.insert(id, taken);
+        }
+        if verified.iter().any(|copy| copy.body() == Body::Redacted) {
+            let source = self.retrieval.source(room, origin.clone());
+            verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
+        }
+        if !verified.is_empty() {
+            room.receive_transaction(verified, origin.clone()).await?;
+        }
+        Ok(report)
+    }
+
+    /// Of a room that we are not in, we want only the end of one of our users' invites or knocks.
+    async fn take_outside(&self, room: &RoomId, pdu: &RawValue) -> Result<Option<OwnedEventId>> {
+        #[derive(Deserialize)]
+        struct About {
+            state_key: ruma::OwnedUserId,
+        }
+        let Ok(About { state_key: user }) = serde_json::from_str(pdu.get()) else {
+            return Ok(None);
+        };
+        let Some((version, standing)) = outside_event(&self.store, &user, room).await? else {
+            return Ok(None);
+        };
+        let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
+        let search = KeySearch::among(Witnesses::none(room), KEY_PATIENCE);
+        let event =
+            usable(self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0));
+        let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
+        self.rooms.record_outside(&event, Vec::new()).await?;
+        Ok(Some(event.id().to_owned()))
+    }
+}
+
+/// From outside we cannot tell who has the power to remove whom. Like Synapse we believe an
+/// inviter who takes an invite back. A knock's ID is known only to those who are in the room.
+fn ends(event: &Verified, standing: &wade_graph::Pdu) -> bool {
+    matches!(event.membership(), Some(Membership::Leave | Membership::Ban))
+        && event.auth_events().iter().any(|cited| cited == standing.id())
+        && (standing.membership() == Some(Membership::Knock) || event.sender() == standing.sender())
+}

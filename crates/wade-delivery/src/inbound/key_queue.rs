@@ -1,0 +1,124 @@
+//! Pushed events that cannot be checked for want of a key. Their senders will not push them again,
+//! so they are kept on disk and tried again until the key turns up.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use ruma::OwnedServerName;
+use tokio::time;
+use wade_graph::Unverified;
+use wade_keys::{
+    Unproven,
+    verify::{KeySearch, usable},
+};
+use wade_resync::{peer_client::Retrieval, waiting_quota::Places};
+use wade_rooms::{Arrival, Result, Rooms};
+use wade_store::{Batch, Store, parked::Ticket};
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const KEY_PATIENCE: Duration = Duration::from_secs(20);
+
+/// If a later event cites it after all, it is fetched like any missing parent.
+const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
+
+#[derive(Debug, thiserror::Error)]
+#[error("a key that signed it is unavailable, and too many events are waiting for keys")]
+pub(crate) struct Full;
+
+#[derive(Clone)]
+pub(super) struct Parking {
+    store: Store,
+    rooms: Rooms,
+    retrieval: Retrieval,
+    places: Arc<Mutex<Places>>,
+}
+
+impl Parking {
+    pub(super) async fn open(
+        store: Store,
+        rooms: Rooms,
+        retrieval: Retrieval,
+    ) -> wade_store::Result<Self> {
+        let tickets = store.read(Store::parked).await?;
+        let parking = Self { store, rooms, retrieval, places: Arc::default() };
+        tickets.into_iter().for_each(|ticket| parking.attend(ticket));
+        Ok(parking)
+    }
+
+    /// Returns once the event is on disk.
+    pub(super) async fn park(
+        &self,
+        event: &Unverified,
+        origin: &OwnedServerName,
+    ) -> Result<Result<(), Full>> {
+        if !self.places.lock().has_room_for(origin) {
+            return Ok(Err(Full));
+        }
+        let ticket = Ticket::new(event.hash(), origin, event.room_id());
+        let mut batch = Batch::default();
+        batch.park(&ticket, event.json());
+        self.store.commit(batch).await?;
+        self.attend(ticket);
+        Ok(Ok(()))
+    }
+
+    fn attend(&self, ticket: Ticket) {
+        if !self.places.lock().take(&ticket) {
+            return;
+        }
+        let parking = self.clone();
+        tokio::spawn(async move {
+            let mut pause = SHORTEST_PAUSE;
+            loop {
+                time::sleep(pause).await;
+                match parking.retry(&ticket).await {
+                    Ok(Stay::Over) => break,
+                    Ok(Stay::GoesOn) => {}
+                    Err(error) => tracing::warn!(event = ?ticket.event, "it stays parked: {error}"),
+                }
+                pause = LONGEST_PAUSE.min(pause * 2);
+            }
+            parking.places.lock().give_up(&ticket);
+        });
+    }
+
+    async fn retry(&self, ticket: &Ticket) -> Result<Stay> {
+        if ticket.age() < KEPT_FOR && self.offer_to_room(ticket).await? == Stay::GoesOn {
+            return Ok(Stay::GoesOn);
+        }
+        let mut batch = Batch::default();
+        batch.unpark(ticket);
+        self.store.commit(batch).await?;
+        Ok(Stay::Over)
+    }
+
+    async fn offer_to_room(&self, ticket: &Ticket) -> Result<Stay> {
+        let Some(room) = self.rooms.get(&ticket.room).filter(|room| room.status().is_live()) else {
+            return Ok(Stay::Over);
+        };
+        let (version, copy) = (room.version(), ticket.clone());
+        let json = self.store.read(move |store| store.parked_event(&copy)).await?;
+        let Some(event) = json.and_then(|json| usable(Unverified::parse(version, &json))) else {
+            return Ok(Stay::Over);
+        };
+
+        let search = KeySearch::new(&room, KEY_PATIENCE);
+        match self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0) {
+            Ok(copy) => {
+                let copy =
+                    self.retrieval.source(&room, ticket.origin.clone()).best_copy(copy).await;
+                room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
+            }
+            Err(Unproven::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),
+            Err(Unproven::BadSignature(_)) => {}
+        }
+        Ok(Stay::Over)
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum Stay {
+    GoesOn,
+    Over,
+}

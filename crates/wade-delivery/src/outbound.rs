@@ -1,0 +1,210 @@
+//! Getting each room's outbox to every server that is entitled to it.
+//!
+//! All that is kept is a cursor for each peer in each room. The [`Machine`] decides; this driver
+//! gives it the time and the news, and carries out its effects. In a large room we send little
+//! ourselves: the [relay](crate::gossip) reaches the Wade servers, and others [`carry`] to the rest.
+
+mod delegates;
+mod doubts;
+mod link;
+mod links;
+mod load;
+mod machine;
+mod outbox;
+mod pace;
+mod sender;
+mod stretches;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    num::NonZero,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesOrdered};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::JoinHandle,
+    time,
+};
+use wade_net::Transport;
+use wade_resync::cross_check::digests::Digests;
+use wade_rooms::{Rooms, Status};
+use wade_store::{Batch, Store};
+
+pub use self::delegates::{Depot, Job, Unfit};
+use self::{
+    delegates::Carriers,
+    links::Intervals,
+    machine::{Effect, Input, Machine},
+    outbox::{Consignment, News},
+    sender::Courier,
+};
+use crate::{gossip::Relay, inbound::Inbox, roster::Rosters};
+
+const MAX_INPUTS: usize = 1024;
+
+/// A handle on the delivery that runs in the background.
+#[derive(Clone)]
+pub struct Delivery(mpsc::Sender<Input>);
+
+pub struct Means {
+    pub us: OwnedServerName,
+    pub store: Store,
+    pub rooms: Rooms,
+    pub transport: Transport,
+    pub digests: Digests,
+    pub relay: Relay,
+    pub rosters: Rosters,
+    pub inbox: Inbox,
+}
+
+impl Delivery {
+    /// Resumes from the cursors in the store. The depot is for what others have us deliver.
+    pub async fn start(means: Means) -> wade_store::Result<(Self, Depot)> {
+        let Means { us, store, rooms, transport, digests, relay, rosters, inbox } = means;
+        let cursors = store.read(Store::delivery_cursors).await?;
+        let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
+        let carriers = Carriers::new(us.clone(), rosters, transport.clone(), inputs.clone());
+        tokio::spawn(follow(rooms.clone(), relay, carriers.clone(), inputs.clone()));
+        let driver = Driver {
+            machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
+            courier: Arc::new(Courier::new(us, rooms.clone(), transport.clone(), digests)),
+            carriers: carriers.clone(),
+            consignments: FuturesOrdered::new(),
+            last_queued: None,
+            inputs: inputs.clone(),
+            rooms,
+            store,
+            transport,
+        };
+        tokio::spawn(driver.run(incoming));
+        Ok((Self(inputs), Depot::new(carriers, inbox)))
+    }
+
+    /// Ends any rest that `peer` has earned by failing.
+    pub fn heard_from(&self, peer: &ServerName) {
+        // When delivery is this busy, the peer's next request will do.
+        self.0.try_send(Input::Alive(peer.to_owned())).ok();
+    }
+}
+
+/// Rates at which delivery takes about half of the processors, and leaves the rest to users.
+fn intervals() -> Intervals {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get).min(8) as u32;
+    Intervals {
+        warm: Duration::from_micros(120) / cores,
+        cold: Duration::from_micros(1500) / cores,
+        failing: Duration::from_millis(2),
+    }
+}
+
+async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Sender<Input>) {
+    loop {
+        for room in rooms.awaiting_delivery().await {
+            let status = room.status();
+            let (route, carriage) = (relay.route(&room), carriers.carriage(&room, &status));
+            let Status { outbox_end: end, repeated, destinations, .. } = status;
+            let news = News { end, repeated, destinations, route, carriage };
+            if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+struct Driver {
+    machine: Machine,
+    courier: Arc<Courier>,
+    carriers: Carriers,
+    consignments: FuturesOrdered<JoinHandle<Input>>,
+    /// Ends when the latest consignment is on its way, which the next must not overtake.
+    last_queued: Option<oneshot::Receiver<()>>,
+    inputs: mpsc::Sender<Input>,
+    rooms: Rooms,
+    store: Store,
+    transport: Transport,
+}
+
+impl Driver {
+    async fn run(mut self, mut incoming: mpsc::Receiver<Input>) {
+        loop {
+            let alarm = self.machine.wake_at().map(|at| time::sleep_until(at.into()));
+            tokio::select! {
+                Some(input) = incoming.recv() => self.machine.handle(Instant::now(), input),
+                Some(Ok(input)) = self.consignments.next() => self.machine.handle(Instant::now(), input),
+                Some(()) = OptionFuture::from(alarm) => {}
+                else => return,
+            }
+            let now = Instant::now();
+            while let Some(effect) = self.machine.poll(now) {
+                self.carry_out(effect);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send(peer, contents) => {
+                let courier = self.courier.clone();
+                self.report(async move {
+                    let outcome = courier.send(&peer, contents).await;
+                    Input::Ended(peer, outcome)
+                });
+            }
+            Effect::Save(room, cursors) => {
+                let store = self.store.clone();
+                self.report(async move {
+                    let mut batch = Batch::default();
+                    batch.set_delivery_cursors(&room, &cursors);
+                    if let Err(error) = store.commit(batch).await {
+                        tracing::warn!(%error, "some events will be delivered again after a restart");
+                    }
+                    Input::Saved(room)
+                });
+            }
+            Effect::Consign(room, consignment) => self.consign(room, consignment),
+            Effect::Inquire(subject, range) => {
+                let Some(room) = self.rooms.get(&subject.0) else { return };
+                let (transport, plain) = (self.transport.clone(), self.carriers.plain(&room));
+                self.report(async move {
+                    let finding =
+                        delegates::inquire(&transport, &room, &subject.1, range.clone(), plain).await;
+                    tracing::debug!(room = %subject.0, peer = %subject.1, ?finding, "a report was checked");
+                    Input::Inquired(subject, range, finding)
+                });
+            }
+            Effect::Dismiss(room, carrier) => {
+                self.rooms.get(&room).inspect(|room| self.carriers.dismiss(room, &carrier));
+            }
+        }
+    }
+
+    fn consign(&mut self, id: OwnedRoomId, consignment: Consignment) {
+        let Some(room) = self.rooms.get(&id) else { return };
+        let (courier, carriers) = (self.courier.clone(), self.carriers.clone());
+        let (queued, latest) = oneshot::channel();
+        let earlier = OptionFuture::from(self.last_queued.replace(latest));
+        self.consignments.push_back(tokio::spawn(async move {
+            let stretch = courier.stretches.get(&room, consignment.range.clone()).await;
+            earlier.await;
+            let fates = match stretch {
+                Ok(stretch) => Some(carriers.consign(&room, &stretch, &consignment).await),
+                // The peers are then pushed to directly, which reports the failure.
+                Err(_) => None,
+            };
+            drop(queued);
+            let fates = OptionFuture::from(fates).await.unwrap_or_default();
+            Input::Consigned(id, consignment, fates)
+        }));
+    }
+
+    fn report(&self, work: impl Future<Output = Input> + Send + 'static) {
+        let inputs = self.inputs.clone();
+        tokio::spawn(async move { inputs.send(work.await).await.ok() });
+    }
+}

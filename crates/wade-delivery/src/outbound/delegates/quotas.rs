@@ -1,0 +1,116 @@
+//! What other servers have had us carry lately, and how much more they may.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use tokio::sync::oneshot;
+use wade_protocol::delegation::Report;
+
+/// 40 Mbit/s for everybody, which leaves most of a small server's uplink. One server gets half.
+const BYTES_PER_SECOND: f64 = 5e6;
+/// Unused time that may be made up for at once: enough for a clump of joins among few carriers.
+const BURST: Duration = Duration::from_secs(8);
+
+pub(super) const DISTRUST: Duration = Duration::from_mins(1);
+/// How long a report waits to be asked for.
+const KEPT: Duration = Duration::from_secs(10);
+
+pub(super) struct Books {
+    paid_until: Instant,
+    accounts: HashMap<OwnedServerName, Account>,
+    swept: Instant,
+}
+
+struct Account {
+    paid_until: Instant,
+    distrusted_until: Instant,
+    reports: Vec<(Instant, OwnedRoomId, Report)>,
+    latest: Option<oneshot::Receiver<()>>,
+}
+
+/// One server's commissions are queued in its order. Dropping a turn lets the next come.
+pub(super) struct Turn {
+    earlier: Option<oneshot::Receiver<()>>,
+    _ends: oneshot::Sender<()>,
+}
+
+impl Turn {
+    pub(super) async fn comes(&mut self) {
+        if let Some(earlier) = self.earlier.take() {
+            earlier.await.ok();
+        }
+    }
+}
+
+impl Books {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { paid_until: now, accounts: HashMap::new(), swept: now }
+    }
+
+    /// A turn for each of some commissions, given what they cost in bytes, or for none.
+    pub(super) fn admit(
+        &mut self,
+        now: Instant,
+        origin: &ServerName,
+        costs: impl ExactSizeIterator<Item = usize>,
+    ) -> Option<Vec<Turn>> {
+        self.sweep(now);
+        let count = costs.len();
+        let time = Duration::from_secs_f64(costs.sum::<usize>() as f64 / BYTES_PER_SECOND);
+        let by_all = self.paid_until.max(now) + time;
+        let account = self.account(now, origin);
+        let by_it = account.paid_until.max(now) + 2 * time;
+        if now < account.distrusted_until || by_all.max(by_it) > now + BURST {
+            return None;
+        }
+        account.paid_until = by_it;
+        let turn = |_| {
+            let (_ends, latest) = oneshot::channel();
+            Turn { earlier: account.latest.replace(latest), _ends }
+        };
+        let turns = (0..count).map(turn).collect();
+        self.paid_until = by_all;
+        Some(turns)
+    }
+
+    pub(super) fn distrust(&mut self, now: Instant, origin: &ServerName) {
+        self.account(now, origin).distrusted_until = now + DISTRUST;
+    }
+
+    pub(super) fn file(
+        &mut self,
+        now: Instant,
+        origin: &ServerName,
+        room: &RoomId,
+        report: Report,
+    ) {
+        self.account(now, origin).reports.push((now, room.to_owned(), report));
+    }
+
+    pub(super) fn collect(&mut self, origin: &ServerName, room: &RoomId) -> Vec<Report> {
+        let Some(Account { reports, .. }) = self.accounts.get_mut(origin) else {
+            return Vec::new();
+        };
+        reports.extract_if(.., |(_, id, _)| id == room).map(|(.., report)| report).collect()
+    }
+
+    fn account(&mut self, now: Instant, origin: &ServerName) -> &mut Account {
+        let new =
+            Account { paid_until: now, distrusted_until: now, reports: Vec::new(), latest: None };
+        self.accounts.entry(origin.to_owned()).or_insert(new)
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        if now < self.swept + KEPT {
+            return;
+        }
+        self.swept = now;
+        self.accounts.retain(|_, Account { paid_until, distrusted_until, reports, .. }| {
+            reports.retain(|(filed, ..)| now < *filed + KEPT);
+            now < *paid_until + KEPT || now < *distrusted_until || !reports.is_empty()
+        });
+    }
+}

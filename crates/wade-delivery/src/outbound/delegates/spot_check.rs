@@ -1,0 +1,126 @@
+//! Asking a peer for events that a carrier says it took.
+//!
+//! Its heads would not do: Synapse fetches ten missing ancestors of an event, and then shows no
+//! sign of a longer hole. A short stretch is asked for whole, and a long one at a stride.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use http::StatusCode;
+use ruma::{
+    ServerName,
+    api::{Direction, federation::event::get_event::v1::Request},
+};
+use tokio::time;
+use wade_graph::{Body, Event, Unverified};
+use wade_keys::verify::parse;
+use wade_net::Transport;
+use wade_rooms::{Display, LogIndex, OutboxIndex, Result, Room, Shown, View};
+
+use crate::roster::Servers;
+
+/// Up to this many events are all asked for. So long a run is also less than Synapse fetches.
+const STRIDE: u32 = 8;
+const MAX_SAMPLES: u32 = 32;
+
+/// Synapse acknowledges an event before it has stored it.
+const RIPENING: Duration = Duration::from_secs(4);
+const ATTEMPTS: usize = 2;
+/// Among so many, a room that is busy enough to leave a peer behind has a plain server's.
+const RECENT_EVENTS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::outbound) enum Finding {
+    HasAll,
+    HasOnly {
+        before: OutboxIndex,
+    },
+    /// It has only so much, and lacks a later event too that no carrier had a hand in.
+    IsBehind {
+        before: OutboxIndex,
+    },
+    Unanswered,
+}
+
+/// How many events of `range` are asked for.
+pub(in crate::outbound) fn samples(range: &Range<OutboxIndex>) -> u32 {
+    let length = range.end.0 - range.start.0;
+    length.div_ceil(STRIDE).clamp(STRIDE, MAX_SAMPLES).min(length)
+}
+
+/// The last event, and one at random from each of the equal parts before it.
+pub(super) fn sample(range: &Range<OutboxIndex>) -> Vec<OutboxIndex> {
+    let (length, parts) = (u64::from(range.end.0 - range.start.0), u64::from(samples(range)));
+    let offset = rand::random_range(0..length);
+    let places = (0..parts).map(|part| (part * length + offset) / parts).chain([length - 1]);
+    let mut sample = Vec::from_iter(places.map(|place| OutboxIndex(range.start.0 + place as u32)));
+    sample.dedup();
+    sample
+}
+
+pub(in crate::outbound) async fn inquire(
+    transport: &Transport,
+    room: &Room,
+    peer: &ServerName,
+    range: Range<OutboxIndex>,
+    plain: Servers,
+) -> Finding {
+    let control = room.read(move |view| control(view, &plain)).await.ok().flatten();
+    time::sleep(RIPENING).await;
+    let mut before = range.start;
+    for index in sample(&range) {
+        let next = OutboxIndex(index.0 + 1);
+        let read = move |view: &View| -> Result<Vec<_>> {
+            view.outbox(index..next)?.into_iter().map(|event| view.shown(event)).collect()
+        };
+        let Ok(events) = room.read(read).await else { return Finding::Unanswered };
+        for event in events {
+            match has(transport, peer, room, &event).await {
+                Some(true) => before = next,
+                Some(false) if is_behind(transport, peer, control.as_ref()).await => {
+                    return Finding::IsBehind { before };
+                }
+                Some(false) => return Finding::HasOnly { before },
+                None => return Finding::Unanswered,
+            }
+        }
+    }
+    Finding::HasAll
+}
+
+/// The latest event of a plain server, which pushes its events itself.
+fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
+    let end = view.status().log_end;
+    let rows = LogIndex::start_of(end.participation())..end;
+    let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
+    let mut events = recent.into_iter().map(|entry| entry.event);
+    let is_pushed = |event: &Arc<Event>| {
+        event.membership().is_none() && plain.contains(event.sender().server_name())
+    };
+    events.find(is_pushed).map(|event| view.shown(event)).transpose()
+}
+
+/// A peer that lacks what no carrier had a hand in says nothing about carriers (journal/283).
+async fn is_behind(transport: &Transport, peer: &ServerName, control: Option<&Shown>) -> bool {
+    let Some(control) = control else { return false };
+    let request = Request::new(control.event.id().to_owned());
+    transport.in_passing().send(peer, request).await.is_err()
+}
+
+async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown) -> Option<bool> {
+    // Whoever passes an event on can strip it of its content, and leave the signature good.
+    let is_as_good = |theirs: Unverified| {
+        theirs.id() == ours.event.id()
+            && (theirs.body() == Body::Intact || ours.redacted_because.is_some())
+    };
+    for attempt in 1..=ATTEMPTS {
+        match transport.in_passing().send(peer, Request::new(ours.event.id().to_owned())).await {
+            Ok(answer) => {
+                return Some(is_as_good(parse(room.version(), room.id(), &answer.pdu).ok()?));
+            }
+            Err(error) if error.refusal()?.status != StatusCode::NOT_FOUND => return None,
+            Err(_) if attempt < ATTEMPTS => time::sleep(RIPENING).await,
+            Err(_) => {}
+        }
+    }
+    Some(false)
+}

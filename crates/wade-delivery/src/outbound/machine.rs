@@ -1,0 +1,277 @@
+//! Whom to send what, and when: delivery's logic, without a clock, a socket or a disk.
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    mem,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedRoomId, OwnedServerName};
+use wade_rooms::OutboxIndex;
+use wade_store::Cursors;
+
+use super::{
+    delegates::{Fate, Finding},
+    doubts::{Doubts, Subject},
+    link::Outcome,
+    links::{Contents, Intervals, Links},
+    load::Share,
+    outbox::{Consignment, Need, News, Outbox},
+};
+use crate::transaction::MAX_PDUS;
+
+/// A crash repeats what was delivered in this time. It grows with a room's servers, since their
+/// cursors are saved as one record.
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const SAVE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
+
+/// A consignment costs time for each of its peers, so a busy outbox shares it among events.
+const CONSIGN_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Before a peer that did not answer is asked again about a stretch too long to push on suspicion.
+const INQUIRY_REST: Duration = Duration::from_mins(10);
+
+pub(super) enum Input {
+    Room(OwnedRoomId, News),
+    /// The transaction that was in flight to a peer has ended.
+    Ended(OwnedServerName, Outcome),
+    /// A peer made an authenticated request of us.
+    Alive(OwnedServerName),
+    Saved(OwnedRoomId),
+    /// Push a load that we have taken on as a carrier.
+    Carry(Vec<(OwnedServerName, Share)>),
+    /// The oldest open consignment has ended, with a fate for each of its peers.
+    Consigned(OwnedRoomId, Consignment, Vec<Fate>),
+    Inquired(Subject, Range<OutboxIndex>, Finding),
+}
+
+#[derive(Debug)]
+pub(super) enum Effect {
+    /// Send one transaction, and report with [`Input::Ended`].
+    Send(OwnedServerName, Contents),
+    /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
+    Save(OwnedRoomId, Cursors),
+    /// Report with [`Input::Consigned`].
+    Consign(OwnedRoomId, Consignment),
+    /// Ask a peer whether it has a stretch, and report with [`Input::Inquired`].
+    Inquire(Subject, Range<OutboxIndex>),
+    /// A carrier has reported deliveries that it did not make.
+    Dismiss(OwnedRoomId, OwnedServerName),
+}
+
+pub(super) struct Machine {
+    us: OwnedServerName,
+    rooms: HashMap<OwnedRoomId, Room>,
+    links: Links,
+    doubts: Doubts,
+    chores: BTreeSet<(Instant, Chore, OwnedRoomId)>,
+    effects: VecDeque<Effect>,
+}
+
+struct Room {
+    outbox: Outbox,
+    /// One save at a time, so that a slow disk gathers cursors instead of commits.
+    is_saving: bool,
+    is_consigning: bool,
+    consigned_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Consign,
+    Save,
+}
+
+impl Machine {
+    pub(super) fn new(
+        us: OwnedServerName,
+        saved: Vec<(OwnedRoomId, Cursors)>,
+        intervals: Intervals,
+        now: Instant,
+    ) -> Self {
+        let resume = |(id, cursors)| (id, Room::new(&us, cursors));
+        let rooms = saved.into_iter().map(resume).collect();
+        let (links, doubts) = (Links::new(intervals, now), Doubts::new(now));
+        Self { us, rooms, links, doubts, chores: BTreeSet::new(), effects: VecDeque::new() }
+    }
+
+    pub(super) fn handle(&mut self, now: Instant, input: Input) {
+        match input {
+            Input::Room(id, news) => {
+                let new = || Room::new(&self.us, Cursors::default());
+                let outbox = &mut self.rooms.entry(id.clone()).or_insert_with(new).outbox;
+                let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
+                doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
+                self.review(now, &id, concerned);
+            }
+            Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
+            Input::Alive(peer) => self.links.showed_life(peer),
+            Input::Saved(id) => {
+                if let Some(room) = self.rooms.get_mut(&id) {
+                    room.is_saving = false;
+                }
+                self.review(now, &id, []);
+            }
+            Input::Carry(shares) => {
+                shares.into_iter().for_each(|(peer, share)| self.links.carry(now, peer, share));
+            }
+            Input::Consigned(id, consignment, fates) => {
+                self.consigned(now, &id, consignment, fates)
+            }
+            Input::Inquired(subject, range, finding) => self.inquired(now, subject, range, finding),
+        }
+    }
+
+    /// The next thing to do. After `None`, there is nothing until an input or [`Self::wake_at`].
+    pub(super) fn poll(&mut self, now: Instant) -> Option<Effect> {
+        while self.chores.first().is_some_and(|(at, ..)| *at <= now) {
+            let (_, chore, id) = self.chores.pop_first()?;
+            self.do_chore(now, chore, id);
+        }
+        if let Some(effect) = self.effects.pop_front() {
+            return Some(effect);
+        }
+        let owed = |id: &_, peer: &_| self.rooms.get_mut(id)?.outbox.next_for(peer);
+        if let Some((peer, contents)) = self.links.poll(now, owed) {
+            return Some(Effect::Send(peer, contents));
+        }
+        let doubt = |(id, peer): &Subject| self.rooms.get_mut(id)?.outbox.doubt(peer);
+        self.doubts.poll(now, doubt).map(|(subject, range)| Effect::Inquire(subject, range))
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Instant> {
+        let chore = self.chores.first().map(|(at, ..)| *at);
+        [chore, self.links.wake_at(), self.doubts.wake_at()].into_iter().flatten().min()
+    }
+
+    fn do_chore(&mut self, now: Instant, chore: Chore, id: OwnedRoomId) {
+        let Some(room) = self.rooms.get_mut(&id) else { return };
+        match chore {
+            Chore::Save => {
+                room.outbox.take_has_moved();
+                self.effects.push_back(Effect::Save(id, room.outbox.cursors().clone()));
+            }
+            Chore::Consign => {
+                (room.is_consigning, room.consigned_at) = (false, Some(now));
+                let (consignments, waited) = room.outbox.consign();
+                let consign = |consignment| Effect::Consign(id.clone(), consignment);
+                self.effects.extend(consignments.into_iter().map(consign));
+                self.review(now, &id, waited);
+            }
+        }
+    }
+
+    /// Sees to whatever `peers` need, and to saving the cursors if any has moved.
+    fn review(
+        &mut self,
+        now: Instant,
+        id: &OwnedRoomId,
+        peers: impl IntoIterator<Item = OwnedServerName>,
+    ) {
+        let Some(room) = self.rooms.get_mut(id) else { return };
+        for peer in peers {
+            match room.outbox.review(&peer, self.links.is_delicate(now, &peer)) {
+                Need::Nothing => {}
+                Need::Transaction => {
+                    if room.outbox.is_small() {
+                        self.links.converse(now, peer.clone());
+                    }
+                    self.links.owe(now, peer, id);
+                }
+                Need::Carrier if mem::replace(&mut room.is_consigning, true) => {}
+                Need::Carrier => {
+                    let at = room.consigned_at.map_or(now, |last| last + CONSIGN_INTERVAL);
+                    self.chores.insert((at, Chore::Consign, id.clone()));
+                }
+            }
+        }
+        if !room.is_saving && room.outbox.take_has_moved() {
+            room.is_saving = true;
+            let peers = room.outbox.cursors().taken.len() as u32;
+            let at = now + SAVE_INTERVAL + SAVE_INTERVAL_PER_PEER * peers;
+            self.chores.insert((at, Chore::Save, id.clone()));
+        }
+    }
+
+    fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
+        let ending = self.links.end(now, &peer, outcome);
+        for (id, range) in &ending.done {
+            if let Some(room) = self.rooms.get_mut(id) {
+                room.outbox.was_taken(&peer, range.clone());
+            }
+        }
+        for (id, _) in ending.done.iter().chain(&ending.returned) {
+            self.review(now, id, [peer.clone()]);
+        }
+    }
+
+    fn consigned(
+        &mut self,
+        now: Instant,
+        id: &OwnedRoomId,
+        Consignment { range, mut peers }: Consignment,
+        fates: Vec<Fate>,
+    ) {
+        let Some(Room { outbox, .. }) = self.rooms.get_mut(id) else { return };
+        for (peer, fate) in peers.iter().zip(fates) {
+            match fate {
+                Fate::Missed => {}
+                Fate::Taken => outbox.was_taken(peer, range.clone()),
+                Fate::Reported(carrier) => {
+                    outbox.is_said_to_be_taken(peer, range.clone());
+                    self.doubts.raise(now, (id.clone(), peer.clone()), Some(&carrier));
+                }
+            }
+        }
+        peers.retain(|peer| outbox.is_back(peer, range.end));
+        self.review(now, id, peers);
+    }
+
+    fn inquired(
+        &mut self,
+        now: Instant,
+        subject: Subject,
+        range: Range<OutboxIndex>,
+        finding: Finding,
+    ) {
+        let (id, peer) = subject.clone();
+        let Some(Room { outbox, .. }) = self.rooms.get_mut(&id) else { return };
+        let disbelieved = match finding {
+            Finding::HasAll => {
+                outbox.confirm(&peer, range.end);
+                self.doubts.put_off(subject, now);
+                None
+            }
+            Finding::Unanswered if range.end.0 - range.start.0 > MAX_PDUS => {
+                self.doubts.put_off(subject, now + INQUIRY_REST);
+                None
+            }
+            Finding::Unanswered => {
+                self.doubts.put_off(subject, now);
+                Some(peer)
+            }
+            Finding::IsBehind { before } => {
+                outbox.confirm(&peer, before);
+                self.doubts.put_off(subject, now);
+                Some(peer)
+            }
+            Finding::HasOnly { before } => {
+                outbox.confirm(&peer, before);
+                self.links.was_wronged(now, peer.clone());
+                let culprit = self.doubts.contradict(&subject);
+                self.effects.extend(culprit.map(|carrier| Effect::Dismiss(id.clone(), carrier)));
+                Some(peer)
+            }
+        };
+        disbelieved.iter().for_each(|peer| outbox.disbelieve(peer));
+        self.review(now, &id, disbelieved);
+    }
+}
+
+impl Room {
+    fn new(us: &OwnedServerName, cursors: Cursors) -> Self {
+        let outbox = Outbox::new(us.clone(), cursors);
+        Self { outbox, is_saving: false, is_consigning: false, consigned_at: None }
+    }
+}

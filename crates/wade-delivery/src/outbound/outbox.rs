@@ -1,0 +1,283 @@
+//! How far each peer has come along one room's outbox, and by which way the rest is to go.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    mem,
+    ops::Range,
+};
+
+use imbl::ordset::DiffItem;
+use ruma::{OwnedServerName, ServerName};
+use wade_rooms::{Destinations, OutboxIndex};
+use wade_store::Cursors;
+
+use crate::{gossip::Route, roster::Servers, transaction::MAX_PDUS};
+
+/// The most servers that a small room has.
+const SMALL_ROOM: usize = 32;
+
+/// What a room's last commit left, and the ways that are open.
+#[derive(Default)]
+pub(super) struct News {
+    pub(super) end: OutboxIndex,
+    /// Neither the relay nor a carrier would pass this on.
+    pub(super) repeated: Range<OutboxIndex>,
+    pub(super) destinations: Destinations,
+    pub(super) route: Route,
+    pub(super) carriage: Carriage,
+}
+
+#[derive(Clone, Default)]
+pub(super) enum Carriage {
+    #[default]
+    ForNobody,
+    ForAllBut(Servers),
+}
+
+/// What a peer needs now.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    Nothing,
+    Transaction,
+    Carrier,
+}
+
+/// A stretch that carriers are to take to some peers.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Consignment {
+    pub(super) range: Range<OutboxIndex>,
+    pub(super) peers: Vec<OwnedServerName>,
+}
+
+pub(super) struct Outbox {
+    us: OwnedServerName,
+    news: News,
+    is_small: bool,
+    /// Under our own name is how far all the entries to the relay have taken the outbox.
+    cursors: Cursors,
+    has_moved: bool,
+    /// The members that are owed nothing. A new event concerns only these, since the rest will
+    /// find it when their turn comes.
+    caught_up: HashSet<OwnedServerName>,
+    awaiting_carriers: Vec<OwnedServerName>,
+    /// From a peer's cursor up to here, the outbox is in carriers' hands.
+    consigned: HashMap<OwnedServerName, OutboxIndex>,
+    /// Up to here carriers have failed a peer, and we push to it ourselves.
+    recalled: HashMap<OwnedServerName, OutboxIndex>,
+}
+
+impl Outbox {
+    pub(super) fn new(us: OwnedServerName, cursors: Cursors) -> Self {
+        let (news, caught_up, awaiting_carriers, consigned, recalled) = Default::default();
+        let (is_small, has_moved) = (true, false);
+        Self {
+            us,
+            news,
+            is_small,
+            cursors,
+            has_moved,
+            caught_up,
+            awaiting_carriers,
+            consigned,
+            recalled,
+        }
+    }
+
+    pub(super) fn is_small(&self) -> bool {
+        self.is_small
+    }
+
+    pub(super) fn cursors(&self) -> &Cursors {
+        &self.cursors
+    }
+
+    /// Whether any cursor has moved since this was last asked.
+    pub(super) fn take_has_moved(&mut self) -> bool {
+        mem::take(&mut self.has_moved)
+    }
+
+    /// The doubts that outlasted a restart. Only news makes it possible to look into them.
+    pub(super) fn doubted_before_any_news(&self) -> Vec<OwnedServerName> {
+        let is_resuming = self.news.end == OutboxIndex::default();
+        self.cursors.hearsay.keys().take_while(|_| is_resuming).cloned().collect()
+    }
+
+    /// Gives the peers that the news concerns.
+    pub(super) fn hear(&mut self, news: News) -> Vec<OwnedServerName> {
+        let old = mem::replace(&mut self.news, news);
+        let News { end, repeated, destinations, route, .. } = &self.news;
+        self.is_small = destinations.servers().nth(SMALL_ROOM).is_none();
+        let mut concerned = Vec::from_iter(destinations.changed_since(&old.destinations).cloned());
+        if *end != old.end {
+            concerned.extend(self.caught_up.drain());
+        }
+        concerned.extend(removed(&old.route.presumed, &route.presumed).cloned());
+        if *repeated != old.repeated {
+            concerned.extend(route.relayed.iter().cloned());
+        }
+        // Those that the relay no longer serves are sent the rest from where it left off.
+        let dropped = removed(&old.route.relayed, &route.relayed);
+        let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
+        for name in Vec::from_iter(dropped.chain(entries).cloned()) {
+            let unsent = self.repeated_for(&name).map_or(self.news.end, |unsent| unsent.start);
+            self.advance(&name, self.cursor(&self.us).min(unsent));
+            concerned.push(name);
+        }
+        concerned
+    }
+
+    /// Files a peer by what it needs. One that `is_delicate` is not left to carriers.
+    pub(super) fn review(&mut self, peer: &OwnedServerName, is_delicate: bool) -> Need {
+        match self.unsent(peer) {
+            Some(unsent) if !is_delicate && self.suits_carriers(peer, &unsent) => {
+                self.awaiting_carriers.push(peer.clone());
+                Need::Carrier
+            }
+            Some(_) if self.consigned.contains_key(peer) => Need::Nothing,
+            Some(_) => Need::Transaction,
+            None => {
+                if self.news.destinations.contains(peer) && !self.news.route.reaches(peer) {
+                    self.caught_up.insert(peer.clone());
+                }
+                Need::Nothing
+            }
+        }
+    }
+
+    /// The first stretch to push to `peer` ourselves.
+    pub(super) fn next_for(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        let unsent = self.unsent(peer);
+        if unsent.is_none() {
+            self.review(peer, false);
+        }
+        unsent.filter(|_| !self.consigned.contains_key(peer))
+    }
+
+    /// Gives carriers what waits for them. Also gives the peers that waited, to be reviewed.
+    pub(super) fn consign(&mut self) -> (Vec<Consignment>, Vec<OwnedServerName>) {
+        let (waiting, mut by_start) = (mem::take(&mut self.awaiting_carriers), BTreeMap::new());
+        for peer in &waiting {
+            if let Some(range) = self.unsent(peer).filter(|it| self.suits_carriers(peer, it)) {
+                self.consigned.insert(peer.clone(), range.end);
+                let consignment = Consignment { range: range.clone(), peers: Vec::new() };
+                by_start.entry(range.start).or_insert(consignment).peers.push(peer.clone());
+            }
+        }
+        (by_start.into_values().collect(), waiting)
+    }
+
+    /// `peer` has told us that it took `range`. That moves nothing if there is a hole before it.
+    pub(super) fn was_taken(&mut self, peer: &OwnedServerName, range: Range<OutboxIndex>) {
+        let is_relayed =
+            self.news.route.relayed.contains(peer) && self.news.repeated.contains(&range.start);
+        if is_relayed || self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none()
+        {
+            self.advance(peer, range.end);
+        }
+        if self.recalled.get(peer).is_some_and(|&until| until <= self.cursor(peer)) {
+            self.recalled.remove(peer);
+        }
+        let entries = &self.news.route.entries;
+        if entries.contains(peer)
+            && let Some(relayed) = entries.iter().map(|entry| self.cursor(entry)).min()
+        {
+            self.advance(&self.us.clone(), relayed);
+        }
+    }
+
+    /// A carrier says that `peer` took `range`.
+    pub(super) fn is_said_to_be_taken(
+        &mut self,
+        peer: &OwnedServerName,
+        range: Range<OutboxIndex>,
+    ) {
+        if !self.cursors.hearsay.contains_key(peer) {
+            self.cursors.hearsay.insert(peer.clone(), self.cursor(peer));
+        }
+        self.was_taken(peer, range);
+    }
+
+    /// Carriers are done with a stretch, and consignments end in the order in which they began.
+    /// Says whether they now hold nothing for `peer`.
+    pub(super) fn is_back(&mut self, peer: &OwnedServerName, end: OutboxIndex) -> bool {
+        let Some(&until) = self.consigned.get(peer) else { return false };
+        let is_short = self.cursor(peer) < end;
+        if is_short {
+            self.recalled.insert(peer.clone(), until);
+        }
+        (is_short || until <= end) && self.consigned.remove(peer).is_some()
+    }
+
+    /// The first stretch that `peer` has only on a carrier's word.
+    pub(super) fn doubt(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        let start = *self.cursors.hearsay.get(peer)?;
+        // A Wade server compares heads, and misses nothing for long.
+        let doubt = self.news.destinations.owed(peer, start..self.cursor(peer));
+        let doubt = doubt.filter(|_| !self.news.route.relayed.contains(peer));
+        if doubt.is_none() {
+            self.confirm(peer, self.cursor(peer));
+        }
+        doubt
+    }
+
+    /// `peer` has shown us that it has everything before `end`.
+    pub(super) fn confirm(&mut self, peer: &OwnedServerName, end: OutboxIndex) {
+        if end >= self.cursor(peer) {
+            self.cursors.hearsay.remove(peer);
+        } else if let Some(start) = self.cursors.hearsay.get_mut(peer) {
+            *start = end;
+        }
+        self.has_moved = true;
+    }
+
+    /// Takes back whatever `peer` was only said to have.
+    pub(super) fn disbelieve(&mut self, peer: &OwnedServerName) {
+        let Some(start) = self.cursors.hearsay.remove(peer) else { return };
+        self.recalled.insert(peer.clone(), self.news.end);
+        self.consigned.remove(peer);
+        self.cursors.taken.insert(peer.clone(), start);
+        self.has_moved = true;
+    }
+
+    fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
+        if self.news.route.relayed.contains(peer) {
+            return self.repeated_for(peer);
+        }
+        let is_ours_to_send = !self.news.route.reaches(peer);
+        self.news.destinations.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
+    }
+
+    fn repeated_for(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
+        let Range { start, end } = self.news.repeated;
+        self.news.destinations.owed(peer, start.max(self.cursor(peer))..end)
+    }
+
+    /// Carriers take only what is new. A backlog, and a farewell, are ours to deliver.
+    fn suits_carriers(&self, peer: &OwnedServerName, unsent: &Range<OutboxIndex>) -> bool {
+        matches!(&self.news.carriage, Carriage::ForAllBut(wade) if !wade.contains(peer))
+            && unsent.start >= self.news.repeated.end
+            && unsent.end == self.news.end
+            && unsent.end.0 - unsent.start.0 <= MAX_PDUS
+            && self.news.destinations.contains(peer)
+            && !self.recalled.contains_key(peer)
+    }
+
+    fn cursor(&self, peer: &ServerName) -> OutboxIndex {
+        self.cursors.taken.get(peer).copied().unwrap_or_default()
+    }
+
+    fn advance(&mut self, peer: &OwnedServerName, to: OutboxIndex) {
+        if self.cursor(peer) < to {
+            self.cursors.taken.insert(peer.clone(), to);
+            self.has_moved = true;
+        }
+    }
+}
+
+fn removed<'a>(old: &'a Servers, new: &'a Servers) -> impl Iterator<Item = &'a OwnedServerName> {
+    old.diff(new).filter_map(|change| match change {
+        DiffItem::Remove(name) => Some(name),
+        DiffItem::Add(_) => None,
+    })
+}

@@ -1,0 +1,312 @@
+//! The machine on a clock of our own.
+
+mod delegated;
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedRoomId, OwnedServerName};
+use wade_rooms::OutboxIndex;
+use wade_store::{Cursors, rooms::Span};
+
+use super::{
+    link::Outcome::{self, Indigestible, Taken},
+    links::{Contents, Intervals},
+    machine::{Effect, Input, Machine},
+    outbox::{Carriage, News},
+};
+use crate::gossip::Route;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+const FAILED: Outcome = Outcome::Failed { retry_after: None };
+
+/// A transaction, as the peer and the stretch of each room's outbox.
+type Sent = (String, Vec<(String, Range<u32>)>);
+
+struct Story {
+    machine: Machine,
+    now: Instant,
+    saved: Vec<(OwnedRoomId, Cursors)>,
+    repeated: Range<OutboxIndex>,
+    route: Route,
+    carriage: Carriage,
+    /// The effects that have to do with carriers.
+    others: Vec<Effect>,
+}
+
+fn name(name: &str) -> OwnedServerName {
+    name.try_into().unwrap()
+}
+
+fn sent(peer: &str, range: Range<u32>) -> Vec<Sent> {
+    vec![(peer.to_owned(), vec![("!room".to_owned(), range)])]
+}
+
+impl Story {
+    fn new() -> Self {
+        Self::restarted(Vec::new())
+    }
+
+    fn restarted(saved: Vec<(OwnedRoomId, Cursors)>) -> Self {
+        let intervals =
+            Intervals { warm: MILLISECOND / 10, cold: MILLISECOND, failing: MILLISECOND };
+        let now = Instant::now();
+        Self {
+            machine: Machine::new(name("us"), saved.clone(), intervals, now),
+            now,
+            saved,
+            repeated: Range::default(),
+            route: Route::default(),
+            carriage: Carriage::ForNobody,
+            others: Vec::new(),
+        }
+    }
+
+    /// The outbox of `room` ends at `end`, and each peer is entitled from a start to an end.
+    fn room(&mut self, room: &str, end: u32, peers: &[(&str, u32, Option<u32>)]) {
+        let destinations = peers.iter().map(|&(peer, start, end)| {
+            (name(peer), vec![Span { start: OutboxIndex(start), end: end.map(OutboxIndex) }])
+        });
+        let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
+        let news = News {
+            end,
+            repeated: self.repeated.clone(),
+            destinations: destinations.collect(),
+            route: self.route.clone(),
+            carriage: self.carriage.clone(),
+        };
+        self.machine.handle(self.now, Input::Room(room, news));
+    }
+
+    fn outbox(&mut self, end: u32, peers: &[&str]) -> Vec<Sent> {
+        self.room("!room", end, &Vec::from_iter(peers.iter().map(|&peer| (peer, 0, None))));
+        self.wait(Duration::ZERO)
+    }
+
+    fn answer(&mut self, peer: &str, outcome: Outcome) -> Vec<Sent> {
+        self.machine.handle(self.now, Input::Ended(name(peer), outcome));
+        self.wait(10 * MILLISECOND)
+    }
+
+    /// Lets time pass, waking the machine only when it asks to be woken.
+    fn wait(&mut self, duration: Duration) -> Vec<Sent> {
+        let (deadline, mut sent) = (self.now + duration, Vec::new());
+        loop {
+            match self.machine.poll(self.now) {
+                Some(Effect::Save(room, cursors)) => {
+                    self.saved.push((room.clone(), cursors));
+                    self.machine.handle(self.now, Input::Saved(room));
+                }
+                Some(Effect::Send(peer, Contents::Own(parcel))) => {
+                    let stretches =
+                        parcel.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
+                    sent.push((peer.to_string(), stretches.collect()));
+                }
+                Some(other) => self.others.push(other),
+                None => match self.machine.wake_at().filter(|at| *at <= deadline) {
+                    Some(at) => self.now = at,
+                    None => break,
+                },
+            }
+        }
+        self.now = deadline;
+        sent
+    }
+
+    /// Fails every attempt for `duration`, ends on a failure, and counts the attempts.
+    fn outage(&mut self, peer: &str, duration: Duration) -> usize {
+        let (end, mut attempts) = (self.now + duration, 0);
+        loop {
+            attempts += 1;
+            self.answer(peer, FAILED);
+            if self.now >= end {
+                return attempts;
+            }
+            assert_eq!(self.wait(self.machine.wake_at().unwrap() - self.now).len(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_peer_gets_one_transaction_at_a_time_in_order() {
+    let mut story = Story::new();
+    assert_eq!(story.outbox(1, &["a"]), sent("a", 0..1));
+    assert_eq!(story.outbox(70, &["a"]), []);
+    assert_eq!(story.answer("a", Taken), sent("a", 1..51));
+    assert_eq!(story.answer("a", Taken), sent("a", 51..70));
+    assert_eq!(story.answer("a", Taken), []);
+    assert_eq!(story.outbox(71, &["a"]), sent("a", 70..71));
+}
+
+#[test]
+fn a_failed_transaction_is_repeated_unchanged() {
+    let mut story = Story::new();
+    story.outbox(2, &["a"]);
+    story.answer("a", FAILED);
+    assert_eq!(story.outbox(5, &["a"]), []);
+    assert_eq!(story.wait(SECOND), sent("a", 0..2));
+    assert_eq!(story.answer("a", Taken), sent("a", 2..5));
+}
+
+#[test]
+fn a_restart_resumes_after_what_was_taken() {
+    let mut story = Story::new();
+    story.outbox(3, &["a", "b"]);
+    story.answer("a", Taken);
+    story.wait(2 * SECOND);
+
+    assert_eq!(Story::restarted(story.saved).outbox(3, &["a", "b"]), sent("b", 0..3));
+}
+
+#[test]
+fn a_peer_gets_only_what_was_sent_while_it_was_in_the_room() {
+    let mut story = Story::new();
+    story.room("!room", 9, &[("a", 2, Some(5))]);
+    assert_eq!(story.wait(SECOND), sent("a", 2..5));
+    assert_eq!(story.answer("a", Taken), []);
+}
+
+#[test]
+fn a_server_that_was_hidden_gets_what_it_missed() {
+    let mut story = Story::new();
+    story.outbox(3, &["listed"]);
+    assert_eq!(story.outbox(3, &["listed", "hidden"]), sent("hidden", 0..3));
+}
+
+#[test]
+fn a_busy_room_does_not_starve_a_quiet_one() {
+    let mut story = Story::new();
+    story.outbox(1000, &["a"]);
+    story.room("!quiet", 1, &[("a", 0, None)]);
+
+    let stretches = vec![("!quiet".to_owned(), 0..1), ("!room".to_owned(), 8..57)];
+    assert_eq!(story.answer("a", Taken), [("a".to_owned(), stretches)]);
+}
+
+#[test]
+fn thousands_of_peers_that_never_answer_delay_nobody() {
+    let names: Vec<_> = (0..2400).map(|n| format!("server{n}")).collect();
+    let mut story = Story::new();
+
+    let at_once = story.outbox(1, &Vec::from_iter(names.iter().map(String::as_str))).len();
+    assert!(at_once < 20, "handshakes are spread out");
+    assert_eq!(at_once + story.wait(2400 * MILLISECOND).len(), 2400);
+}
+
+#[test]
+fn a_dead_peer_is_tried_ever_more_rarely_until_it_shows_life() {
+    let mut story = Story::new();
+    story.outbox(1, &["a"]);
+    assert!(story.outage("a", Duration::from_hours(24)) < 120);
+    assert_eq!(story.wait(Duration::from_mins(10)), []);
+
+    story.machine.handle(story.now, Input::Alive(name("a")));
+    assert_eq!(story.wait(Duration::ZERO), sent("a", 0..1));
+    assert_eq!(story.wait(Duration::from_hours(2)), [], "the old rest's end starts nothing");
+}
+
+#[test]
+fn a_sign_of_life_does_not_override_a_request_to_wait() {
+    let mut story = Story::new();
+    story.outbox(1, &["a"]);
+    story.answer("a", Outcome::Failed { retry_after: Some(10 * SECOND) });
+    story.machine.handle(story.now, Input::Alive(name("a")));
+    assert_eq!(story.wait(9 * SECOND), []);
+    assert_eq!(story.wait(SECOND), sent("a", 0..1));
+}
+
+#[test]
+fn one_indigestible_event_holds_up_no_other() {
+    let (mut story, mut taken) = (Story::new(), Vec::new());
+    let mut in_flight = story.outbox(20, &["a"]);
+    while let Some((_, stretches)) = in_flight.pop() {
+        let range = stretches[0].1.clone();
+        let outcome = if range.contains(&5) { Indigestible } else { Taken };
+        taken.extend(range.filter(|_| matches!(outcome, Taken)));
+        in_flight = story.answer("a", outcome);
+    }
+    assert_eq!(taken, Vec::from_iter((0..20).filter(|&index| index != 5)));
+}
+
+#[test]
+fn a_conversation_in_a_small_room_does_not_wait_for_a_broadcast_in_a_huge_one() {
+    let mut story = Story::new();
+    let crowd = Vec::from_iter((0..2000).map(|number| format!("peer{number}")));
+    let everyone = Vec::from_iter(crowd.iter().map(String::as_str).chain(["friend"]));
+    story.room("!small", 1, &[("friend", 0, None)]);
+    let mut first = story.outbox(1, &everyone);
+    first.extend(story.wait(10 * SECOND));
+    for (peer, _) in first {
+        story.answer(&peer, Taken);
+    }
+    story.answer("friend", Taken);
+
+    let at_once = story.outbox(2, &everyone);
+    assert!(at_once.len() < crowd.len() / 10);
+    assert_eq!(at_once[0].0, "friend");
+}
+
+fn route(entries: &[&str], relayed: &[&str]) -> Route {
+    let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| name(it)));
+    Route { entries: names(entries), relayed: names(relayed).into(), ..Route::default() }
+}
+
+#[test]
+fn a_new_entry_to_the_relay_is_sent_what_any_old_one_has_not_taken() {
+    let (mut story, peers) = (Story::new(), ["a", "b", "c"]);
+    story.route = route(&["a", "b"], &["c"]);
+    assert_eq!(story.outbox(2, &peers).len(), 2);
+    story.answer("a", Taken);
+    story.answer("b", Taken);
+    story.outbox(3, &peers);
+    story.answer("a", Taken);
+    story.route = route(&["a", "c"], &["b"]);
+    assert_eq!(story.outbox(3, &peers), sent("c", 2..3));
+}
+
+#[test]
+fn a_stranger_is_left_to_the_relay_and_loses_nothing_if_it_turns_out_to_be_plain() {
+    let (mut story, peers) = (Story::new(), ["entry", "plain", "wade"]);
+    story.route = route(&["entry"], &[]);
+    story.route.presumed = vec![name("plain"), name("wade")].into();
+    assert_eq!(story.outbox(2, &peers), sent("entry", 0..2));
+    assert_eq!(story.answer("entry", Taken), []);
+
+    story.route = route(&["entry"], &["wade"]);
+    assert_eq!(story.outbox(2, &peers), sent("plain", 0..2));
+}
+
+#[test]
+fn when_the_relay_ends_everybody_is_sent_the_rest_even_after_a_restart() {
+    let (mut story, peers) = (Story::new(), ["a", "b"]);
+    story.route = route(&["a"], &["b"]);
+    story.outbox(2, &peers);
+    story.answer("a", Taken);
+    story.wait(10 * SECOND);
+
+    let mut story = Story::restarted(story.saved);
+    story.route = route(&["a"], &["b"]);
+    assert_eq!(story.outbox(3, &peers), sent("a", 2..3));
+    story.route = Route::default();
+    assert_eq!(story.outbox(3, &peers), sent("b", 2..3));
+}
+
+#[test]
+fn what_the_relay_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
+    let (mut story, peers) = (Story::new(), ["a", "b"]);
+    story.route = route(&["a"], &["b"]);
+    story.outbox(2, &peers);
+    story.answer("a", Taken);
+    story.wait(10 * SECOND);
+
+    let mut story = Story::restarted(story.saved);
+    (story.route, story.repeated) = (route(&["a"], &["b"]), OutboxIndex(2)..OutboxIndex(4));
+    let mut first = story.outbox(5, &peers);
+    first.extend(story.wait(SECOND));
+    first.sort_by_key(|(peer, _)| peer.clone());
+    assert_eq!(first, [sent("a", 2..5), sent("b", 2..4)].concat());
+    assert_eq!(story.answer("b", Taken), []);
+}

@@ -1,0 +1,24 @@
+//! Invites and knocks in rooms whose graph we do not follow.
+
+use ruma::{RoomId, UserId};
+use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
+use wade_store::{Result, Store};
+
+/// The invite or knock with which `user` stands outside `room`, and a room version that gives it
+/// its ID. Versions that agree on that agree on the IDs and signatures of all member events.
+pub async fn outside_event(
+    store: &Store,
+    user: &UserId,
+    room: &RoomId,
+) -> Result<Option<(RoomVersion, Pdu)>> {
+    let (user, room) = (user.to_owned(), room.to_owned());
+    let record = store.read(move |store| store.membership(&user, &room)).await?;
+    let record = record.filter(|r| matches!(r.membership, Membership::Invite | Membership::Knock));
+    Ok(record.and_then(|record| {
+        let (id, outside) = record.event_id.zip(record.outside)?;
+        RoomVersion::ALL.into_iter().find_map(|version| {
+            let event = Unverified::parse(version, &outside.pdu).ok()?;
+            (event.id() == id).then(|| (version, event.vouch().into_pdu()))
+        })
+    }))
+}

@@ -1,0 +1,133 @@
+//! Comparing heads with peers, and making up the difference.
+//!
+//! Pushing cannot cover a dead origin, a broken link or a server that nobody knew was in the room.
+//! So each room keeps comparing with a few peers: often while it is busy, and ever more rarely once
+//! it is silent. A Wade server pulls what it lacks from another. A plain peer never asks, so it is
+//! pushed what it lacks, by a few of the room's Wade servers.
+//!
+//! The [`machine`] decides whom to visit and when, and a [`driver`] for each room carries out each
+//! [`visit`]. Nothing is saved: a restart counts as news, and each room must then [`catch_up`].
+
+mod catch_up;
+mod driver;
+mod machine;
+mod round;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
+use tokio::sync::{Semaphore, mpsc};
+use wade_protocol::Extension;
+use wade_resync::{
+    failure::Result,
+    fetch::PullBacklog,
+    peer_client::{MAX_HEADS, Retrieval},
+    room_locks::Turns,
+};
+use wade_rooms::{Room, Rooms};
+
+use self::{driver::Driver, round::Visit};
+use crate::inbound::Inbox;
+
+const MAX_CLAIMS: usize = 64;
+
+/// A restart makes every room due at once.
+const MAX_ASKING: usize = 64;
+
+/// A peer, and what it says its heads are.
+type Claim = (OwnedServerName, Vec<OwnedEventId>);
+
+/// A handle on the repair that runs in the background.
+#[derive(Clone)]
+pub struct Repair {
+    claims: mpsc::Sender<(Room, Claim)>,
+    means: Arc<Means>,
+}
+
+/// What the visits of all rooms use.
+struct Means {
+    us: OwnedServerName,
+    retrieval: Retrieval,
+    inbox: Inbox,
+    asking: Semaphore,
+    /// Taken for each page, so that two peers are not asked for the same one.
+    pulling: Turns,
+}
+
+impl Repair {
+    /// With the work to run in the background, without which the handle does nothing.
+    pub fn new(
+        us: OwnedServerName,
+        rooms: Rooms,
+        retrieval: Retrieval,
+        inbox: Inbox,
+        catch_up_wait: Duration,
+    ) -> (Self, impl Future<Output = ()>) {
+        let (handle, claims) = mpsc::channel(MAX_CLAIMS);
+        let means = Arc::new(Means {
+            us,
+            retrieval,
+            inbox,
+            asking: Semaphore::new(MAX_ASKING),
+            pulling: Turns::default(),
+        });
+        if !catch_up_wait.is_zero() {
+            catch_up::start(rooms.all(), &means, catch_up_wait);
+        }
+        (Self { claims: handle, means: means.clone() }, supervise(rooms, means, claims))
+    }
+
+    /// Notes that `peer` has heads which we lack.
+    pub fn hint(&self, room: Room, peer: OwnedServerName, heads: Vec<OwnedEventId>) {
+        // A difference that is dropped here lasts, and so comes up again.
+        self.claims.try_send((room, (peer, heads))).ok();
+    }
+
+    fn visit(&self, room: &Room, peer: &OwnedServerName) -> Visit {
+        Visit { room: room.clone(), peer: peer.clone(), means: self.means.clone() }
+    }
+
+    /// Pulls from a Wade server what we lack of its `heads`, unless that comes soon by itself.
+    pub(crate) async fn draw_level(
+        &self,
+        room: &Room,
+        peer: &OwnedServerName,
+        mut heads: Vec<OwnedEventId>,
+    ) -> Result<()> {
+        heads.truncate(MAX_HEADS);
+        self.visit(room, peer).pull_unless_they_come(&heads).await
+    }
+}
+
+impl PullBacklog for Repair {
+    /// The gap before `event` has turned out to be long. If `peer` is a Wade server, it is pulled
+    /// from its other end at once, and meanwhile it is not walked back.
+    fn pull_backlog(&self, room: &Room, peer: &OwnedServerName, event: OwnedEventId) {
+        let Retrieval { keys, backlogs, .. } = &self.means.retrieval;
+        if keys.shares(peer, Extension::Heads) && backlogs.begin(room) {
+            let visit = self.visit(room, peer);
+            tokio::spawn(async move {
+                if let Err(failure) = visit.pull(&[event]).await {
+                    tracing::debug!(room = %visit.room.id(), "a backlog was not pulled: {failure}");
+                }
+            });
+        }
+    }
+}
+
+async fn supervise(rooms: Rooms, means: Arc<Means>, mut claims: mpsc::Receiver<(Room, Claim)>) {
+    let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<Claim>>::new();
+    let mut driver_of = |room: Room| {
+        let entry = drivers.entry(room.id().to_owned());
+        entry.or_insert_with(|| Driver::spawn(room, means.clone())).clone()
+    };
+    loop {
+        tokio::select! {
+            rooms = rooms.awaiting_repair() => rooms.into_iter().for_each(|r| drop(driver_of(r))),
+            Some((room, claim)) = claims.recv() => drop(driver_of(room).try_send(claim)),
+        }
+    }
+}

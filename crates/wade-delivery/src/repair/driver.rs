@@ -1,0 +1,122 @@
+//! Connects one room's machine to the room, the clock and the network.
+
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use imbl::OrdSet;
+use rand::seq::SliceRandom;
+use ruma::OwnedServerName;
+use tokio::{sync::mpsc, task::JoinSet, time};
+use wade_graph::EventIndex;
+use wade_protocol::Extension;
+use wade_rooms::{LogIndex, Result, Room, View};
+
+use super::{
+    Claim, Means,
+    machine::{Errand, Input, MAX_FOLLOWING, Machine, Outcome, Peers},
+    round::Visit,
+};
+
+pub(super) struct Driver {
+    room: Room,
+    means: Arc<Means>,
+    machine: Machine,
+    /// Each ends with the events adrift that it has passed on, if any.
+    visits: JoinSet<(OwnedServerName, Outcome, Option<OrdSet<EventIndex>>)>,
+    passed_on: HashMap<OwnedServerName, OrdSet<EventIndex>>,
+}
+
+impl Driver {
+    pub(super) fn spawn(room: Room, means: Arc<Means>) -> mpsc::Sender<Claim> {
+        let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
+        let machine = Machine::new(Instant::now(), rand::random());
+        let driver =
+            Self { room, means, machine, visits: JoinSet::new(), passed_on: HashMap::new() };
+        tokio::spawn(driver.run(claims));
+        handle
+    }
+
+    async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
+        let (mut status, mut end) = (self.room.watch(), LogIndex::MIN);
+        let (mut is_partial, mut adrift) = (false, 0);
+        status.mark_changed();
+        loop {
+            let input = tokio::select! {
+                Ok(()) = status.changed() => {
+                    let (before, was_partial, was_adrift) = (end, is_partial, adrift);
+                    let status = status.borrow();
+                    (end, is_partial) = (status.log_end, status.state.is_partial());
+                    adrift = status.adrift.len();
+                    if (end, is_partial, adrift) == (before, was_partial, was_adrift) {
+                        continue;
+                    }
+                    // A new stay owes plain peers the same patience as the first.
+                    if before.participation() != end.participation() {
+                        self.machine = Machine::new(Instant::now(), rand::random());
+                    }
+                    Input::Grew(end)
+                }
+                Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
+                Some(Ok((peer, outcome, passed_on))) = self.visits.join_next() => {
+                    self.passed_on.extend(passed_on.map(|events| (peer.clone(), events)));
+                    Input::Ended(peer, outcome)
+                }
+                () = time::sleep_until(self.machine.next_due().into()) => {
+                    self.make_rounds().await;
+                    continue;
+                }
+            };
+            if let Some((peer, errand)) = self.machine.handle(Instant::now(), input) {
+                self.visit(peer, errand);
+            }
+        }
+    }
+
+    async fn make_rounds(&mut self) {
+        let mut peers = peers_of(&self.room, &self.means).await.unwrap_or_else(|error| {
+            tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
+            Peers::default()
+        });
+        // Until we know who was in the room when, we cannot tell what may be pushed to whom.
+        if self.room.status().state.is_partial() {
+            peers.plain.clear();
+        }
+        for (peer, errand) in self.machine.rounds(Instant::now(), &peers) {
+            self.visit(peer, errand);
+        }
+    }
+
+    fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
+        let (room, means) = (self.room.clone(), self.means.clone());
+        let (adrift, passed_on) = (room.watch().borrow().adrift.clone(), self.passed_on.get(&peer));
+        let is_due = |event: &EventIndex| {
+            !matches!(errand, Errand::Follow(_)) && passed_on.is_none_or(|it| !it.contains(event))
+        };
+        let due = Vec::from_iter(adrift.iter().copied().filter(is_due));
+        self.visits.spawn(async move {
+            let visit = Visit { room, peer, means };
+            let outcome = visit.make(errand).await.unwrap_or_else(|failure| {
+                tracing::debug!(room = %visit.room.id(), "heads were not compared: {failure}");
+                Outcome::Failed
+            });
+            let has_passed_on =
+                outcome != Outcome::Failed && !due.is_empty() && visit.pass_on(due).await.is_ok();
+            (visit.peer, outcome, has_passed_on.then_some(adrift))
+        });
+    }
+}
+
+/// A server whose keys we have never needed counts as plain.
+pub(super) async fn peers_of(room: &Room, means: &Means) -> Result<Peers> {
+    let keys = means.retrieval.keys.clone();
+    let list = move |view: &View| {
+        let status = view.status();
+        let acl = status.acl.clone();
+        let members = status.destinations.servers().filter(|_| status.local_members > 0);
+        let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
+        servers.shuffle(&mut rand::rng());
+        let (wade, plain) =
+            servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
+        Ok(Peers { wade, plain })
+    };
+    room.read(list).await
+}

@@ -1,0 +1,236 @@
+//! Whom to compare heads with, and when: repair's logic, without a clock, a socket or a disk.
+
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedEventId, OwnedServerName};
+use wade_rooms::LogIndex;
+
+use super::schedule::Tempo;
+
+pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(3);
+const LONGEST_PAUSE: Duration = Duration::from_mins(5);
+
+/// How long an event's own server has to deliver it before a plain peer gets it from us (ruling 10).
+pub(super) const RIPENING: Duration = Duration::from_secs(30);
+const LONGEST_PLAIN_PAUSE: Duration = Duration::from_hours(1);
+
+/// How many of the room's Wade servers visit one plain peer in a round, on average. Each costs
+/// it a join's template, and may push it the same events.
+pub(super) const TUTORS: f64 = 3.0;
+pub(super) const MAX_PLAIN_PER_ROUND: usize = 8;
+
+/// Peers' claims can start only so many visits, which leaves room for those of our own choosing.
+pub(super) const MAX_FOLLOWING: usize = 2;
+const MAX_VISITS: usize = 24;
+/// How long the claims of a peer are ignored after one came to nothing.
+pub(super) const DISBELIEF: Duration = Duration::from_mins(1);
+
+#[derive(Debug)]
+pub(super) enum Input {
+    /// The room has news, and its log now ends here.
+    Grew(LogIndex),
+    /// A peer has named heads that we lack.
+    Claimed(OwnedServerName, Vec<OwnedEventId>),
+    Ended(OwnedServerName, Outcome),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// Neither of us needs anything more of the other.
+    Level,
+    /// It has been pushed what it lacked of the log up to here.
+    Tutored(LogIndex),
+    /// We still lack something that it named.
+    Fruitless,
+    Failed,
+}
+
+/// A visit to make, and to report with [`Input::Ended`].
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Errand {
+    /// Swap heads with a Wade server, and get what we lack.
+    Compare,
+    /// Get what we lack of the heads that it has named.
+    Follow(Vec<OwnedEventId>),
+    /// Ask a plain peer for its heads, get what we lack, and push what it lacks of this stretch.
+    Tutor(Range<LogIndex>),
+}
+
+/// The servers that are entitled to the room, in random order.
+#[derive(Clone, Default)]
+pub(super) struct Peers {
+    pub(super) wade: Vec<OwnedServerName>,
+    pub(super) plain: Vec<OwnedServerName>,
+}
+
+pub(super) struct Machine {
+    wade: Rota,
+    plain: Rota,
+    /// The part of a visit to a plain peer that we owe from earlier rounds.
+    owed: f64,
+    /// Where the log ended at moments of the last [`RIPENING`], one a second at most.
+    ripening: VecDeque<(Instant, LogIndex)>,
+    ripe: LogIndex,
+    /// What a peer seems to lack even after a push, it has rejected or hidden.
+    tutored: HashMap<OwnedServerName, LogIndex>,
+    visits: HashMap<OwnedServerName, Occasion>,
+    disbelieved: HashMap<OwnedServerName, Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    WadeRound,
+    PlainRound,
+    Claim,
+}
+
+/// Every peer has a turn before any has a second.
+struct Rota {
+    tempo: Tempo,
+    had_turn: HashSet<OwnedServerName>,
+}
+
+impl Machine {
+    /// `phase` is drawn from 0 to 1, so that servers with small shares do not all pay at once.
+    pub(super) fn new(now: Instant, phase: f64) -> Self {
+        let rota = |pauses| Rota { tempo: Tempo::new(pauses, now), had_turn: HashSet::new() };
+        Self {
+            wade: rota(SHORTEST_PAUSE..=LONGEST_PAUSE),
+            plain: rota(RIPENING..=LONGEST_PLAIN_PAUSE),
+            owed: phase,
+            ripening: VecDeque::new(),
+            ripe: LogIndex::MIN,
+            tutored: HashMap::new(),
+            visits: HashMap::new(),
+            disbelieved: HashMap::new(),
+        }
+    }
+
+    /// When to call [`Self::rounds`].
+    pub(super) fn next_due(&self) -> Instant {
+        self.wade.tempo.due().min(self.plain.tempo.due())
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        now: Instant,
+        input: Input,
+    ) -> Option<(OwnedServerName, Errand)> {
+        match input {
+            Input::Grew(end) => self.grew(now, end),
+            Input::Claimed(peer, heads) => return self.claimed(now, peer, heads),
+            Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
+        }
+        None
+    }
+
+    /// The visits of the rounds that are due.
+    pub(super) fn rounds(&mut self, now: Instant, peers: &Peers) -> Vec<(OwnedServerName, Errand)> {
+        let mut visits = Vec::new();
+        if self.wade.tempo.due() <= now {
+            self.wade.tempo.begin_round(now);
+            let peer = self.wade.next(&peers.wade, &mut self.visits, Occasion::WadeRound);
+            visits.extend(peer.map(|peer| (peer, Errand::Compare)));
+        }
+        if self.plain.tempo.due() <= now {
+            self.plain.tempo.begin_round(now);
+            for _ in 0..self.share(peers) {
+                let peer = self.plain.next(&peers.plain, &mut self.visits, Occasion::PlainRound);
+                let Some(peer) = peer else { break };
+                let start = self.tutored.get(&peer).copied().unwrap_or_default();
+                visits.push((peer, Errand::Tutor(start..self.ripe_at(now))));
+            }
+        }
+        visits
+    }
+
+    /// How many plain peers fall to us in this round.
+    fn share(&mut self, peers: &Peers) -> usize {
+        let share = TUTORS * peers.plain.len() as f64 / (peers.wade.len() + 1) as f64;
+        let total = self.owed + share;
+        self.owed = total.fract();
+        (total as usize).min(MAX_PLAIN_PER_ROUND)
+    }
+
+    fn grew(&mut self, now: Instant, end: LogIndex) {
+        self.wade.tempo.stir(now);
+        self.plain.tempo.stir(now);
+        self.ripe_at(now);
+        match self.ripening.back_mut() {
+            Some((since, last)) if now < *since + Duration::from_secs(1) => *last = end,
+            _ => self.ripening.push_back((now, end)),
+        }
+    }
+
+    fn ripe_at(&mut self, now: Instant) -> LogIndex {
+        while let Some((_, end)) = self.ripening.pop_front_if(|(at, _)| *at + RIPENING <= now) {
+            self.ripe = end;
+        }
+        self.ripe
+    }
+
+    fn claimed(
+        &mut self,
+        now: Instant,
+        peer: OwnedServerName,
+        heads: Vec<OwnedEventId>,
+    ) -> Option<(OwnedServerName, Errand)> {
+        self.disbelieved.retain(|_, until| now < *until);
+        if self.disbelieved.contains_key(&peer) {
+            return None;
+        }
+        // If this peer cannot give us the events, another may.
+        self.wade.tempo.stir(now);
+        let following = self.visits.values().filter(|&&occasion| occasion == Occasion::Claim);
+        if following.count() == MAX_FOLLOWING || self.visits.contains_key(&peer) {
+            return None;
+        }
+        self.visits.insert(peer.clone(), Occasion::Claim);
+        Some((peer, Errand::Follow(heads)))
+    }
+
+    fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
+        let tempo = match self.visits.remove(&peer) {
+            Some(Occasion::WadeRound) => &mut self.wade.tempo,
+            Some(Occasion::PlainRound) => &mut self.plain.tempo,
+            Some(Occasion::Claim) if outcome != Outcome::Level => {
+                self.disbelieved.insert(peer, now + DISBELIEF);
+                return;
+            }
+            Some(Occasion::Claim) | None => return,
+        };
+        match outcome {
+            Outcome::Failed => tempo.failed(now),
+            Outcome::Level | Outcome::Tutored(_) | Outcome::Fruitless => tempo.answered(),
+        }
+        if let Outcome::Tutored(end) = outcome {
+            self.tutored.insert(peer, end);
+        }
+    }
+}
+
+impl Rota {
+    fn next(
+        &mut self,
+        peers: &[OwnedServerName],
+        visits: &mut HashMap<OwnedServerName, Occasion>,
+        occasion: Occasion,
+    ) -> Option<OwnedServerName> {
+        if visits.len() >= MAX_VISITS {
+            return None;
+        }
+        let mut free = peers.iter().filter(|&peer| !visits.contains_key(peer));
+        let waiting = free.clone().find(|&peer| !self.had_turn.contains(peer));
+        if waiting.is_none() {
+            self.had_turn.clear();
+        }
+        let peer = waiting.or_else(|| free.next())?;
+        self.had_turn.insert(peer.clone());
+        visits.insert(peer.clone(), occasion);
+        Some(peer.clone())
+    }
+}

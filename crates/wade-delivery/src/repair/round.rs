@@ -1,0 +1,311 @@
+//! One comparison with one peer, and the repair that follows from it.
+//!
+//! A peer's heads are only hints. Whatever they lead to goes the way of a transaction from that
+//! peer, so a liar gains nothing that it could not have had by pushing.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::time;
+use wade_graph::{Event, EventIndex, Graph};
+use wade_keys::Witnesses;
+use wade_protocol::Extension;
+use wade_resync::{
+    failure::{Failure, Result},
+    peer_client::{Copies, MAX_HEADS, Question, Source},
+};
+use wade_rooms::{Arrival, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View};
+
+use super::{
+    Means,
+    machine::{Errand, Outcome},
+};
+use crate::transaction::{MAX_PDUS, Transaction};
+
+/// In a busy room a peer always has something that is on its way to us.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
+
+const LOOK_AGAIN: Duration = Duration::from_millis(150);
+
+/// What one visit may cost. The next goes on from there.
+const MAX_PAGES: usize = 2000;
+/// A peer that has none of our heads may begin a little before our histories part.
+const MAX_IDLE_PAGES: usize = 4;
+const NAMED_OF_A_PAGE: usize = 32;
+const MAX_FETCHED_HEADS: usize = 8;
+const MAX_VOUCHERS: usize = 3;
+/// Once one of its users is back, the state brings the others.
+const MAX_REMINDED: usize = 4;
+
+/// A plain peer takes one transaction of ours at a time, and delivery may have one under way.
+const PUSH_ATTEMPTS: u32 = 4;
+const PUSH_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) struct Visit {
+    pub(super) room: Room,
+    pub(super) peer: OwnedServerName,
+    pub(super) means: Arc<Means>,
+}
+
+/// A peer's heads, sorted by what they are to us.
+struct Difference {
+    lacking: Vec<OwnedEventId>,
+    /// Only those that are at least as deep as each of our heads that it does not name, and so are
+    /// ancestors of none. A peer that is merely behind has old heads too (journal/106).
+    presumed_past: Vec<Arc<Event>>,
+    /// The depth that this takes.
+    depth_to_reach: u64,
+}
+
+impl Visit {
+    pub(super) async fn make(&self, errand: Errand) -> Result<Outcome> {
+        let heads = match &errand {
+            Errand::Follow(heads) => heads.clone(),
+            Errand::Compare | Errand::Tutor(_) => {
+                let _turn = self.means.asking.acquire().await;
+                self.heads_or_remind().await?
+            }
+        };
+        let mut difference = self.difference(&heads).await?;
+        if !difference.lacking.is_empty() {
+            self.let_streams_deliver().await;
+            if !matches!(errand, Errand::Tutor(_)) {
+                self.pull(&heads).await?;
+            }
+            self.fetch(self.difference(&heads).await?).await?;
+            difference = self.difference(&heads).await?;
+        }
+        for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
+            self.verify_head(event).await?;
+        }
+        Ok(match errand {
+            Errand::Tutor(stretch) => self.push(&heads, stretch).await?,
+            _ if difference.lacking.is_empty() => Outcome::Level,
+            _ => Outcome::Fruitless,
+        })
+    }
+
+    pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {
+        Ok(self.source(&self.peer).heads(&self.means.us).await?.heads)
+    }
+
+    /// A peer that does not know that it is in the room is shown its users' joins (journal/241).
+    async fn heads_or_remind(&self) -> Result<Vec<OwnedEventId>> {
+        let answer = self.source(&self.peer).heads(&self.means.us).await;
+        let is_out = match &answer {
+            Ok(answer) => answer.is_out,
+            Err(failure) => matches!(failure.status().map(u16::from), Some(403 | 404)),
+        };
+        if is_out {
+            let peer = self.peer.clone();
+            let joins = self.room.read(move |view| view.members_on(&peer, MAX_REMINDED)).await?;
+            if !joins.is_empty() {
+                self.send(&joins).await.ok();
+            }
+        }
+        Ok(answer?.heads)
+    }
+
+    /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
+    /// still for `patience`. Says whether we have them all.
+    pub(super) async fn draw_level(
+        &self,
+        heads: &[OwnedEventId],
+        patience: Duration,
+    ) -> Result<bool> {
+        if self.means.retrieval.keys.shares(&self.peer, Extension::Heads) {
+            self.pull(heads).await?;
+        }
+        self.fetch(self.difference(heads).await?).await?;
+        let mut status = self.room.watch();
+        loop {
+            let is_awaiting_any = status.borrow_and_update().pending > 0;
+            if self.difference(heads).await?.lacking.is_empty() {
+                return Ok(true);
+            } else if !is_awaiting_any || time::timeout(patience, status.changed()).await.is_err() {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Ends as soon as we have `heads`, even if another peer has the turn to be pulled from.
+    pub(super) async fn pull_unless_they_come(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let come = async {
+            let mut lacking = heads.to_vec();
+            loop {
+                lacking = self.difference(&lacking).await?.lacking;
+                if lacking.is_empty() {
+                    return Ok(());
+                }
+                time::sleep(LOOK_AGAIN).await;
+            }
+        };
+        let pull = async {
+            self.let_streams_deliver().await;
+            self.pull(heads).await
+        };
+        tokio::select! {
+            outcome = come => outcome,
+            outcome = pull => outcome,
+        }
+    }
+
+    async fn let_streams_deliver(&self) {
+        time::sleep(IN_FLIGHT).await;
+        self.means.retrieval.strain.eased(self.room.id()).await;
+    }
+
+    async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
+        let heads = heads.to_vec();
+        let sort = move |view: &View| {
+            let mut depth_to_reach = 0;
+            for &ours in view.status().heads.iter().take(MAX_HEADS) {
+                let ours = view.event(ours)?;
+                if !heads.iter().any(|theirs| theirs == ours.id()) {
+                    depth_to_reach = depth_to_reach.max(ours.depth());
+                }
+            }
+            let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
+            for head in heads {
+                match view.head_status(&head)? {
+                    HeadStatus::Known => {}
+                    HeadStatus::Lacking => lacking.push(head),
+                    HeadStatus::PresumedPast(event) => presumed_past.push(event),
+                }
+            }
+            presumed_past.retain(|event| event.depth() >= depth_to_reach);
+            Ok(Difference { lacking, presumed_past, depth_to_reach })
+        };
+        self.room.read(sort).await
+    }
+
+    /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
+    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let (mut last, mut idle_pages) = (Vec::new(), 0);
+        for _ in 0..MAX_PAGES {
+            let _turn = self.means.pulling.take(self.room.id()).await;
+            if self.difference(heads).await?.lacking.is_empty() {
+                break;
+            }
+            let before = self.room.status().log_end;
+            let page = self.source(&self.peer).missed(last).await?;
+            last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
+            let (room, count) = (self.room.id(), page.pdus.len());
+            tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
+            self.means.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
+            // Live events lengthen the log too, so a few rows prove nothing.
+            if self.room.status().log_end.0.saturating_sub(before.0) <= count as u64 / 2 {
+                idle_pages += 1;
+            } else if page.has_more {
+                self.means.retrieval.backlogs.expect_more(&self.room);
+            }
+            if !page.has_more || idle_pages == MAX_IDLE_PAGES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gets the heads themselves. The room then wants their parents like those of any event.
+    async fn fetch(&self, difference: Difference) -> Result<()> {
+        for head in difference.lacking.into_iter().take(MAX_FETCHED_HEADS) {
+            let question = Question::Event(head, Copies::Any);
+            let mut events = match self.source(&self.peer).ask(question).await {
+                Ok(answer) => answer.events,
+                Err(failure) if failure.refusal().is_some() => continue,
+                Err(failure) => return Err(failure),
+            };
+            let (horizon, depth) = (self.room.status().join_boundary, difference.depth_to_reach);
+            events.retain(|event| event.depth() >= depth || !horizon.is_after(event));
+            if !events.is_empty() {
+                self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// To make a head of an old event changes the state, so it takes the word of a witness. That of
+    /// the event's own server will do only if it is one, or if none answers (ruling 9).
+    async fn verify_head(&self, event: &Event) -> Result<()> {
+        let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.means.us);
+        // The others may all have joined after it, and be waiting for each other's word.
+        if witnesses.all().any(|witness| *witness == self.peer) {
+            return Ok(self.room.affirm_head(event.index).await?);
+        }
+        let own = event.sender().server_name().to_owned();
+        let others = witnesses.all().filter(|&server| server != us && *server != own);
+        let mut is_answered = false;
+        for voucher in others.take(MAX_VOUCHERS).chain(Some(&own).filter(|&own| own != us)) {
+            if is_answered && *voucher == own {
+                break;
+            }
+            let Ok(answer) = self.source(voucher).heads(us).await else { continue };
+            is_answered = true;
+            let Difference { presumed_past, .. } = self.difference(&answer.heads).await?;
+            if presumed_past.iter().any(|head| head.index == event.index) {
+                return Ok(self.room.affirm_head(event.index).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Pushes events that nobody can place. No answer to any question shows who has them.
+    pub(super) async fn pass_on(&self, adrift: Vec<EventIndex>) -> Result<()> {
+        let peer = self.peer.clone();
+        let events = self.room.read(move |view| view.adrift_for(&peer, &adrift)).await?;
+        for some in events.chunks(MAX_PDUS as usize) {
+            self.send(some).await?;
+        }
+        Ok(())
+    }
+
+    /// Pushes what the peer lacks of `stretch`, parents first.
+    async fn push(&self, heads: &[OwnedEventId], mut stretch: Range<LogIndex>) -> Result<Outcome> {
+        let mut outcome = Outcome::Level;
+        for _ in 0..MAX_PAGES {
+            let (server, known, within) = (self.peer.clone(), heads.to_vec(), stretch.clone());
+            let find = move |view: &View| {
+                if !view.is_open_to(&server)? {
+                    return Ok(Missed::default());
+                }
+                let pupil = LaggingPeer {
+                    server: &server,
+                    known: &known,
+                    join_boundary: JoinBoundary::default(),
+                };
+                view.missed_by(&pupil, within, MAX_PDUS as usize)
+            };
+            let Missed { events, end, has_more } = self.room.read(find).await?;
+            if !events.is_empty() {
+                self.send(&events).await?;
+                outcome = Outcome::Tutored(end);
+            }
+            if !has_more {
+                break;
+            }
+            stretch.start = end;
+        }
+        Ok(outcome)
+    }
+
+    async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
+        let (room, peer, count) = (self.room.id(), &self.peer, events.len());
+        tracing::debug!(%room, %peer, count, "pushing events that a peer has missed");
+        let pdus = events.iter().map(|event| event.json());
+        let (transaction, mut attempts) = (Transaction::new(&self.means.us, pdus), 1..);
+        loop {
+            match transaction.clone().send(&self.means.retrieval.transport, peer).await {
+                Err(error)
+                    if error.refusal().is_some() && attempts.next() < Some(PUSH_ATTEMPTS) =>
+                {
+                    time::sleep(PUSH_PAUSE).await;
+                }
+                outcome => return outcome.map(drop).map_err(Failure::at(peer)),
+            }
+        }
+    }
+
+    fn source(&self, server: &OwnedServerName) -> Source {
+        self.means.retrieval.source(&self.room, server.clone())
+    }
+}

@@ -1,0 +1,72 @@
+//! `PUT /send`, put together from events that are canonical JSON already.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Response;
+use ruma::{
+    MilliSecondsSinceUnixEpoch, ServerName,
+    serde::{Base64, base64::UrlSafe},
+};
+use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
+use wade_net::{Limits, Transport};
+
+/// The specification's limit for a transaction.
+pub(crate) const MAX_PDUS: u32 = 50;
+
+/// Generous, because a busy peer that is given up on does the same work again.
+const LIMITS: Limits = Limits { timeout: Duration::from_mins(1), max_bytes: 256 * 1024 };
+
+#[derive(Clone)]
+pub(crate) struct Transaction {
+    target: String,
+    body: Bytes,
+}
+
+impl Transaction {
+    /// The same copies get the same ID and others never do, even across restarts. Event IDs would
+    /// not do: whoever had us carry a spoiled copy would have the true one taken for a repeat.
+    pub(crate) fn new<'a>(
+        origin: &ServerName,
+        pdus: impl IntoIterator<Item = &'a RawValue>,
+    ) -> Self {
+        let pdus = Vec::from_iter(pdus.into_iter().map(RawValue::get)).join(",");
+        let id = Base64::<UrlSafe, _>::new(&Sha256::digest(&pdus)[..18]).encode();
+        let now = MilliSecondsSinceUnixEpoch::now().get();
+        let opening = format!(r#"{{"origin":"{origin}","origin_server_ts":{now},"pdus":["#);
+        let body = [&opening, &pdus, "]}"].concat().into();
+        Self { target: format!("/_matrix/federation/v1/send/{id}"), body }
+    }
+
+    /// With one more `name=value` in its query, where it is signed too.
+    pub(super) fn with(self, parameter: &str) -> Self {
+        Self { target: format!("{}?{parameter}", self.target), ..self }
+    }
+
+    pub(crate) async fn send(
+        self,
+        transport: &Transport,
+        peer: &ServerName,
+    ) -> Result<Response<Bytes>, wade_net::Error> {
+        transport.put_canonical(peer, &self.target, self.body, LIMITS).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::server_name;
+
+    use super::*;
+
+    #[test]
+    fn a_spoiled_copy_that_we_carry_does_not_use_up_the_true_ones_id() {
+        let target = |json: &str| {
+            let pdu: &RawValue = serde_json::from_str(json).unwrap();
+            Transaction::new(server_name!("us"), [pdu]).target
+        };
+        let true_copy = r#"{"signatures":"good"}"#;
+        assert_eq!(target(true_copy), target(true_copy));
+        assert_ne!(target(true_copy), target(r#"{"signatures":"evil"}"#));
+    }
+}

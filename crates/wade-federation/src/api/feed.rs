@@ -1,0 +1,195 @@
+//! The resident's side of the [feed](wade_protocol::feed).
+//!
+//! Nothing is kept between pages. Each is found by going through the few seconds of log since the
+//! join again, which also tells what the earlier ones have carried.
+
+use std::{collections::HashSet, io::Write, sync::Arc, time::Duration};
+
+use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
+use tokio::time;
+use wade_graph::{Event, EventIndex, Graph};
+use wade_http::{JsonStream, MatrixError};
+use wade_protocol::feed::{Page, Request};
+use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
+
+use super::{
+    Streams,
+    events::{as_seen_by, walk_back},
+    gate::{Result, read_as_member},
+    large_answer::Length,
+    peer::Peer,
+    state::held,
+};
+
+/// The first request sets out together with `send_join`.
+const JOIN_PATIENCE: Duration = Duration::from_secs(5);
+
+/// About ten seconds of the busiest room. By then the join is no news.
+const MAX_ROWS: usize = 3000;
+/// The first page is short, because a new connection carries little in each round trip.
+const FIRST_NEWS: usize = 8;
+const NEWS: usize = 200;
+const SCREEN: u32 = 20;
+/// More servers than the newcomer and a couple of residents, which may have been cut off together.
+const WELL_KNOWN: usize = 5;
+
+/// The newcomer fetches what these limits leave out, like any event that it lacks.
+const MAX_SUPPORT_FOR_ONE: usize = 100;
+const MAX_IN_ALL: usize = 8000;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
+pub(crate) async fn feed(
+    (rooms, streams): (Rooms, Streams),
+    Peer(origin): Peer,
+    Request { room_id, join, from, .. }: Request,
+) -> wade_http::Result<JsonStream> {
+    if let Some(room) = rooms.get(&room_id).filter(|_| from == 0) {
+        let is_in = room.until(|status| status.destinations.contains(&origin));
+        time::timeout(JOIN_PATIENCE, is_in).await.ok();
+    }
+    let read = move |view: &View, server: &_| page(view, server, &join, from);
+    let page = read_as_member(&rooms, &room_id, &origin, read).await?;
+    let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &page)?);
+    streams.answer(&origin, Length::Modest, write).await
+}
+
+fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result<Page> {
+    let join = held(view, join)?;
+    let place = view.meta(join.index)?.log_index.filter(|_| join.sender().server_name() == server);
+    let place = place.ok_or_else(|| MatrixError::not_found("That is no join of yours"))?;
+    let mut walk = Walk::new(view, server, &join);
+
+    walk.is_for_this_page = from == 0;
+    for event in walk_back(view, join.prev_events(), HashSet::new(), SCREEN.into())? {
+        if walk.is_for_this_page {
+            let is_rejected = view.meta(event.index)?.is_rejected();
+            walk.page.history.push(event.id().to_owned());
+            walk.page.rejected.extend(is_rejected.then(|| event.id().to_owned()));
+        }
+        walk.support(vec![(event, Role::Held)])?;
+    }
+    walk.support_for(&join)?;
+
+    let rows = start(view, &join, place)?..view.status().log_end;
+    let most = if from == 0 { FIRST_NEWS } else { NEWS };
+    let mut after_join = HashSet::from([join.id().to_owned()]);
+    let mut builders = HashSet::new();
+    for entry in view.log(rows, Direction::Forward, Display::Hidden, MAX_ROWS)? {
+        let event = entry.event;
+        if walk.page.news.len() == most || walk.bytes > MAX_PAGE_BYTES {
+            break;
+        }
+        walk.is_for_this_page = walk.page.next >= from;
+        walk.page.next += 1;
+        if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
+            after_join.insert(event.id().to_owned());
+            builders.insert(event.sender().server_name().to_owned());
+        } else if !walk.is_edge(&event) && !view.meta(event.index)?.is_rejected() {
+            walk.news(event)?;
+        }
+    }
+    Ok(Page { is_little_known: builders.len() < WELL_KNOWN, ..walk.page })
+}
+
+/// Just past the join's last parent: nothing from there on can be an ancestor of the join.
+fn start(view: &View, join: &Event, place: LogIndex) -> Result<LogIndex> {
+    let mut last = None;
+    for parent in join.prev_events() {
+        last = last.max(view.meta(held(view, parent)?.index)?.log_index);
+    }
+    let earliest = LogIndex(place.0.saturating_sub(MAX_ROWS as u64 / 2));
+    Ok(last.map_or(place, |last| last.next().clamp(earliest, place)))
+}
+
+/// Why the newcomer needs an event that is no news.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Role {
+    Held,
+    /// It will want this one's parents too, unless it is an edge.
+    Parent,
+}
+
+struct Walk<'a> {
+    view: &'a View,
+    server: &'a ServerName,
+    join: &'a Event,
+    /// What this page or an earlier one carries.
+    carried: HashSet<EventIndex>,
+    /// The parents that have been seen to.
+    parents: HashSet<OwnedEventId>,
+    is_for_this_page: bool,
+    page: Page,
+    bytes: usize,
+}
+
+impl<'a> Walk<'a> {
+    fn new(view: &'a View, server: &'a ServerName, join: &'a Event) -> Self {
+        let (carried, parents, page) = Default::default();
+        Self { view, server, join, carried, parents, is_for_this_page: false, page, bytes: 0 }
+    }
+
+    fn is_edge(&self, event: &Event) -> bool {
+        JoinBoundary::at(self.join).is_after(event)
+            || self.join.prev_events().iter().any(|parent| parent == event.id())
+    }
+
+    fn news(&mut self, event: Arc<Event>) -> Result<()> {
+        self.support_for(&event)?;
+        self.parents.insert(event.id().to_owned());
+        self.carried.insert(event.index);
+        if self.is_for_this_page
+            && let Some(json) = as_seen_by(self.view, self.server, event)?
+        {
+            self.bytes += json.get().len();
+            self.page.news.push(json);
+        }
+        Ok(())
+    }
+
+    fn support_for(&mut self, event: &Event) -> Result<()> {
+        let mut needed = self.members_cited_by(event)?;
+        needed.extend(self.parents_of(event)?);
+        self.support(needed)
+    }
+
+    fn support(&mut self, mut needed: Vec<(Arc<Event>, Role)>) -> Result<()> {
+        let limit = MAX_IN_ALL.min(self.carried.len() + MAX_SUPPORT_FOR_ONE);
+        while self.carried.len() < limit
+            && let Some((event, role)) = needed.pop()
+        {
+            if role == Role::Parent && !self.is_edge(&event) {
+                needed.extend(self.parents_of(&event)?);
+            }
+            if !self.carried.insert(event.index) {
+                continue;
+            }
+            needed.extend(self.members_cited_by(&event)?);
+            if self.is_for_this_page
+                && self.bytes <= 2 * MAX_PAGE_BYTES
+                && let Some(json) = as_seen_by(self.view, self.server, event)?
+            {
+                self.bytes += json.get().len();
+                self.page.support.push(json);
+            }
+        }
+        Ok(())
+    }
+
+    /// Any other auth event came with the answer to `send_join`, or is news itself.
+    fn members_cited_by(&self, event: &Event) -> Result<Vec<(Arc<Event>, Role)>> {
+        let mut members = Vec::new();
+        for &index in event.auth.iter().filter(|index| !self.carried.contains(index)) {
+            let cited = self.view.event(index)?;
+            members.extend(cited.membership().map(|_| (cited, Role::Held)));
+        }
+        Ok(members)
+    }
+
+    fn parents_of(&mut self, event: &Event) -> Result<Vec<(Arc<Event>, Role)>> {
+        let mut parents = Vec::new();
+        for id in event.prev_events().iter().filter(|&id| self.parents.insert(id.clone())) {
+            parents.extend(self.view.find(id)?.map(|parent| (parent, Role::Parent)));
+        }
+        Ok(parents)
+    }
+}

@@ -1,0 +1,76 @@
+//! Our side of another Wade server's [repair](wade_delivery::repair).
+//!
+//! The push of a kick or a ban can be missed like any other. So a server that was in the room can
+//! still catch up as far as the event that took it out (journal/131).
+
+use ruma::{OwnedEventId, ServerName};
+use wade_delivery::repair::Repair;
+use wade_protocol::{heads, missed};
+use wade_resync::peer_client::MAX_HEADS;
+use wade_rooms::{Farewell, HeadStatus, LaggingPeer, LogIndex, Missed, Rooms, View};
+
+use super::{
+    gate::{Result, read_up_to_farewell},
+    peer::Peer,
+    read_limiter::{Favour, Favours},
+};
+
+/// Enough for the heads, the milestones and the end of the last page.
+const MAX_KNOWN: usize = 3 * MAX_HEADS;
+const MAX_PAGE_BYTES: usize = 2 << 20;
+
+pub(crate) async fn heads(
+    (rooms, repair): (Rooms, Repair),
+    Peer(origin): Peer,
+    heads::Request { room_id, heads: mut theirs, .. }: heads::Request,
+) -> wade_http::Result<heads::Response> {
+    theirs.truncate(MAX_HEADS);
+    if let Some(room) = rooms.get(&room_id).filter(|room| room.status().is_live()) {
+        let server = origin.clone();
+        if let Some(theirs) = room.read(move |view| news(view, &server, theirs)).await? {
+            repair.hint(room, origin.clone(), theirs);
+        }
+    }
+    let list = |view: &View, _: &_, farewell: Option<Farewell>| match farewell {
+        Some(farewell) => Ok(vec![farewell.event]),
+        None => Ok(view.head_ids(MAX_HEADS)?),
+    };
+    let heads = read_up_to_farewell(&rooms, &room_id, &origin, list).await?;
+    let is_out = rooms.get(&room_id).is_none_or(|room| room.status().local_members == 0);
+    Ok(heads::Response { heads, is_out })
+}
+
+/// A server's heads, if we lack any. Even an outsider's count, since they may lead to its join.
+fn news(
+    view: &View,
+    server: &ServerName,
+    heads: Vec<OwnedEventId>,
+) -> Result<Option<Vec<OwnedEventId>>> {
+    let mut has_news = false;
+    for head in &heads {
+        has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
+    }
+    let is_heard = has_news && view.status().acl.allows(server);
+    Ok(is_heard.then_some(heads))
+}
+
+pub(crate) async fn missed(
+    (rooms, favours): (Rooms, Favours),
+    Peer(origin): Peer,
+    missed::Request { room_id, mut known, horizon, .. }: missed::Request,
+) -> wade_http::Result<missed::Response> {
+    known.truncate(MAX_KNOWN);
+    let read = move |view: &View, server: &_, farewell: Option<Farewell>| {
+        let pupil = LaggingPeer { server, known: &known, join_boundary: horizon };
+        let log = LogIndex::MIN..farewell.map_or(view.status().log_end, |last| last.log_end);
+        let Missed { events, has_more, .. } = view.missed_by(&pupil, log, missed::MAX_EVENTS)?;
+        let mut size = 0;
+        let fitting = events.iter().map(|event| event.json()).take_while(|json| {
+            size += json.get().len();
+            size <= MAX_PAGE_BYTES
+        });
+        let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
+        Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
+    };
+    Ok(favours.in_turn(Favour::Large, read_up_to_farewell(&rooms, &room_id, &origin, read)).await?)
+}

@@ -1,0 +1,140 @@
+//! The resident's side of an [express](wade_protocol::fast_join) `make_join`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{
+    OwnedRoomId, OwnedServerName,
+    api::{Direction, federation::authentication::ServerSignatures},
+    events::StateEventType,
+};
+use serde_json::Value;
+use tokio::{sync::OnceCell, task::JoinHandle, time::Instant};
+use wade_graph::{Event, Graph, Prefix, ServerAcl, Unverified};
+use wade_http::{Caller, Incoming, Satisfies};
+use wade_keys::{
+    verify::{joined, usable},
+    witnesses::MAX_MODERATORS,
+};
+use wade_net::XMatrix;
+use wade_protocol::{
+    Dialect, PREFER,
+    fast_join::{MAX_LISTED, Outlook, PREFERENCE},
+};
+use wade_rooms::{Display, LogIndex, Result, Room, View};
+
+use super::{Api, peer::Peer};
+
+/// A clump of joiners shares one outlook, and no stranger can make us work them out any faster.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+const MAX_ROOMS: usize = 64;
+
+/// About as many as the edges of a join in the busiest room.
+const RECENT_EVENTS: usize = 128;
+
+/// A server that asks for a template, and whose key we may still be fetching.
+pub(crate) struct Applicant {
+    pub(super) claims_to_be: OwnedServerName,
+    pub(super) is_express: bool,
+    proof: Option<JoinHandle<wade_http::Result<Peer>>>,
+}
+
+impl Satisfies<ServerSignatures> for Applicant {}
+
+impl Caller<Api> for Applicant {
+    async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
+        let is_express = api.dialect == Dialect::Extended
+            && request.http().headers().get(PREFER).is_some_and(|value| value == PREFERENCE);
+        let is_stranger = |claim: &XMatrix| {
+            is_express && api.keys.request_key(&claim.origin, &claim.key_id).is_none()
+        };
+        let Some(claim) = XMatrix::of(request.http()).filter(is_stranger) else {
+            let Peer(claims_to_be) = Peer::authenticate(request, api).await?;
+            return Ok(Self { claims_to_be, is_express, proof: None });
+        };
+        let (request, api) = (request.clone(), api.clone());
+        let proof = tokio::spawn(async move { Peer::authenticate(&request, &api).await });
+        Ok(Self { claims_to_be: claim.origin, is_express, proof: Some(proof) })
+    }
+}
+
+impl Applicant {
+    /// Waits until it is known to be who it says.
+    pub(super) async fn prove(&mut self) -> wade_http::Result<()> {
+        match self.proof.take() {
+            Some(proof) => joined(proof).await.map(drop),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether any server in the world could join, and so learn all that a template tells and more.
+pub(super) fn is_open_to_all(view: &View) -> Result<bool> {
+    let state = view.status().state;
+    let content = |kind| -> Result<Value> {
+        Ok(state.event(view, kind)?.and_then(|event| event.content_as()).unwrap_or_default())
+    };
+    Ok(content(StateEventType::RoomJoinRules)?["join_rule"] == "public"
+        && content(StateEventType::RoomCreate)?["m.federate"] != false
+        && ServerAcl::in_state(view, state)?.allows_strangers())
+}
+
+type Shared = Arc<OnceCell<Outlook>>;
+
+/// Clones share what they have worked out.
+#[derive(Clone)]
+pub(crate) struct Outlooks(Arc<Mutex<Cache<OwnedRoomId, (Instant, Shared)>>>);
+
+impl Outlooks {
+    pub(crate) fn new() -> Self {
+        Self(Mutex::new(Cache::new(MAX_ROOMS)).into())
+    }
+
+    pub(super) async fn of(&self, room: &Room) -> Result<Outlook> {
+        let shared = {
+            let mut rooms = self.0.lock();
+            let fresh = rooms.get(room.id()).filter(|(made, _)| made.elapsed() < FRESH_FOR);
+            let entry = fresh.cloned().unwrap_or_else(|| (Instant::now(), Shared::default()));
+            rooms.insert(room.id().to_owned(), entry.clone());
+            entry.1
+        };
+        shared.get_or_try_init(|| room.read(survey)).await.cloned()
+    }
+}
+
+fn survey(view: &View) -> Result<Outlook> {
+    let status = view.status();
+    let state = status.state.known().entries(view, Prefix::NOT_MEMBERS);
+    let state = state.map(|entry| Ok(entry?.event)).collect::<Result<Vec<_>>>()?;
+    // There may be thousands. A server's first and last show its keys, unless it has had many.
+    let mut by_server = BTreeMap::<OwnedServerName, [Arc<Event>; 2]>::new();
+    for index in BTreeSet::from_iter(view.auth_chain(state.clone())?.chain(state)) {
+        let event = view.event(index)?;
+        let ends = by_server.entry(event.sender().server_name().to_owned());
+        let [_, last] = ends.or_insert_with(|| [event.clone(), event.clone()]);
+        *last = event;
+    }
+    let mut latest = BTreeMap::new();
+    for event in by_server.into_values().flatten() {
+        let Some(event) = usable(Unverified::parse(view.version(), event.json())) else { continue };
+        for by in event.required_signatures() {
+            let keys = (by.server().to_owned(), Vec::from_iter(by.key_ids().map(str::to_owned)));
+            let at = latest.entry(keys).or_insert(event.origin_server_ts());
+            *at = event.origin_server_ts().max(*at);
+        }
+    }
+    let signers = latest.into_iter().map(|((server, ids), at)| (server, ids, at));
+
+    let stay = LogIndex::start_of(status.log_end.participation())..status.log_end;
+    let recent = view.log(stay, Direction::Backward, Display::Live, RECENT_EVENTS)?;
+    let mut speakers = Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().into()));
+    speakers.sort();
+    speakers.dedup();
+    let moderators = view.moderators_servers(MAX_MODERATORS)?;
+    Ok(Outlook { signers: signers.take(MAX_LISTED).collect(), moderators, speakers })
+}

@@ -1,0 +1,217 @@
+//! Being the resident through which another server's user joins, leaves or knocks.
+
+use std::sync::Arc;
+
+use futures_util::future::OptionFuture;
+use ruma::{
+    CanonicalJsonObject, RoomId, RoomVersionId, ServerName, UserId,
+    api::{
+        error::ErrorCode,
+        federation::membership::{
+            RawStrippedState, create_join_event::v2 as send_join,
+            create_knock_event::v1 as send_knock, create_leave_event::v2 as send_leave,
+            prepare_join_event::v1 as make_join, prepare_knock_event::v1 as make_knock,
+            prepare_leave_event::v1 as make_leave,
+        },
+    },
+};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
+use wade_graph::{Draft, Event, Identity, Membership};
+use wade_http::{Incoming, Json, JsonStream, MatrixError};
+use wade_keys::KeyRing;
+use wade_protocol::fast_join;
+use wade_rooms::{Room, Rooms};
+
+use super::{
+    Streams,
+    gate::{Denial, Result, as_resident},
+    key_hints::{Applicant, Outlooks, is_open_to_all},
+    offer::Offer,
+    peer::Peer,
+    welcome::{self, Welcome},
+};
+use crate::restricted::{self, AUTHORISER};
+
+/// What it takes to let another server's user in or out.
+#[derive(Clone)]
+pub(crate) struct Resident {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) keys: KeyRing,
+    pub(crate) rooms: Rooms,
+}
+
+pub(crate) async fn make_join(
+    (resident, outlooks): (Resident, Outlooks),
+    mut applicant: Applicant,
+    request: make_join::Request,
+) -> wade_http::Result<Json<fast_join::Offer>> {
+    let room = resident.rooms.get(&request.room_id).filter(|_| applicant.is_express);
+    let is_open = OptionFuture::from(room.as_ref().map(|room| room.read(is_open_to_all))).await;
+    // A template changes nothing, and `send_join` will wait for the proof.
+    if is_open.transpose().map_err(Denial::from)? != Some(true) {
+        applicant.prove().await?;
+    }
+    match resident.join_template(&applicant.claims_to_be, &request).await {
+        Ok(offer) => {
+            let outlook = OptionFuture::from(room.as_ref().map(|room| outlooks.of(room))).await;
+            Ok(Json(fast_join::Offer {
+                outlook: outlook.transpose().map_err(Denial::from)?,
+                ..offer
+            }))
+        }
+        // The reason may be that this user is banned, which is for their own server to hear.
+        Err(denial) => applicant.prove().await.and(Err(denial.into())),
+    }
+}
+
+pub(crate) async fn make_leave(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: make_leave::Request,
+) -> wade_http::Result<make_leave::Response> {
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    let template = resident.template(&room, &request.user_id, Membership::Leave, [].into()).await?;
+    Ok(make_leave::Response::new(Some(room.version().id()), template))
+}
+
+pub(crate) async fn make_knock(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: make_knock::Request,
+) -> wade_http::Result<make_knock::Response> {
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    check_version(&room, &request.ver)?;
+    let template = resident.template(&room, &request.user_id, Membership::Knock, [].into()).await?;
+    Ok(make_knock::Response::new(room.version().id(), template))
+}
+
+pub(crate) async fn send_join(
+    (resident, streams): (Resident, Streams),
+    Peer(origin): Peer,
+    request: send_join::Request,
+) -> wade_http::Result<JsonStream> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
+    let (room, join) = resident.admit(offer, &request.pdu).await?;
+    streams.pace.make_way_for_a_join();
+    let welcome = Welcome::prepare(&room, join).await?;
+    if request.omit_members {
+        welcome.without_members(&streams, resident.identity.server_name.clone()).await
+    } else {
+        welcome.in_full(&streams).await
+    }
+}
+
+pub(crate) async fn send_leave(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: send_leave::Request,
+) -> wade_http::Result<send_leave::Response> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Leave };
+    resident.admit(offer, &request.pdu).await?;
+    Ok(send_leave::Response::new())
+}
+
+/// Gone from the specification, but gomatrixserverlib falls back on it after any 404, and would
+/// take our not knowing the path for the reason of the refusal.
+pub(crate) async fn send_join_v1(
+    parts: (Resident, Streams),
+    peer: Peer,
+    incoming: Incoming,
+) -> wade_http::Result<JsonStream> {
+    Ok(send_join(parts, peer, incoming.parse()?).await?.between("[200,", "]"))
+}
+
+/// See [`send_join_v1`].
+pub(crate) async fn send_leave_v1(
+    resident: Resident,
+    peer: Peer,
+    incoming: Incoming,
+) -> wade_http::Result<Json<Value>> {
+    send_leave(resident, peer, incoming.parse()?).await?;
+    Ok(Json(json!([200, {}])))
+}
+
+pub(crate) async fn send_knock(
+    resident: Resident,
+    Peer(origin): Peer,
+    request: send_knock::Request,
+) -> wade_http::Result<send_knock::Response> {
+    let (room, id) = (&*request.room_id, &*request.event_id);
+    let offer = Offer { origin: &origin, room, id, membership: Membership::Knock };
+    let (room, _) = resident.admit(offer, &request.pdu).await?;
+    let preview = room.read(welcome::preview).await.map_err(Denial::from)?;
+    Ok(send_knock::Response::new(preview.into_iter().map(RawStrippedState::Pdu).collect()))
+}
+
+impl Resident {
+    async fn room_for(&self, origin: &ServerName, room: &RoomId, user: &UserId) -> Result<Room> {
+        if user.server_name() != origin {
+            return Err(MatrixError::forbidden("That user is not on your server").into());
+        }
+        as_resident(&self.rooms, room, origin).await
+    }
+
+    async fn join_template(
+        &self,
+        origin: &ServerName,
+        request: &make_join::Request,
+    ) -> Result<fast_join::Offer> {
+        let (user, us) = (&request.user_id, &self.identity.server_name);
+        let room = self.room_for(origin, &request.room_id, user).await?;
+        check_version(&room, &request.ver)?;
+        let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
+        let event = self.template(&room, user, Membership::Join, content).await?;
+        Ok(fast_join::Offer { room_version: Some(room.version().id()), event, outlook: None })
+    }
+
+    async fn template(
+        &self,
+        room: &Room,
+        user: &UserId,
+        membership: Membership,
+        content: CanonicalJsonObject,
+    ) -> Result<Box<RawValue>> {
+        let mut event =
+            room.build(Draft::membership(user, user, membership, content)).await?.to_object();
+        // Our signature would authorize a restricted join that was never shown to us.
+        event.remove("signatures");
+        event.remove("hashes");
+        event.insert("origin".to_owned(), self.identity.server_name.as_str().into());
+        Ok(to_raw_value(&event).map_err(MatrixError::internal)?)
+    }
+
+    /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
+    async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
+        let room = as_resident(&self.rooms, offer.room, offer.origin).await?;
+        let is_join = offer.membership == Membership::Join;
+        let mut event = offer.parse(room.version(), json)?;
+        if event.target != event.sender {
+            return Err(MatrixError::bad_json("The event is not about its sender").into());
+        }
+        if let Some(authoriser) = event.content.get(AUTHORISER).filter(|_| is_join) {
+            let authoriser = authoriser.as_str().and_then(|user| <&UserId>::try_from(user).ok());
+            if authoriser.is_none_or(|user| user.server_name() != self.identity.server_name) {
+                return Err(MatrixError::invalid_param("The join's authoriser is not here").into());
+            }
+            restricted::entitlement(&self.rooms, &room, &event.sender).await?;
+            event = event.countersign(&self.identity)?;
+        }
+        let event = room.admit(event.verify(&self.keys).await?).await?;
+        Ok((room, event))
+    }
+}
+
+fn check_version(room: &Room, supported: &[RoomVersionId]) -> Result<()> {
+    let version = room.version().id();
+    if supported.contains(&version) {
+        return Ok(());
+    }
+    let why = "Your server does not support the room's version";
+    let error = MatrixError::bad_request(ErrorCode::IncompatibleRoomVersion, why);
+    Err(error.with_field("room_version", version.as_str()).into())
+}

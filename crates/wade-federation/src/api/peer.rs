@@ -1,0 +1,91 @@
+//! The authenticated server behind a request.
+
+use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
+use tokio::task;
+use wade_graph::VerifyKey;
+use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_net::XMatrix;
+use wade_protocol::{Dialect, digest::Landmark, manifest};
+
+use super::Api;
+
+/// Hashing and re-encoding more than this would hold up the other tasks on an async thread.
+const MAX_INLINE_BYTES: usize = 128 * 1024;
+
+/// A server that signed the request, with a key that we have from it or from a notary.
+#[derive(Clone, Debug)]
+pub(crate) struct Peer(pub(crate) OwnedServerName);
+
+impl Satisfies<ServerSignatures> for Peer {}
+
+impl Caller<Api> for Peer {
+    async fn authenticate(request: &Incoming, api: &Api) -> Result<Self> {
+        let claim = XMatrix::of(request.http())
+            .ok_or_else(|| MatrixError::unauthorized("No valid X-Matrix Authorization header"))?;
+        let us = &api.identity.server_name;
+        if claim.destination.as_ref().is_some_and(|destination| destination != us) {
+            return Err(MatrixError::unauthorized(format!("This server is {us}")));
+        }
+        if claim.origin == *us {
+            return Err(MatrixError::unauthorized("A server does not federate with itself"));
+        }
+
+        let held = api.keys.request_key(&claim.origin, &claim.key_id);
+        if !holds(&claim, request, us, held).await? {
+            // Asked even if we hold the key: a reinstalled server may have reused its ID.
+            let fresh = api.keys.refresh_request_key(&claim.origin, &claim.key_id).await;
+            if !holds(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
+                return Err(MatrixError::unauthorized(match fresh {
+                    Some(_) => "The signature is wrong".to_owned(),
+                    None => format!("The key {} of {} is unavailable", claim.key_id, claim.origin),
+                }));
+            }
+        }
+        api.delivery.heard_from(&claim.origin);
+        Ok(Self(claim.origin))
+    }
+}
+
+async fn holds(
+    claim: &XMatrix,
+    request: &Incoming,
+    us: &OwnedServerName,
+    key: Option<VerifyKey>,
+) -> Result<bool> {
+    let Some(key) = key else { return Ok(false) };
+    if request.http().body().len() <= MAX_INLINE_BYTES {
+        return Ok(claim.holds(request.http(), us, key));
+    }
+    let (claim, request, us) = (claim.clone(), request.http().clone(), us.clone());
+    let check = move || claim.holds(&request, &us, key);
+    task::spawn_blocking(check).await.map_err(MatrixError::internal)
+}
+
+/// A peer, and the landmark that its request names.
+pub(crate) struct PeerAt(pub(crate) Peer, pub(crate) Option<Landmark>);
+
+impl Satisfies<ServerSignatures> for PeerAt {}
+
+impl Caller<Api> for PeerAt {
+    async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
+        let query = request.http().uri().query().filter(|_| api.dialect == Dialect::Extended);
+        Ok(Self(Peer::authenticate(request, api).await?, query.and_then(Landmark::in_query)))
+    }
+}
+
+/// The caller of `/state_ids`.
+pub(crate) struct Asker {
+    pub(crate) peer: PeerAt,
+    pub(crate) wants_manifest: bool,
+}
+
+impl Satisfies<ServerSignatures> for Asker {}
+
+impl Caller<Api> for Asker {
+    async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
+        let query = request.http().uri().query().filter(|_| api.dialect == Dialect::Extended);
+        let wants_manifest =
+            query.unwrap_or_default().split('&').any(|pair| pair == manifest::PARAMETER);
+        Ok(Self { peer: PeerAt::authenticate(request, api).await?, wants_manifest })
+    }
+}

@@ -1,0 +1,46 @@
+//! Looking up our aliases and our users' profiles.
+
+use std::sync::Arc;
+
+use ruma::api::federation::query::{
+    get_profile_information::v1 as profile, get_room_information::v1 as directory,
+};
+use serde_json::{Value, json};
+use wade_graph::Identity;
+use wade_http::{Json, MatrixError, Result};
+use wade_rooms::Rooms;
+use wade_store::Store;
+
+use super::peer::Peer;
+
+/// Enough to join through, where the whole list could be thousands long.
+const MAX_SERVERS: usize = 50;
+
+pub(crate) async fn directory(
+    (store, rooms, us): (Store, Rooms, Arc<Identity>),
+    _: Peer,
+    request: directory::Request,
+) -> Result<directory::Response> {
+    let alias = store.read(move |store| store.alias(&request.room_alias));
+    let alias = alias.await.map_err(MatrixError::internal)?;
+    let room_id = alias.ok_or_else(|| MatrixError::not_found("No such alias"))?.room_id;
+
+    let destinations =
+        rooms.get(&room_id).map(|room| room.status().destinations).unwrap_or_default();
+    let servers = [&us.server_name].into_iter().chain(destinations.servers());
+    Ok(directory::Response::new(room_id, servers.take(MAX_SERVERS).cloned().collect()))
+}
+
+pub(crate) async fn profile(
+    store: Store,
+    _: Peer,
+    profile::Request { user_id, field, .. }: profile::Request,
+) -> Result<Json<Value>> {
+    let profile = store.read(move |store| store.profile(&user_id));
+    let profile = profile.await.map_err(MatrixError::internal)?;
+    let mut profile = json!(profile.ok_or_else(|| MatrixError::not_found("No such user"))?);
+    if let (Some(field), Some(fields)) = (field, profile.as_object_mut()) {
+        fields.retain(|name, _| name == field.as_str());
+    }
+    Ok(Json(profile))
+}

@@ -1,0 +1,42 @@
+//! `PUT /send`: a transaction from another server.
+
+use std::time::Duration;
+
+use ruma::api::federation::transactions::send_transaction_message::v1 as send;
+use serde_json::json;
+use wade_delivery::inbound::Inbox;
+use wade_http::{Json, MatrixError};
+use wade_protocol::digest::Landmark;
+use wade_resync::cross_check::digests::{Digests, Receipt};
+use wade_rooms::Error;
+
+use super::peer::PeerAt;
+
+const MAX_PDUS: usize = 50;
+const MAX_EDUS: usize = 100;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Takes the transaction, and then compares state digests if its sender asks for that.
+pub(crate) async fn send(
+    (inbox, digests): (Inbox, Digests),
+    PeerAt(peer, landmark): PeerAt,
+    request: send::Request,
+) -> wade_http::Result<Json<Receipt>> {
+    if request.pdus.len() > MAX_PDUS || request.edus.len() > MAX_EDUS {
+        let limits = format!("A transaction has at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
+        return Err(MatrixError::bad_json(limits));
+    }
+    let report = inbox.take_all(request.pdus, &peer.0).await.map_err(|error| match error {
+        Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
+        Error::Store(error) => error.into(),
+        error => MatrixError::internal(error),
+    })?;
+    let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
+    let digest = match landmark.filter(was_taken) {
+        Some(landmark) => digests.compare(&peer.0, landmark).await?,
+        None => None,
+    };
+    let render = |taken: Result<(), String>| taken.err().map_or(json!({}), |e| json!({"error": e}));
+    let pdus = report.into_iter().map(|(id, taken)| (id, render(taken))).collect();
+    Ok(Json(Receipt { pdus, digest }))
+}

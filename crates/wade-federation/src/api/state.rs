@@ -1,0 +1,166 @@
+//! Whole states and auth chains.
+
+use std::{collections::BTreeMap, io::Write, sync::Arc};
+
+use ruma::{
+    EventId, OwnedEventId, RoomId, ServerName,
+    api::federation::{
+        authorization::get_event_authorization::v1 as event_auth,
+        event::{get_room_state::v1 as state, get_room_state_ids::v1 as state_ids},
+    },
+};
+use serde_json::json;
+use wade_graph::{Event, EventHash, EventIndex, FullState, Prefix};
+use wade_http::{JsonStream, MatrixError};
+use wade_protocol::{
+    digest::{Difference, MAX_CHANGES},
+    states::{self, SharedState},
+};
+use wade_resync::{snapshot::Checkpoints, state_digest::difference_since};
+use wade_rooms::{Error, Rooms, View};
+
+use super::{
+    Streams,
+    gate::{Result, read_as_member},
+    large_answer::{Interrupted, Length, write_events},
+    peer::{Asker, Peer, PeerAt},
+    read_limiter::{Favour, Favours},
+};
+
+pub(crate) async fn state(
+    (rooms, streams): (Rooms, Streams),
+    Peer(origin): Peer,
+    request: state::Request,
+) -> wade_http::Result<JsonStream> {
+    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let write = move |out: &mut dyn Write| {
+        let events = events_of(&view, state)?;
+        write!(out, "{{")?;
+        write_events(out, "auth_chain", &view, view.auth_chain(events.iter().copied())?)?;
+        write!(out, ",")?;
+        write_events(out, "pdus", &view, events)?;
+        Ok(write!(out, "}}")?)
+    };
+    streams.answer(&origin, Length::WholeState, write).await
+}
+
+pub(crate) async fn state_ids(
+    (rooms, streams, checkpoints): (Rooms, Streams, Checkpoints),
+    Asker { peer: PeerAt(Peer(origin), landmark), wants_manifest }: Asker,
+    request: state_ids::Request,
+) -> wade_http::Result<JsonStream> {
+    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    if let Some(landmark) = landmark {
+        let diff = move |view: &View, _: &_| Ok(difference_since(view, &landmark, state)?);
+        if let Some(difference) = read_as_member(&rooms, &request.room_id, &origin, diff).await? {
+            let answer = json!({ "org.riverbendcommons.difference": difference });
+            let write = move |out: &mut dyn Write| Ok(write!(out, "{answer}")?);
+            return streams.answer(&origin, Length::Modest, write).await;
+        }
+    }
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
+        let manifest = checkpoints.manifest(&room, state, origin.clone()).await;
+        if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
+            let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
+            let answer = streams.answer(&origin, Length::Modest, write).await?;
+            return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
+        }
+    }
+    let write = move |out: &mut dyn Write| {
+        let mut events = Vec::new();
+        write!(out, r#"{{"pdu_ids":["#)?;
+        let entries = state.entries(&view, Prefix::ALL);
+        write_ids(out, entries.map(|entry| Ok(entry.inspect(|e| events.push(e.event))?.hash)))?;
+        write!(out, r#"],"auth_chain_ids":["#)?;
+        write_ids(out, view.hashes(view.auth_chain(events)?)?.into_iter().map(Ok))?;
+        Ok(write!(out, "]}}")?)
+    };
+    streams.answer(&origin, Length::WholeState, write).await
+}
+
+pub(crate) async fn states(
+    (rooms, favours): (Rooms, Favours),
+    Peer(origin): Peer,
+    states::Request { room_id, landmark, events, .. }: states::Request,
+) -> wade_http::Result<states::Response> {
+    let read = move |view: &View, _: &_| {
+        view.status().state.full().ok_or(Error::PartialState)?;
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for id in events.into_iter().take(states::MAX_EVENTS) {
+            let standing = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
+            if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
+                alike.entry(state.0).or_default().push(id);
+            }
+        }
+        // The whole answer may cost about what one difference may.
+        let (mut states, mut changes) = (Vec::new(), 0);
+        for (state, before) in alike {
+            let mut difference = None;
+            if changes < MAX_CHANGES {
+                difference = difference_since(view, &landmark, FullState(state))?;
+                changes += difference.as_ref().map_or(MAX_CHANGES, Difference::changes);
+            }
+            states.push(SharedState { before, difference });
+        }
+        Ok(states::Response { states })
+    };
+    Ok(favours.in_turn(Favour::Small, read_as_member(&rooms, &room_id, &origin, read)).await?)
+}
+
+pub(crate) async fn event_auth(
+    (rooms, streams): (Rooms, Streams),
+    Peer(origin): Peer,
+    request: event_auth::Request,
+) -> wade_http::Result<JsonStream> {
+    let find = move |view: &View, _: &_| Ok((view.clone(), held(view, &request.event_id)?.index));
+    let (view, event) = read_as_member(&rooms, &request.room_id, &origin, find).await?;
+    let write = move |out: &mut dyn Write| {
+        write!(out, "{{")?;
+        write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
+        Ok(write!(out, "}}")?)
+    };
+    streams.answer(&origin, Length::Modest, write).await
+}
+
+async fn state_for(
+    rooms: &Rooms,
+    room: &RoomId,
+    origin: &ServerName,
+    event: OwnedEventId,
+) -> Result<(View, FullState)> {
+    let read = move |view: &View, _: &_| {
+        Ok((view.clone(), state_before(view, held(view, &event)?.index)?))
+    };
+    read_as_member(rooms, room, origin, read).await
+}
+
+pub(super) fn held(view: &View, id: &EventId) -> Result<Arc<Event>> {
+    Ok(view.find(id)?.ok_or_else(|| MatrixError::not_found("No such event is held here"))?)
+}
+
+pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> {
+    // A state that a peer told us is passed on only once the room has checked it.
+    if view.status().state.is_partial() {
+        return Err(Error::PartialState.into());
+    }
+    let state = view.meta(event)?.state_before().and_then(|state| state.full());
+    Ok(state.ok_or_else(|| MatrixError::not_found("The state at that event is not known here"))?)
+}
+
+/// In ascending order, which is the fastest to read and puts auth events first.
+pub(super) fn events_of(view: &View, state: FullState) -> wade_rooms::Result<Vec<EventIndex>> {
+    let events = state.entries(view, Prefix::ALL).map(|entry| Ok(entry?.event));
+    let mut events = events.collect::<wade_rooms::Result<Vec<_>>>()?;
+    events.sort_unstable();
+    Ok(events)
+}
+
+fn write_ids(
+    out: &mut dyn Write,
+    hashes: impl Iterator<Item = wade_rooms::Result<EventHash>>,
+) -> Result<(), Interrupted> {
+    for (position, hash) in hashes.enumerate() {
+        write!(out, r#"{}"{}""#, if position > 0 { "," } else { "" }, hash?.event_id())?;
+    }
+    Ok(())
+}

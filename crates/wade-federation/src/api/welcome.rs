@@ -1,0 +1,116 @@
+//! What a server is told of a room when its user has joined or knocked.
+
+use std::{collections::BTreeSet, io::Write, sync::Arc};
+
+use ruma::{OwnedServerName, events::StateEventType};
+use serde_json::value::RawValue;
+use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
+use wade_http::JsonStream;
+use wade_rooms::{Room, View};
+
+use super::{
+    Streams,
+    gate::Result,
+    large_answer::{Interrupted, Length, write_events},
+    state::{events_of, state_before},
+};
+
+/// How many members a client names a room after, when it has no name.
+const HEROES: usize = 5;
+
+pub(crate) fn preview(view: &View) -> wade_rooms::Result<Vec<Box<RawValue>>> {
+    let events = view.preview(view.status().state)?.into_iter();
+    events.map(|event| Ok(view.shown(event)?.event.json().to_owned())).collect()
+}
+
+/// The answer to `send_join`.
+pub(super) struct Welcome {
+    view: View,
+    join: Arc<Event>,
+    before: FullState,
+}
+
+impl Welcome {
+    pub(super) async fn prepare(room: &Room, join: Arc<Event>) -> Result<Self> {
+        room.read(|view| {
+            Ok(Self { view: view.clone(), before: state_before(view, join.index)?, join })
+        })
+        .await
+    }
+
+    pub(super) async fn in_full(self, streams: &Streams) -> wade_http::Result<JsonStream> {
+        let joiner = self.join.sender().server_name().to_owned();
+        let write = move |out: &mut dyn Write| {
+            let state = events_of(&self.view, self.before)?;
+            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            write!(out, r#"{{"members_omitted":false,"#)?;
+            self.finish(out, chain, state.iter().copied())
+        };
+        streams.answer(&joiner, Length::WholeState, write).await
+    }
+
+    pub(super) async fn without_members(
+        self,
+        streams: &Streams,
+        us: OwnedServerName,
+    ) -> wade_http::Result<JsonStream> {
+        let joiner = self.join.sender().server_name().to_owned();
+        let write = move |out: &mut dyn Write| {
+            let state = self.essentials()?;
+            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            write!(out, r#"{{"members_omitted":true,"servers_in_room":"#)?;
+            serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
+            write!(out, ",")?;
+            self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
+        };
+        streams.answer(&joiner, Length::Modest, write).await
+    }
+
+    fn finish(
+        &self,
+        out: &mut dyn Write,
+        auth_chain: impl Iterator<Item = EventIndex>,
+        state: impl Iterator<Item = EventIndex>,
+    ) -> Result<(), Interrupted> {
+        write!(out, r#""event":{},"#, self.join.json())?;
+        write_events(out, "auth_chain", &self.view, auth_chain)?;
+        write!(out, ",")?;
+        write_events(out, "state", &self.view, state)?;
+        Ok(write!(out, "}}")?)
+    }
+
+    /// The audience is at hand, where the state before the join would cost a read for each server.
+    /// It differs only by changes concurrent with the join, which the joiner is better off knowing.
+    fn servers_before<'a>(
+        &'a self,
+        us: &'a OwnedServerName,
+    ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
+        let joiner = self.join.sender().server_name();
+        let was_in = self.before.0.tally(&self.view, Prefix::server(joiner))?.joined > 0;
+        let others = self.view.status().destinations.servers().filter(|&s| was_in || s != joiner);
+        Ok(others.chain([us]).collect())
+    }
+
+    /// Everything but the members, and those members that the joiner cannot do without.
+    fn essentials(&self) -> wade_rooms::Result<BTreeSet<EventIndex>> {
+        let (view, state) = (&self.view, self.before.0);
+        let mut events = BTreeSet::new();
+        for entry in state.entries(view, Prefix::NOT_MEMBERS) {
+            events.insert(entry?.event);
+        }
+        for slot in self.join.auth_slots(view.version())? {
+            events.extend(state.get(view, slot)?.map(|entry| entry.event));
+        }
+        let has = |kind| state.get(view, Slot::of(kind)).map(|entry| entry.is_some());
+        if !has(StateEventType::RoomName)? && !has(StateEventType::RoomCanonicalAlias)? {
+            events.extend(self.heroes()?);
+        }
+        Ok(events)
+    }
+
+    fn heroes(&self) -> wade_rooms::Result<Vec<EventIndex>> {
+        let present = self.before.some_present(&self.view, HEROES + 1)?.into_iter();
+        let others = present.filter(|entry| Some(entry.slot) != self.join.slot());
+        Ok(others.take(HEROES).map(|entry| entry.event).collect())
+    }
+}

@@ -1,0 +1,91 @@
+//! What our own users ask of other servers.
+
+mod backfill;
+mod handshake;
+mod invite;
+mod join;
+mod knock;
+mod leave;
+mod loose_ends;
+mod lost;
+mod regard;
+
+use std::{sync::Arc, time::Duration};
+
+use ruma::{
+    CanonicalJsonObject, RoomAliasId, UserId,
+    api::federation::query::{get_profile_information, get_room_information},
+    profile::ProfileFieldName,
+};
+use wade_delivery::inbound::joins::Joins;
+use wade_graph::{Identity, Pdu};
+use wade_resync::{
+    failure::{Failure, RemoteError},
+    peer_client::Retrieval,
+    room_locks::Turns,
+};
+use wade_rooms::Rooms;
+use wade_store::Store;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Remote {
+    identity: Arc<Identity>,
+    store: Store,
+    rooms: Rooms,
+    retrieval: Retrieval,
+    joins: Joins,
+    backfills: Turns,
+    silent: backfill::Silent,
+    rejoin_after: Duration,
+}
+
+impl Remote {
+    pub(crate) fn new(
+        identity: Arc<Identity>,
+        store: Store,
+        rooms: Rooms,
+        retrieval: Retrieval,
+        joins: Joins,
+        rejoin_after: Duration,
+    ) -> Self {
+        let (backfills, silent) = (Turns::default(), backfill::Silent::new());
+        Self { identity, store, rooms, retrieval, joins, backfills, silent, rejoin_after }
+    }
+
+    /// Before the first question on who is in a room. By default it is that of ruling 10.
+    fn first_pause(&self) -> Duration {
+        self.rejoin_after / 8
+    }
+
+    /// The room that another server's alias names, and servers to join it through.
+    pub async fn resolve_alias(
+        &self,
+        alias: &RoomAliasId,
+    ) -> Result<get_room_information::v1::Response, RemoteError> {
+        let server = alias.server_name();
+        let request = get_room_information::v1::Request::new(alias.to_owned());
+        let answer = self.retrieval.transport.send(server, request).await;
+        let mut answer = answer.map_err(Failure::at(server))?;
+        // It has just shown that it is up, which is more than we know of the others.
+        answer.servers.sort_by_key(|listed| listed != server);
+        Ok(answer)
+    }
+
+    /// The profile of another server's user, or one field of it.
+    pub async fn profile(
+        &self,
+        user: &UserId,
+        field: Option<ProfileFieldName>,
+    ) -> Result<get_profile_information::v1::Response, RemoteError> {
+        let mut request = get_profile_information::v1::Request::new(user.to_owned());
+        request.field = field;
+        let answer = self.retrieval.transport.send(user.server_name(), request).await;
+        Ok(answer.map_err(Failure::at(user.server_name()))?)
+    }
+}
+
+/// For a join that repeats `join`.
+fn content_of(join: &Pdu) -> CanonicalJsonObject {
+    join.content_as().unwrap_or_default()
+}

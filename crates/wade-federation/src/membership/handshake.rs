@@ -1,0 +1,293 @@
+//! What joining, knocking and leaving through another server share: it offers a template, and we
+//! send back a signed event.
+
+use std::{collections::HashSet, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
+    OwnedServerName, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time;
+use wade_delivery::outside::outside_event;
+use wade_graph::{Citations, Draft, Membership, RoomVersion, Unverified, Verified};
+use wade_protocol::{
+    Extension,
+    fast_join::{Offer, Outlook},
+};
+use wade_resync::failure::{Failure, Result};
+
+use super::Remote;
+
+/// A cold request and the resident's fetch of our key, at 80 ms a round trip. A server that has
+/// not answered by then keeps its chance, but the next one is asked too.
+const HEAD_START: Duration = Duration::from_millis(700);
+/// A cold request alone. It is all that a server gets which has not even served its keys by then,
+/// when the next is a Wade server that has.
+const SHORT_HEAD_START: Duration = Duration::from_millis(350);
+/// Likewise for the answer to our event. The next server is then sent an event of
+/// its own, since it may lack the first one's parents.
+const SECOND_HEAD_START: Duration = Duration::from_secs(1);
+/// Each may end up in the room's history, and costs a resident a whole answer.
+const MAX_SENT_AT_ONCE: usize = 2;
+const MAX_SERVERS: usize = 20;
+
+const AUTHORIZER: &str = "join_authorised_via_users_server";
+
+/// A user's wish to change their own membership of a room that we cannot change it in.
+#[derive(Clone)]
+pub(super) struct Wish {
+    pub(super) room: OwnedRoomId,
+    pub(super) user: OwnedUserId,
+    pub(super) membership: Membership,
+    pub(super) content: CanonicalJsonObject,
+}
+
+/// What came of an offer: our event, to be sent to the server that made it.
+#[derive(Clone)]
+pub(super) struct Signed {
+    pub(super) server: OwnedServerName,
+    pub(super) version: RoomVersion,
+    pub(super) event: Verified,
+    pub(super) outlook: Option<Outlook>,
+}
+
+#[derive(Deserialize)]
+struct Template {
+    #[serde(rename = "type")]
+    kind: String,
+    room_id: OwnedRoomId,
+    sender: OwnedUserId,
+    state_key: OwnedUserId,
+    content: TemplateContent,
+    prev_events: Vec<OwnedEventId>,
+    auth_events: Vec<OwnedEventId>,
+    depth: u64,
+}
+
+#[derive(Deserialize)]
+struct TemplateContent {
+    membership: Membership,
+    join_authorised_via_users_server: Option<OwnedUserId>,
+}
+
+impl Wish {
+    pub(super) fn new(
+        room: &RoomId,
+        user: &UserId,
+        membership: Membership,
+        mut content: CanonicalJsonObject,
+    ) -> Self {
+        content.remove(AUTHORIZER);
+        Self { room: room.to_owned(), user: user.to_owned(), membership, content }
+    }
+
+    pub(super) fn draft(&self) -> Draft {
+        Draft::membership(&self.user, &self.user, self.membership, self.content.clone())
+    }
+
+    /// The peer chooses where in the graph the event goes and who authorized it, and nothing else.
+    fn fill_in(&self, template: &RawValue) -> Result<(Draft, Citations), String> {
+        let Template { kind, room_id, sender, state_key, content, prev_events, auth_events, depth } =
+            serde_json::from_str(template.get()).map_err(|error| error.to_string())?;
+        if (&*kind, content.membership) != ("m.room.member", self.membership)
+            || (&room_id, &sender, &state_key) != (&self.room, &self.user, &self.user)
+        {
+            return Err("the template is for another event than we asked for".to_owned());
+        }
+        let mut draft = self.draft();
+        if let (Membership::Join, Some(user)) =
+            (self.membership, content.join_authorised_via_users_server)
+        {
+            // Our signature would pass for that user's word too.
+            if user.server_name() == self.user.server_name() {
+                return Err("the template has one of our own users authorize the join".to_owned());
+            }
+            draft.content.insert(AUTHORIZER.to_owned(), user.as_str().into());
+        }
+        let origin_server_ts = MilliSecondsSinceUnixEpoch::now();
+        Ok((draft, Citations { prev_events, auth_events, depth, origin_server_ts }))
+    }
+}
+
+impl Remote {
+    /// `via`, and then the servers that we have our own reasons to think are in the room.
+    pub(super) async fn servers_for(
+        &self,
+        wish: &Wish,
+        via: &[OwnedServerName],
+    ) -> Result<Vec<OwnedServerName>> {
+        let mut servers = via.to_vec();
+        let outside = outside_event(&self.store, &wish.user, &wish.room).await?;
+        servers.extend(outside.map(|(_, event)| event.sender().server_name().to_owned()));
+        if let Some(status) = self.rooms.get(&wish.room).map(|room| room.status()) {
+            servers.extend(status.resync.map(|resync| resync.resident));
+            servers.extend(status.destinations.servers().take(MAX_SERVERS).cloned());
+        }
+        let mut seen = HashSet::from([self.identity.server_name.clone()]);
+        servers.retain(|server| seen.insert(server.clone()));
+        if servers.is_empty() {
+            servers.extend(wish.room.server_name().filter(|s| !seen.contains(*s)).map(Into::into));
+        }
+        servers.truncate(MAX_SERVERS);
+        Ok(servers)
+    }
+
+    /// Asks `servers` in turn to `make` an offer and has `send` return it signed, until one's answer
+    /// has been brought to `conclude`. Two sends may be under way at once, but only one conclusion.
+    pub(super) async fn handshake<Make, Send, Answer, Conclude>(
+        &self,
+        wish: &Wish,
+        servers: &[OwnedServerName],
+        make: impl Fn(OwnedServerName) -> Make,
+        send: impl Fn(Signed) -> Send,
+        conclude: impl Fn(Answer) -> Conclude,
+    ) -> Result<()>
+    where
+        Make: Future<Output = Result<Offer, wade_net::Error>>,
+        Send: Future<Output = Result<Answer>>,
+        Conclude: Future<Output = Result<()>>,
+    {
+        let ask = |server: OwnedServerName| {
+            let offer = make(server.clone());
+            async move { (server, offer.await) }
+        };
+        let mut unasked = servers.iter().cloned().peekable();
+        let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (mut most_telling, mut last_asked) = (Failure::NoServers, None);
+        loop {
+            let may_send = sent.len() < MAX_SENT_AT_ONCE;
+            if may_send {
+                last_asked = unasked.next();
+                offers.extend(last_asked.clone().map(ask));
+            }
+            if offers.is_empty() && sent.is_empty() {
+                return Err(most_telling);
+            }
+            let answer = tokio::select! {
+                biased;
+                Some(answer) = sent.next() => answer,
+                Some((server, offer)) = offers.next(), if may_send => {
+                    let offer = offer.map_err(Failure::at(&server));
+                    match offer.and_then(|offer| self.sign(wish, server, offer)) {
+                        Ok(signed) => {
+                            sent.push(send(signed));
+                            let answer = time::timeout(SECOND_HEAD_START, sent.next()).await;
+                            let Ok(Some(answer)) = answer else { continue };
+                            answer
+                        }
+                        Err(failure) => Err(failure),
+                    }
+                }
+                () = self.head_start(last_asked.as_ref(), unasked.peek()) => continue,
+            };
+            let outcome = match answer {
+                Ok(answer) => conclude(answer).await,
+                Err(failure) => Err(failure),
+            };
+            match outcome {
+                Err(failure @ (Failure::Peer(..) | Failure::UnsupportedVersion(_))) => {
+                    tracing::info!(room = %wish.room, "no {}: {failure}", wish.membership.as_str());
+                    if weight(&failure) > weight(&most_telling) {
+                        most_telling = failure;
+                    }
+                }
+                concluded => return concluded,
+            }
+        }
+    }
+
+    async fn head_start(&self, asked: Option<&OwnedServerName>, next: Option<&OwnedServerName>) {
+        time::sleep(SHORT_HEAD_START).await;
+        let keys = &self.retrieval.keys;
+        let is_silent = asked.is_some_and(|asked| !keys.has_met(asked));
+        if !(is_silent && next.is_some_and(|next| keys.shares(next, Extension::Express))) {
+            time::sleep(HEAD_START - SHORT_HEAD_START).await;
+        }
+    }
+
+    fn sign(&self, wish: &Wish, server: OwnedServerName, offer: Offer) -> Result<Signed> {
+        let version = RoomVersion::try_from(&offer.room_version.unwrap_or(RoomVersionId::V1))?;
+        let filled = wish.fill_in(&offer.event);
+        let (draft, citations) = filled.map_err(|why| Failure::bad_answer(&server, why))?;
+        let event = draft.sign(version, Some(&wish.room), &citations, &self.identity);
+        let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
+        Ok(Signed { server, version, event, outlook: offer.outlook })
+    }
+}
+
+/// Leaves the sending to the conclusion, for an event that nobody is in a hurry over.
+pub(super) async fn sent_singly(signed: Signed) -> Result<Signed> {
+    Ok(signed)
+}
+
+/// A server that knows the room and says no tells the user more than one that is not in it.
+fn weight(failure: &Failure) -> u8 {
+    match (failure, failure.status().map(u16::from)) {
+        (Failure::NoServers, _) => 0,
+        (_, Some(403)) => 4,
+        (Failure::UnsupportedVersion(_), _) | (_, Some(400 | 429)) => 3,
+        (_, Some(404)) => 2,
+        _ => 1,
+    }
+}
+
+/// Our own `event`, with nothing from the `copy` that came back but the signatures of `signer`.
+pub(super) fn countersigned(
+    version: RoomVersion,
+    event: &Verified,
+    copy: &RawValue,
+    signer: &ServerName,
+) -> Result<Unverified, String> {
+    let copy: CanonicalJsonValue = serde_json::from_str(copy.get()).map_err(|e| e.to_string())?;
+    let theirs = ["signatures", signer.as_str()]
+        .into_iter()
+        .try_fold(&copy, |within, name| within.as_object()?.get(name))
+        .filter(|signatures| signatures.is_object())
+        .ok_or_else(|| format!("{signer} has not signed the event"))?;
+    let mut object = event.to_object();
+    if let Some(CanonicalJsonValue::Object(signatures)) = object.get_mut("signatures") {
+        signatures.insert(signer.to_string(), theirs.clone());
+    }
+    Unverified::from_object(version, object).map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{room_id, user_id};
+    use serde_json::{Value, json, value::to_raw_value};
+
+    use super::*;
+
+    fn join_from(change: impl FnOnce(&mut Value)) -> Result<Draft, String> {
+        let mut template = json!({
+            "type": "m.room.member", "room_id": "!room:hub", "sender": "@ada:home",
+            "state_key": "@ada:home", "content": { "membership": "join" },
+            "prev_events": ["$a"], "auth_events": ["$b"], "depth": 7,
+        });
+        change(&mut template);
+        let (room, user) = (room_id!("!room:hub"), user_id!("@ada:home"));
+        let wish = Wish::new(room, user, Membership::Join, CanonicalJsonObject::new());
+        wish.fill_in(&to_raw_value(&template).unwrap()).map(|(draft, _)| draft)
+    }
+
+    #[test]
+    fn a_resident_cannot_put_words_in_a_users_mouth() {
+        let draft = join_from(|t| t["content"]["displayname"] = "Fool".into()).unwrap();
+        assert_eq!(Vec::from_iter(draft.content.keys()), ["membership"]);
+
+        assert!(join_from(|t| t["type"] = "m.room.power_levels".into()).is_err());
+        assert!(join_from(|t| t["room_id"] = "!other:hub".into()).is_err());
+        assert!(join_from(|t| t["state_key"] = "@bob:home".into()).is_err());
+        assert!(join_from(|t| t["content"]["membership"] = "ban".into()).is_err());
+    }
+
+    #[test]
+    fn a_resident_may_name_an_authorizer_but_not_one_of_ours() {
+        let draft = join_from(|t| t["content"][AUTHORIZER] = "@mod:hub".into()).unwrap();
+        assert_eq!(draft.content[AUTHORIZER].as_str(), Some("@mod:hub"));
+        assert!(join_from(|t| t["content"][AUTHORIZER] = "@admin:home".into()).is_err());
+    }
+}

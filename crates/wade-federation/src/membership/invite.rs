@@ -1,0 +1,33 @@
+//! Inviting a user of another server, which signs the invite before the room hears of it.
+
+use ruma::{
+    OwnedEventId,
+    api::federation::membership::{RawStrippedState, create_invite},
+};
+use wade_graph::Draft;
+use wade_resync::failure::{Failure, RemoteError};
+use wade_rooms::{Error, Room};
+
+use super::{Remote, handshake::countersigned};
+use crate::api::welcome::preview;
+
+impl Remote {
+    /// Sends `invite`, a member event about another server's user, to that server and the room.
+    pub async fn invite(&self, room: &Room, invite: Draft) -> Result<OwnedEventId, RemoteError> {
+        let event = room.build(invite).await?;
+        let invitee =
+            event.target().ok_or_else(|| Error::Invalid("that is not an invite".to_owned()))?;
+        let server = invitee.server_name();
+        let shown = room.read(preview).await?.into_iter().map(RawStrippedState::Pdu).collect();
+
+        let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+        let request =
+            create_invite::v2::Request::new(room.id().into(), id, room.version().id(), pdu, shown);
+        let answer = self.retrieval.transport.send(server, request).await;
+        let copy = answer.map_err(Failure::at(server))?.event;
+        let signed = countersigned(room.version(), &event, &copy, server);
+        // No verdict depends on the invitee's signature, and ours is still on it.
+        let signed = signed.map_err(|why| Failure::bad_answer(server, why))?.vouch();
+        Ok(room.admit(signed).await?.id().to_owned())
+    }
+}

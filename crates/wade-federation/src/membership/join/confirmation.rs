@@ -1,0 +1,259 @@
+//! Making sure that the room has placed our join, and joining again if it never will (journal/240).
+//!
+//! Nobody may take our word for the state at our own join (ruling 9). So if the resident loses the
+//! events before it, the join and all that follows it count for nobody but us.
+
+use std::{iter, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use rand::seq::IteratorRandom;
+use ruma::{
+    OwnedServerName, ServerName, api::federation::event::get_room_state_ids::v1 as state_ids,
+};
+use tokio::time::{self, Instant};
+use wade_graph::{Event, EventIndex, Graph, Slot};
+use wade_keys::{Witnesses, verify::joined};
+use wade_resync::failure::Result;
+use wade_rooms::{Room, View};
+use wade_store::joins::BegunJoin;
+
+use crate::membership::{
+    Remote, content_of,
+    regard::{Regard, Terms},
+};
+
+/// How many servers are asked in a round, and how many of them settle the matter at once.
+const PANEL: usize = 5;
+const ENOUGH: usize = 3;
+/// With fewer to confirm it, a join is watched for so many times our patience.
+const WATCH: u32 = 15;
+const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+const FIRST_BYTE: Duration = Duration::from_secs(45);
+/// How many of our users are brought along, and how many changes to each are looked through.
+const MAX_MEMBERS: usize = 1000;
+const MAX_CHANGES: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Testimony {
+    Placed,
+    Unplaced,
+    Abstains,
+}
+
+/// How a server is asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Test {
+    /// It is enough that it counts the join, which costs it little to show.
+    CountsIt,
+    /// We have been waiting long for the state there, so it must be able to tell that.
+    KnowsTheState,
+}
+
+impl Remote {
+    pub(crate) async fn watch_receptions(self) {
+        loop {
+            for room in self.rooms.awaiting_join_confirmation().await {
+                let Some(event) = room.status().unconfirmed else { continue };
+                let remote = self.clone();
+                tokio::spawn(async move {
+                    tokio::select! {
+                        _ = room.until(|status| status.unconfirmed != Some(event)) => {}
+                        () = remote.watch(&room, event) => {}
+                    }
+                });
+            }
+        }
+    }
+
+    async fn watch(&self, room: &Room, event: EventIndex) {
+        let (began, patience) = (Instant::now(), self.rejoin_after);
+        let (mut pause, mut denied_since) = (self.first_pause(), None);
+        loop {
+            time::sleep(pause).await;
+            let is_partial = room.status().state.is_partial();
+            let is_overdue = is_partial && began.elapsed() >= patience;
+            let test = if is_overdue { Test::KnowsTheState } else { Test::CountsIt };
+            let Ok((placed, deniers)) = self.canvass(room, event, test).await else { continue };
+
+            // A resident that is only cut off will pass our join on, and must be given time to.
+            let is_denied = placed == 0 && !deniers.is_empty();
+            denied_since = is_denied.then(|| denied_since.unwrap_or_else(Instant::now));
+            let denied_for = denied_since.map(|since| since.elapsed());
+            let is_confirmed =
+                placed >= ENOUGH || placed > 0 && began.elapsed() >= WATCH * patience;
+            let outcome = if denied_for.is_some_and(|time| time >= patience) {
+                self.join_afresh(room, event, deniers.clone()).await
+            } else if is_confirmed && deniers.is_empty() && !is_partial {
+                room.confirm_join(event).await.map_err(Into::into)
+            } else {
+                Ok(())
+            };
+            if let Err(failure) = outcome {
+                tracing::warn!(room = %room.id(), "our join stays in doubt: {failure}");
+            }
+            let is_urgent =
+                (is_partial || !deniers.is_empty()) && began.elapsed() < WATCH * patience;
+            pause = (pause * 2).min(if is_urgent { patience / 4 } else { LONGEST_PAUSE });
+        }
+    }
+
+    /// How many servers have placed `event`, and those that have not.
+    async fn canvass(
+        &self,
+        room: &Room,
+        event: EventIndex,
+        test: Test,
+    ) -> Result<(usize, Vec<OwnedServerName>)> {
+        let witnesses = Witnesses::of(room).await?;
+        let prepare = move |view: &View| -> Result<_> {
+            Ok((view.event(event)?, panel(view, event, &witnesses)?))
+        };
+        let (event, panel) = room.read(prepare).await?;
+        let heard =
+            join_all(panel.iter().map(|server| self.hear(server, room, &event, test))).await;
+        let (mut placed, mut deniers) = (0, Vec::new());
+        for (server, testimony) in iter::zip(panel, heard) {
+            match testimony? {
+                Testimony::Placed => placed += 1,
+                Testimony::Unplaced => deniers.push(server),
+                Testimony::Abstains => {}
+            }
+        }
+        tracing::debug!(room = %room.id(), event = %event.id(), placed, ?deniers, "asked who has placed it");
+        Ok((placed, deniers))
+    }
+
+    async fn hear(
+        &self,
+        server: &ServerName,
+        room: &Room,
+        event: &Arc<Event>,
+        test: Test,
+    ) -> Result<Testimony> {
+        match self.regard(server, room.id(), event.sender()).await {
+            Regard::Ignorant | Regard::Silent => return Ok(Testimony::Abstains),
+            Regard::Welcome(terms) if test == Test::CountsIt => {
+                let event = event.clone();
+                if room.read(move |view| rests_on(view, &terms, &event)).await? {
+                    return Ok(Testimony::Placed);
+                }
+            }
+            Regard::Welcome(_) | Regard::Barred => {}
+        }
+        // Only the status is read.
+        let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
+        Ok(match self.retrieval.bulk.begin(server, request, FIRST_BYTE).await {
+            Ok(_) => Testimony::Placed,
+            Err(failure) => match failure.status().map(u16::from) {
+                Some(403 | 404) => Testimony::Unplaced,
+                _ => Testimony::Abstains,
+            },
+        })
+    }
+
+    /// Joins our users again through witnesses among the `deniers`, unless the room has removed them meanwhile.
+    async fn join_afresh(
+        &self,
+        room: &Room,
+        event: EventIndex,
+        mut deniers: Vec<OwnedServerName>,
+    ) -> Result<()> {
+        // The new resident will be a witness, which nobody may become by their own word (ruling 9).
+        let witnesses = Witnesses::of(room).await?;
+        deniers.retain(|denier| witnesses.all().any(|witness| witness == denier));
+        if deniers.is_empty() {
+            tracing::warn!(room = %room.id(), "no witness is among those that deny our join");
+            return Ok(());
+        }
+        tracing::warn!(room = %room.id(), ?deniers, "nobody has placed our join");
+        room.refute_join(event).await?;
+        // The user's own choice of witnesses holds for the new stay too.
+        let via = [&deniers, &*room.status().via].concat();
+        let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
+        let mut joins = Vec::new();
+        for member in members {
+            if self.is_merely_unknown(&deniers, room, &member).await? {
+                let (room, user) = (room.id().to_owned(), member.sender().to_owned());
+                joins.push(BegunJoin {
+                    room,
+                    user,
+                    via: via.clone(),
+                    content: content_of(&member),
+                });
+            }
+        }
+        // The first of them ends this watch, and drops the others from our state.
+        let (remote, room) = (self.clone(), room.clone());
+        let all = async move {
+            let mut begun = Vec::new();
+            for join in joins {
+                // A leave from here on overtakes the join. The deniers chose how long we took till now.
+                let (began, user) = (remote.begin_join(&join).await?, join.user.clone());
+                if room.read(move |view| view.is_joined(&user)).await? {
+                    begun.push((began, join));
+                } else {
+                    remote.end_join(&join.room, &join.user).await?;
+                }
+            }
+            let resumed = join_all(begun.iter().map(|(at, join)| remote.resume(join, *at))).await;
+            resumed.into_iter().collect()
+        };
+        joined(tokio::spawn(all)).await
+    }
+
+    async fn is_merely_unknown(
+        &self,
+        deniers: &[OwnedServerName],
+        room: &Room,
+        member: &Arc<Event>,
+    ) -> Result<bool> {
+        for server in deniers {
+            if let Regard::Welcome(terms) = self.regard(server, room.id(), member.sender()).await {
+                let member = member.clone();
+                return room
+                    .read(move |view| is_news_to_us(view, &terms, &member))
+                    .await
+                    .map(|is| !is);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Witnesses first. One that came after `event` may have come through us, and share our fate.
+fn panel(view: &View, event: EventIndex, witnesses: &Witnesses) -> Result<Vec<OwnedServerName>> {
+    let status = view.status();
+    let before = view.meta(event)?.state_before().filter(|state| !state.is_partial());
+    let others = status.destinations.servers().sample(&mut rand::rng(), 4 * PANEL);
+    let mut panel = Vec::<OwnedServerName>::new();
+    for server in witnesses.all().chain(others) {
+        let was_in = before.map(|state| state.known_on(view, server)).transpose()?;
+        if was_in.is_none_or(|members| members.joined > 0) && !panel.contains(server) {
+            panel.push(server.clone());
+        }
+    }
+    panel.retain(|server| *server != status.us);
+    panel.truncate(PANEL);
+    Ok(panel)
+}
+
+/// Whether the member event that `terms` cite is `join`, or has followed from it.
+fn rests_on(view: &View, terms: &Terms, join: &Event) -> Result<bool> {
+    let Some(cited) = view.find_in_slot(&terms.auth_events, Slot::member(join.sender()))? else {
+        return Ok(false);
+    };
+    Ok(view.member_line(cited, MAX_CHANGES)?.iter().any(|member| member.index == join.index))
+}
+
+/// Whether `terms` cite a member event of the user that we have not seen. It may be a kick, which
+/// joining again would undo. We cannot fetch it from outside, but we know how many others a join cites.
+fn is_news_to_us(view: &View, terms: &Terms, member: &Event) -> Result<bool> {
+    if view.find_in_slot(&terms.auth_events, Slot::member(member.sender()))?.is_some() {
+        return Ok(false);
+    }
+    let mut others = usize::from(terms.has_authoriser);
+    for id in member.auth_events() {
+        others += usize::from(view.find(id)?.is_some_and(|it| it.membership().is_none()));
+    }
+    Ok(terms.auth_events.len() > others)
+}

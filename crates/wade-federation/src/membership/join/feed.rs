@@ -1,0 +1,133 @@
+//! The newcomer's side of the [feed](wade_protocol::feed).
+//!
+//! It is only a short cut. Whatever it fails to bring is missed by some later event, and fetched.
+
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, future::join_all, stream};
+use ruma::OwnedServerName;
+use serde_json::value::RawValue;
+use tokio::{
+    sync::oneshot,
+    time::{self, Instant},
+};
+use wade_graph::Verified;
+use wade_keys::{
+    Witnesses,
+    verify::{KeySearch, joined, parse, usable},
+};
+use wade_net::Limits;
+use wade_protocol::feed::{Page, Request};
+use wade_resync::peer_client::Retrieval;
+use wade_rooms::{Arrival, History, Room};
+
+use crate::membership::handshake::Signed;
+
+const LIMITS: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 8 << 20 };
+/// The room has heard of the join once this many pages in a row bring nothing.
+const EMPTY_PAGES: u32 = 3;
+const PAUSE_WHEN_EMPTY: Duration = Duration::from_millis(100);
+/// Unless the resident doubts it. After a partition, each side must first take in the other's backlog.
+const EMPTY_PAGES_IN_DOUBT: u32 = 20;
+const LONGEST: Duration = Duration::from_secs(15);
+
+/// Most pages wait for the key of some server, and those waits must not add up.
+const PAGES_AHEAD: usize = 8;
+const KEY_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Pages that are being fetched and checked while the join is still under way. Dropping it ends that.
+pub(super) struct Feed(oneshot::Sender<Room>);
+
+struct Checked {
+    news: Vec<Verified>,
+    support: Vec<Verified>,
+    history: History,
+}
+
+impl Feed {
+    pub(super) fn open(retrieval: Retrieval, join: Signed, witnesses: Witnesses) -> Self {
+        let (sender, room) = oneshot::channel();
+        tokio::spawn(async move {
+            let check = |page| {
+                let work = check(retrieval.clone(), join.clone(), witnesses.clone(), page);
+                joined(tokio::spawn(work))
+            };
+            let mut pages = Box::pin(pages(&retrieval, &join).map(check).buffered(PAGES_AHEAD));
+            let (mut early, mut room) = (Vec::new(), room);
+            let room = loop {
+                tokio::select! {
+                    biased;
+                    room = &mut room => break room,
+                    Some(page) = pages.next(), if early.len() < PAGES_AHEAD => early.push(page),
+                }
+            };
+            if let Ok(room) = room
+                && let Err(error) =
+                    pour(stream::iter(early).chain(pages), &retrieval, &room, &join.server).await
+            {
+                tracing::debug!(room = %room.id(), "the feed has broken off: {error}");
+            }
+        });
+        Self(sender)
+    }
+
+    /// The join has been made, and the room can take the events beside it.
+    pub(super) fn pour_into(self, room: Room) {
+        self.0.send(room).ok();
+    }
+}
+
+fn pages<'a>(retrieval: &'a Retrieval, join: &'a Signed) -> impl Stream<Item = Page> + 'a {
+    let Signed { server, event, .. } = join;
+    let end = Instant::now() + LONGEST;
+    let next = move |mut from| async move {
+        for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
+            let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
+            let page = usable(retrieval.transport.send_within(server, request, LIMITS).await)?.page;
+            from = page.next;
+            if !page.news.is_empty() || !page.support.is_empty() {
+                return Some((page, from));
+            } else if empty >= EMPTY_PAGES && !page.is_little_known {
+                break;
+            }
+            time::sleep(PAUSE_WHEN_EMPTY).await;
+        }
+        None
+    };
+    stream::unfold(0, next)
+}
+
+async fn check(retrieval: Retrieval, join: Signed, witnesses: Witnesses, page: Page) -> Checked {
+    let (examiner, search) = (retrieval.examiner, KeySearch::among(witnesses, KEY_PATIENCE));
+    let verified = async |events: Vec<Box<RawValue>>| {
+        let (version, room) = (join.version, join.event.room_id().to_owned());
+        let events = examiner.map(events, move |json| usable(parse(version, &room, &json))).await;
+        let outcomes = examiner.verify(events.into_iter().flatten().collect(), &search).await;
+        outcomes.into_iter().filter_map(usable).collect()
+    };
+    let (news, support) = tokio::join!(verified(page.news), verified(page.support));
+    Checked { news, support, history: History { events: page.history, disowned: page.rejected } }
+}
+
+async fn pour(
+    mut pages: impl Stream<Item = Checked> + Unpin,
+    retrieval: &Retrieval,
+    room: &Room,
+    resident: &OwnedServerName,
+) -> wade_rooms::Result<()> {
+    let (stay, mut events) = (room.status().log_end.participation(), 0);
+    let source = retrieval.source(room, resident.clone());
+    while let Some(Checked { news, support, history }) = pages.next().await {
+        events += news.len() + support.len();
+        tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
+        // Where history is not shared they are all stripped, and the join must not wait for authors.
+        join_all(news.iter().map(|copy| source.mend_later(copy))).await;
+        room.store_outliers(support).await?;
+        room.receive(news, resident.clone(), Arrival::Pushed).await?;
+        if !history.events.is_empty() {
+            room.backfill(stay, history).await?;
+        }
+    }
+    tracing::info!(room = %room.id(), %resident, events, "the feed has ended");
+    Ok(())
+}

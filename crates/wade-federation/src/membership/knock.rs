@@ -1,0 +1,49 @@
+//! Knocking on a room that we are not in.
+
+use ruma::{
+    CanonicalJsonObject, OwnedServerName, RoomId, UserId,
+    api::federation::membership::{create_knock_event, prepare_knock_event},
+};
+use wade_graph::{Membership, RoomVersion};
+use wade_protocol::fast_join::Offer;
+use wade_resync::failure::{Failure, RemoteError};
+
+use super::{
+    Remote,
+    handshake::{Signed, Wish, sent_singly},
+};
+use crate::api::invite::stripped_state;
+
+impl Remote {
+    /// Knocks through one of `via`, and records the knock with what the room shows of itself.
+    pub async fn knock(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        via: &[OwnedServerName],
+        content: CanonicalJsonObject,
+    ) -> Result<(), RemoteError> {
+        let (wish, transport) =
+            (Wish::new(room, user, Membership::Knock, content), &self.retrieval.transport);
+        let make = |server: OwnedServerName| async move {
+            let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
+            request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+            let answer = transport.send(&server, request).await?;
+            Ok(Offer {
+                room_version: Some(answer.room_version),
+                event: answer.event,
+                outlook: None,
+            })
+        };
+        let send = |Signed { server, event, .. }| async move {
+            let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+            let request = create_knock_event::v1::Request::new(room.into(), id, pdu);
+            let answer = transport.send(&server, request).await.map_err(Failure::at(&server))?;
+            let shown = stripped_state(answer.knock_room_state);
+            Ok(self.rooms.record_outside(&event, shown).await?)
+        };
+        Ok(self
+            .handshake(&wish, &self.servers_for(&wish, via).await?, make, sent_singly, send)
+            .await?)
+    }
+}

@@ -1,0 +1,47 @@
+//! Backfill that no user asked for.
+//!
+//! An edge is an event that *claims* to be older than our join. If a clock is wrong, it and its
+//! ancestors may be newer, and so owed to us. Only the graph can tell, so its branch is followed
+//! until it meets the join's (journal/210).
+
+use std::time::Duration;
+
+use tokio::time;
+use wade_resync::failure::RemoteError;
+use wade_rooms::Room;
+
+use super::Remote;
+
+/// A plain peer expects no such request sooner (ruling 10), and by then most edges are in.
+const FIRST_PAUSE: Duration = Duration::from_secs(30);
+const LONGEST_PAUSE: Duration = Duration::from_mins(10);
+
+impl Remote {
+    pub(crate) async fn tie_loose_ends(self) {
+        loop {
+            for room in self.rooms.awaiting_backfill().await {
+                tokio::spawn(self.clone().backfill_while_due(room));
+            }
+        }
+    }
+
+    async fn backfill_while_due(self, room: Room) {
+        let mut pause = FIRST_PAUSE;
+        let has_passed = || room.until(|status| !status.is_due_for_backfill());
+        while time::timeout(pause, has_passed()).await.is_err() {
+            pause = match self.walk_on(&room).await {
+                Ok(true) => Duration::ZERO,
+                Ok(false) | Err(_) => (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
+            };
+        }
+    }
+
+    /// Says whether the frontier has moved.
+    async fn walk_on(&self, room: &Room) -> Result<bool, RemoteError> {
+        let stay = room.status().log_end.participation();
+        let frontier = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|g| g.frontier)));
+        let before = frontier().await?;
+        self.backfill(room, stay).await?;
+        Ok(frontier().await? != before)
+    }
+}

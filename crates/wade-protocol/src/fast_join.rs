@@ -1,0 +1,33 @@
+//! A `make_join` that lets the three waits of a cold join run side by side: the resident's for our
+//! key, ours for the keys of the room, and the handshake's own round trips.
+//!
+//! The joiner asks for it with a [`PREFERENCE`], which a plain resident ignores.
+
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomVersionId};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+pub const PREFERENCE: &str = "org.riverbendcommons.express";
+
+/// Of each list in an [`Outlook`].
+pub const MAX_LISTED: usize = 256;
+
+/// Any server's answer to `make_join`, `make_knock` or `make_leave`.
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    pub room_version: Option<RoomVersionId>,
+    pub event: Box<RawValue>,
+    #[serde(rename = "org.riverbendcommons.outlook", skip_serializing_if = "Option::is_none")]
+    pub outlook: Option<Outlook>,
+}
+
+/// Whose keys the joiner is about to need. It says whom to ask, and vouches for nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outlook {
+    /// For the answer to `send_join`: a server, the IDs of its keys, and when it last used them.
+    pub signers: Vec<(OwnedServerName, Vec<String>, Timestamp)>,
+    /// Those who can bear witness to the keys of the dead among them.
+    pub moderators: Vec<OwnedServerName>,
+    /// For the [feed](super::feed): the servers of the latest events.
+    pub speakers: Vec<OwnedServerName>,
+}

@@ -1,0 +1,18 @@
+//! What Wade servers say to each other beyond the specification: the wire formats of the extensions.
+//!
+//! This crate has no I/O and never knows a room. `docs/extensions.md` describes each exchange.
+
+pub mod backfill;
+pub mod chunk;
+pub mod delegation;
+pub mod digest;
+mod extension;
+pub mod fast_join;
+pub mod feed;
+pub mod gossip;
+pub mod heads;
+pub mod manifest;
+pub mod missed;
+pub mod states;
+
+pub use self::extension::{Dialect, Extended, Extension, Extensions, PREFER};

@@ -1,0 +1,56 @@
+//! What `/state_ids` answers in place of its lists, under `org.riverbendcommons.checkpoint`.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedEventId, OwnedServerName};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use wade_graph::{Prefix, Subtree};
+
+use crate::digest::Encoded;
+
+/// Asks for a manifest.
+pub const PARAMETER: &str = "org.riverbendcommons.checkpoint=1";
+
+/// The state is the members in `chunks`, without those `removed` and with the events `added`.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: u32,
+    /// Of the teller's key that seals the chunks.
+    pub key_id: String,
+    pub chunks: Vec<Listed>,
+    /// Servers that began to fetch this checkpoint earlier.
+    pub relays: Vec<OwnedServerName>,
+    pub removed: Vec<OwnedEventId>,
+    pub added: Vec<OwnedEventId>,
+    /// Members that may have been redacted only after their chunk was packed.
+    pub redacted: BTreeSet<OwnedEventId>,
+    /// The members among the `added`, with their auth chains.
+    pub pdus: Vec<Box<RawValue>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listed(String, Encoded);
+
+impl From<&Subtree> for Listed {
+    fn from(subtree: &Subtree) -> Self {
+        Self(subtree.prefix.to_hex(), subtree.digest.into())
+    }
+}
+
+impl Manifest {
+    /// Enough for several million members.
+    const MAX_CHUNKS: usize = 16_384;
+
+    /// `None` unless they are of members, in order, and do not overlap.
+    pub fn subtrees(&self) -> Option<Vec<Subtree>> {
+        let subtree = |Listed(prefix, digest): &Listed| {
+            let prefix = Prefix::from_hex(prefix).filter(|p| Prefix::MEMBERS.covers(p))?;
+            Some(Subtree { prefix, digest: (*digest).into() })
+        };
+        let subtrees: Vec<_> = self.chunks.iter().map(subtree).collect::<Option<_>>()?;
+        let is_apart =
+            |a: &Subtree, b: &Subtree| a.prefix < b.prefix && !a.prefix.covers(&b.prefix);
+        (subtrees.len() <= Self::MAX_CHUNKS && subtrees.is_sorted_by(is_apart)).then_some(subtrees)
+    }
+}

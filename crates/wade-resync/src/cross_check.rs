@@ -1,0 +1,62 @@
+//! Checking what peers have told us of a room's state against other peers (ruling 9).
+//!
+//! The [`machine`] decides whom to ask about which anchors, and when. A [`driver`] for each room
+//! that has any to check carries that out, one [`hearing`] at a time. All that is saved is which
+//! anchors are still unchecked, so after a restart those are begun again.
+
+pub(crate) mod before_use;
+mod comparison;
+pub mod digests;
+mod driver;
+mod machine;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use ruma::{OwnedRoomId, OwnedServerName};
+use tokio::sync::mpsc;
+use wade_rooms::{Room, Rooms};
+
+use self::driver::{Driver, Handle};
+use crate::peer_client::Retrieval;
+
+const MAX_DISPUTES: usize = 64;
+
+/// A handle on the checks that run in the background.
+#[derive(Clone)]
+pub struct Checks(mpsc::Sender<(Room, OwnedServerName)>);
+
+impl Checks {
+    pub fn start(us: OwnedServerName, rooms: Rooms, retrieval: Retrieval) -> Self {
+        let (disputes, inbox) = mpsc::channel(MAX_DISPUTES);
+        tokio::spawn(supervise(us, rooms, retrieval, inbox));
+        Self(disputes)
+    }
+
+    /// Has every anchor of `room` compared with a peer that has shown a different state.
+    pub(crate) fn dispute(&self, room: Room, peer: OwnedServerName) {
+        // A difference that is dropped here lasts, and so comes up again.
+        self.0.try_send((room, peer)).ok();
+    }
+}
+
+async fn supervise(
+    us: OwnedServerName,
+    rooms: Rooms,
+    retrieval: Retrieval,
+    mut disputes: mpsc::Receiver<(Room, OwnedServerName)>,
+) {
+    // A driver with nothing to do costs nothing, and it remembers who has wasted our time.
+    let mut drivers = HashMap::<OwnedRoomId, Handle>::new();
+    let mut driver_of = |room: Room| {
+        let entry = drivers.entry(room.id().to_owned());
+        entry.or_insert_with(|| Driver::spawn(us.clone(), room, retrieval.clone())).clone()
+    };
+    loop {
+        tokio::select! {
+            rooms = rooms.awaiting_checks() => rooms.into_iter().for_each(|r| driver_of(r).wake()),
+            Some((room, peer)) = disputes.recv() => driver_of(room).dispute(peer),
+        }
+    }
+}

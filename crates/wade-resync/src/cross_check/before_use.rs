@@ -1,0 +1,139 @@
+//! Showing a state that we have been told to some witnesses, before anything rests on it.
+//!
+//! The [checks](crate::cross_check) that follow are more thorough, but by then the room has turned full
+//! and clients have taken its state for complete. Only Wade witnesses are asked here, since
+//! agreeing costs them one short answer and plain peers may not be asked so soon (ruling 10).
+
+mod unanimous;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures_util::future;
+use http::StatusCode;
+use ruma::{EventId, OwnedServerName, ServerName};
+use tokio::time::{self, Instant};
+use wade_graph::FullState;
+use wade_keys::Witnesses;
+use wade_rooms::{Room, StateIds};
+
+use crate::{
+    failure::{Failure, Result},
+    peer_client::{Retrieval, Source},
+};
+
+/// Every witness is heard, since any may be the honest one. If we were lied to, each of these
+/// answers is a whole list.
+const AT_ONCE: usize = 6;
+/// The newest events may still be on their way to a witness.
+const CATCHING_UP: Duration = Duration::from_millis(500);
+const FIRST_BYTE: Duration = Duration::from_secs(3);
+/// How long one witness may keep a room waiting, over all of its edges.
+const ALLOWANCE: Duration = Duration::from_secs(60);
+
+/// One room's witnesses, and how much of our time each has had. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct SecondOpinions {
+    retrieval: Retrieval,
+    room: Room,
+    spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
+    /// Held while all the edges are being asked about, since once is enough.
+    settling: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl SecondOpinions {
+    pub(crate) fn new(retrieval: Retrieval, room: Room) -> Self {
+        Self { retrieval, room, spent: Arc::default(), settling: Arc::default() }
+    }
+
+    /// `teller`'s word on the state before `event`, with whatever the witnesses prove it to lack.
+    /// Those that fail to answer are passed over: their silence must not keep the room partial.
+    pub(crate) async fn improve(
+        &self,
+        event: &EventId,
+        mut state: FullState,
+        teller: &ServerName,
+    ) -> Result<FullState> {
+        let witnesses = Witnesses::of(&self.room).await?;
+        let mut witnesses = witnesses.with_digests(&self.retrieval.keys, teller);
+        witnesses.retain(|witness| self.has_time_left(witness));
+        for some in witnesses.chunks(AT_ONCE) {
+            let (shown, source) =
+                (state, |w: &ServerName| self.retrieval.source(&self.room, w.into()));
+            let ask = async |witness: &ServerName| {
+                self.within_allowance(witness, opinion(&source(witness), event, shown)).await
+            };
+            let opinions = future::join_all(some.iter().map(|witness| ask(witness))).await;
+            let mut lengthy = Vec::<&OwnedServerName>::new();
+            for (&witness, theirs) in some.iter().zip(opinions) {
+                let Some(theirs) = theirs?.flatten() else { continue };
+                lengthy.extend(matches!(*theirs, StateIds::Whole(_)).then_some(witness));
+                let source = source(witness);
+                let improved = source.improve_state(event, state, theirs, FIRST_BYTE);
+                state = self.within_allowance(witness, improved).await?.unwrap_or(state);
+            }
+            if state == shown {
+                lengthy.into_iter().for_each(|witness| self.pass_over(witness));
+            }
+        }
+        Ok(state)
+    }
+
+    /// `None` if the witness fails, or uses up its time.
+    async fn within_allowance<T>(
+        &self,
+        witness: &ServerName,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let left = ALLOWANCE.saturating_sub(self.charge(witness, Duration::ZERO));
+        let began = Instant::now();
+        match time::timeout(left, work).await {
+            Ok(Ok(outcome)) => {
+                self.charge(witness, began.elapsed());
+                Ok(Some(outcome))
+            }
+            Ok(Err(ours @ Failure::Room(_))) => Err(ours),
+            Ok(Err(_)) | Err(_) => {
+                self.pass_over(witness);
+                Ok(None)
+            }
+        }
+    }
+
+    fn has_time_left(&self, witness: &ServerName) -> bool {
+        self.charge(witness, Duration::ZERO) < ALLOWANCE
+    }
+
+    fn pass_over(&self, witness: &ServerName) {
+        tracing::info!(room = %self.room.id(), %witness, "the resync goes on without this witness");
+        self.charge(witness, ALLOWANCE);
+    }
+
+    /// Returns what the witness has had in all.
+    fn charge(&self, witness: &ServerName, time: Duration) -> Duration {
+        let mut spent = self.spent.lock().expect("nothing panics under this lock");
+        let total = spent.entry(witness.to_owned()).or_default();
+        *total += time;
+        *total
+    }
+}
+
+/// `None` if the witness does not know the state there.
+async fn opinion(
+    witness: &Source,
+    event: &EventId,
+    ours: FullState,
+) -> Result<Option<Arc<StateIds>>> {
+    let ask = async || match witness.state_ids_beside(event, Some(ours), FIRST_BYTE).await {
+        Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+        answer => answer.map(Some),
+    };
+    if let Some(theirs) = ask().await? {
+        return Ok(Some(theirs));
+    }
+    time::sleep(CATCHING_UP).await;
+    ask().await
+}

@@ -1,0 +1,179 @@
+//! Hearing one server on some of a room's anchors.
+//!
+//! A plain peer's answer is tens of megabytes, and a join may have dozens of anchors. So it is asked
+//! about one event that descends from them all, and about each only if we disagree there.
+
+use std::{sync::Arc, time::Duration};
+
+use http::StatusCode;
+use ruma::OwnedServerName;
+use tokio::time::{self, Instant};
+use wade_graph::{Event, EventIndex, Trust};
+use wade_rooms::{CommonDescendant, Comparison, Room, StateIds, View};
+
+use crate::{
+    failure::{Failure, Result},
+    peer_client::{Heard, Retrieval, Source},
+};
+
+/// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
+const PATIENCE: Duration = Duration::from_mins(15);
+/// Synapse builds each answer whole before it sends any of it.
+const FIRST_BYTE: Duration = Duration::from_secs(90);
+
+/// How many long answers a server may give that prove nothing.
+const MAX_FRUITLESS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The anchors on which the server has had its say.
+    pub(super) answered: Vec<EventIndex>,
+    pub(super) corrected: usize,
+}
+
+pub(super) struct Hearing {
+    source: Source,
+    room: Room,
+    witness: OwnedServerName,
+    trust: Trust,
+    findings: Findings,
+    fruitless: usize,
+    until: Instant,
+}
+
+impl Hearing {
+    pub(super) fn new(
+        means: &Retrieval,
+        room: &Room,
+        witness: OwnedServerName,
+        trust: Trust,
+    ) -> Self {
+        let (source, until) = (means.source(room, witness.clone()), Instant::now() + PATIENCE);
+        Self {
+            source,
+            room: room.clone(),
+            witness,
+            trust,
+            findings: Findings::default(),
+            fruitless: 0,
+            until,
+        }
+    }
+
+    pub(super) async fn about(mut self, anchors: &[EventIndex]) -> Findings {
+        let outcome = time::timeout_at(self.until, self.by_confluences(anchors.to_vec())).await;
+        self.end(outcome.ok())
+    }
+
+    /// For a peer that is known to differ, and whose answers are short where it does not.
+    pub(super) async fn about_all(mut self) -> Findings {
+        let outcome = time::timeout_at(self.until, self.one_by_one()).await;
+        self.end(outcome.ok())
+    }
+
+    fn end(self, outcome: Option<Result<()>>) -> Findings {
+        let (room, witness) = (self.room.id(), &self.witness);
+        match outcome {
+            Some(Ok(())) => {}
+            Some(Err(failure)) => tracing::info!(%room, "the state is not yet checked: {failure}"),
+            None => tracing::warn!(%room, %witness, "a witness took too long"),
+        }
+        self.findings
+    }
+
+    async fn by_confluences(&mut self, mut rest: Vec<EventIndex>) -> Result<()> {
+        while self.fruitless < MAX_FRUITLESS {
+            let these = rest.clone();
+            let Some(common_descendant) =
+                self.room.read(move |view| view.common_descendant(&these)).await?
+            else {
+                break;
+            };
+            rest.retain(|&index| {
+                common_descendant.supplied.iter().all(|anchor| anchor.index != index)
+            });
+            self.at_confluence(common_descendant).await?;
+        }
+        Ok(())
+    }
+
+    async fn at_confluence(
+        &mut self,
+        CommonDescendant { event, supplied: anchors }: CommonDescendant,
+    ) -> Result<()> {
+        let is_lone = anchors.iter().any(|anchor| anchor.index == event.index);
+        let theirs = if is_lone { None } else { self.ask(&event).await? };
+        let mut compared_with = None;
+        for (done, anchor) in anchors.iter().enumerate() {
+            // At the start, and again after each correction, which may have been the last one needed.
+            if let Some(theirs) = &theirs
+                && compared_with.replace(self.findings.corrected) != Some(self.findings.corrected)
+                && self.agrees(&event, theirs.clone()).await?
+            {
+                self.findings.answered.extend(anchors[done..].iter().map(|anchor| anchor.index));
+                return Ok(());
+            }
+            self.compare(anchor).await?;
+        }
+        if let Some(theirs) = theirs
+            && !self.agrees(&event, theirs).await?
+        {
+            let (room, witness, event) = (self.room.id(), &self.witness, event.id());
+            tracing::warn!(%room, %witness, %event, "a witness still has another state before this event");
+        }
+        Ok(())
+    }
+
+    async fn one_by_one(&mut self) -> Result<()> {
+        let anchors = self.room.read(View::events_with_supplied_state).await?;
+        for anchor in anchors.iter().take(View::MAX_ANCESTORS) {
+            self.compare(anchor).await?;
+        }
+        Ok(())
+    }
+
+    async fn agrees(&self, event: &Event, theirs: Arc<StateIds>) -> Result<bool> {
+        self.room.until(|status| status.is_steady).await;
+        let index = event.index;
+        let agrees = move |view: &View| match view.steady_state_before(index)? {
+            Some(ours) => view.is_same(ours, &theirs),
+            None => Ok(false),
+        };
+        Ok(self.room.read(agrees).await?)
+    }
+
+    async fn compare(&mut self, anchor: &Event) -> Result<()> {
+        if self.fruitless >= MAX_FRUITLESS {
+            return Ok(());
+        }
+        let Some(theirs) = self.ask(anchor).await? else { return Ok(()) };
+        let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
+        let (Comparison { differing, corrected, surplus }, heard) =
+            self.source.compare_state(anchor, theirs, self.trust, FIRST_BYTE).await?;
+        self.findings.corrected += corrected;
+        let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
+        self.fruitless += usize::from(corrected == 0 && is_wasteful);
+
+        let (room, witness, event) = (self.room.id(), &self.witness, anchor.id());
+        if corrected > 0 {
+            tracing::warn!(%room, %witness, %event, corrected, "a witness has corrected the state that we were told");
+        }
+        if let unresolved @ 1.. = differing - corrected {
+            tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
+        }
+        // We cannot drop what only our teller had, but the rest of the room can take it up.
+        if self.trust == Trust::Vouched && self.room.status().destinations.contains(witness) {
+            self.source.hand_over(surplus).await?;
+        }
+        self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));
+        Ok(())
+    }
+
+    /// `None` if the server does not know the state there.
+    async fn ask(&self, event: &Event) -> Result<Option<Arc<StateIds>>, Failure> {
+        match self.source.state_ids(event.id(), FIRST_BYTE).await {
+            Err(failure) if failure.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Connects one room's machine to the room, the clock and the network.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::OptionFuture;
+use rand::seq::{IteratorRandom, SliceRandom};
+use ruma::{OwnedServerName, api::Direction};
+use tokio::{
+    sync::{Notify, mpsc},
+    time,
+};
+use wade_keys::Witnesses;
+use wade_protocol::Extension;
+use wade_rooms::{Display, LogIndex, Result, Room, Unchecked, View};
+
+use super::{
+    MAX_DISPUTES,
+    comparison::Hearing,
+    machine::{Candidate, Effect, Machine, Role},
+};
+use crate::peer_client::Retrieval;
+
+const RECENT_EVENTS: usize = 200;
+const LISTED_CANDIDATES: usize = 8;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(super) struct Handle {
+    news: Arc<Notify>,
+    disputes: mpsc::Sender<OwnedServerName>,
+}
+
+impl Handle {
+    pub(super) fn wake(&self) {
+        self.news.notify_one();
+    }
+
+    pub(super) fn dispute(&self, peer: OwnedServerName) {
+        self.disputes.try_send(peer).ok();
+        self.wake();
+    }
+}
+
+pub(super) struct Driver {
+    us: OwnedServerName,
+    room: Room,
+    retrieval: Retrieval,
+    machine: Machine,
+    forgeries: usize,
+    news: Arc<Notify>,
+    disputes: mpsc::Receiver<OwnedServerName>,
+}
+
+impl Driver {
+    pub(super) fn spawn(us: OwnedServerName, room: Room, retrieval: Retrieval) -> Handle {
+        let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
+        let handle = Handle { news: news.clone(), disputes: sender };
+        let (machine, forgeries) = Default::default();
+        let mut driver = Self { us, room, retrieval, machine, forgeries, news, disputes };
+        tokio::spawn(async move {
+            loop {
+                if let Err(error) = driver.step().await {
+                    tracing::warn!(room = %driver.room.id(), "its state cannot be checked: {error}");
+                    time::sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        });
+        handle
+    }
+
+    async fn step(&mut self) -> Result<()> {
+        let status = self.room.status();
+        if !status.is_comparable() {
+            self.news.notified().await;
+            return Ok(());
+        }
+        let candidates = self.candidates().await?;
+        if std::mem::replace(&mut self.forgeries, status.forgeries) != status.forgeries {
+            // A forgery may have beaten what the witnesses showed us, so all are heard again.
+            self.machine.observe(Instant::now(), &Unchecked::default());
+        }
+        self.machine.observe(Instant::now(), &status.unchecked);
+        while let Ok(server) = self.disputes.try_recv() {
+            let known = candidates.iter().find(|known| known.server == server).cloned();
+            let stranger = Candidate { server, role: Role::Sender, has_digests: true };
+            self.machine.dispute(known.unwrap_or(stranger));
+        }
+
+        let alarm = match self.machine.poll(Instant::now(), &candidates) {
+            Effect::Hear(witness, anchors) => {
+                let findings = self.hearing(&witness).about(&anchors).await;
+                self.machine.heard(&witness, &anchors, &findings.answered);
+                return Ok(());
+            }
+            Effect::Settle(peer) => {
+                let findings = self.hearing(&peer).about_all().await;
+                self.machine.settled(Instant::now(), &peer, findings.corrected);
+                return Ok(());
+            }
+            Effect::MarkChecked(anchors) => {
+                let count = anchors.len();
+                self.room.mark_checked(anchors).await?;
+                tracing::info!(room = %self.room.id(), anchors = count, "checked the state with other servers");
+                return Ok(());
+            }
+            Effect::WakeAt(at) => Some(time::sleep_until(at.into())),
+            Effect::Rest => None,
+        };
+        tokio::select! {
+            () = self.news.notified() => {}
+            Some(()) = OptionFuture::from(alarm) => {}
+        }
+        Ok(())
+    }
+
+    fn hearing(&self, witness: &Candidate) -> Hearing {
+        Hearing::new(&self.retrieval, &self.room, witness.server.clone(), witness.trust())
+    }
+
+    /// Each once. Senders come in random order, so that sending more does not get one a seat.
+    async fn candidates(&self) -> Result<Vec<Candidate>> {
+        let witnesses = Witnesses::of(&self.room).await?;
+        let mut senders = self.room.read(recent_senders).await?;
+        senders.shuffle(&mut rand::rng());
+        let destinations = self.room.status().destinations;
+        let listed = destinations.servers().cloned().sample(&mut rand::rng(), LISTED_CANDIDATES);
+
+        let all = (witnesses.all().cloned().map(|server| (server, Role::Vouched)))
+            .chain(senders.into_iter().map(|server| (server, Role::Sender)))
+            .chain(listed.into_iter().map(|server| (server, Role::Listed)));
+        let mut candidates = Vec::<Candidate>::new();
+        for (server, role) in all {
+            // Whether it is in the room is not asked, since a lie may have left it out.
+            if server != self.us && candidates.iter().all(|other| other.server != server) {
+                let has_digests = self.retrieval.keys.shares(&server, Extension::StateDigests);
+                candidates.push(Candidate { server, role, has_digests });
+            }
+        }
+        Ok(candidates)
+    }
+}
+
+/// Those whose events a lie has made us reject are among them.
+fn recent_senders(view: &View) -> Result<Vec<OwnedServerName>> {
+    let end = view.status().log_end;
+    let stay = LogIndex::start_of(end.participation())..end;
+    let recent = view.log(stay, Direction::Backward, Display::Hidden, RECENT_EVENTS)?;
+    let mut servers =
+        Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().to_owned()));
+    servers.sort();
+    servers.dedup();
+    Ok(servers)
+}

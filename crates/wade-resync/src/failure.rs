@@ -1,0 +1,115 @@
+//! Why something that we asked of other servers came to nothing.
+
+use std::{fmt, io};
+
+use http::StatusCode;
+use ruma::{OwnedServerName, ServerName, api::error::ErrorCode};
+use wade_graph::UnsupportedVersion;
+use wade_http::MatrixError;
+use wade_net::Refusal;
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Another server may do better.
+    #[error("{0}: {1}")]
+    Peer(OwnedServerName, wade_net::Error),
+    #[error(transparent)]
+    UnsupportedVersion(#[from] UnsupportedVersion),
+    #[error("no server in that room is known")]
+    NoServers,
+    #[error(transparent)]
+    Room(#[from] wade_rooms::Error),
+}
+
+impl Failure {
+    /// For `map_err` on a request to `server`.
+    pub fn at(server: &ServerName) -> impl FnOnce(wade_net::Error) -> Self {
+        move |error| Self::Peer(server.to_owned(), error)
+    }
+
+    pub fn bad_answer(server: &ServerName, why: impl fmt::Display) -> Self {
+        Self::at(server)(wade_net::Error::BadAnswer(why.to_string()))
+    }
+
+    pub fn status(&self) -> Option<StatusCode> {
+        self.refusal().map(|refusal| refusal.status)
+    }
+
+    pub fn refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Peer(_, error) => error.refusal(),
+            _ => None,
+        }
+    }
+}
+
+impl From<wade_store::Error> for Failure {
+    fn from(error: wade_store::Error) -> Self {
+        Self::Room(error.into())
+    }
+}
+
+/// Answers are spooled to the disk that the store is on.
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull => wade_store::Error::Full.into(),
+            _ => wade_store::Error::Failed(error.to_string()).into(),
+        }
+    }
+}
+
+/// Why a user's request of another server failed.
+#[derive(Debug, thiserror::Error)]
+pub enum RemoteError {
+    /// What the other servers said or did, ready for the client.
+    #[error(transparent)]
+    Peer(MatrixError),
+    #[error(transparent)]
+    Room(#[from] wade_rooms::Error),
+}
+
+impl From<RemoteError> for MatrixError {
+    fn from(error: RemoteError) -> Self {
+        match error {
+            RemoteError::Peer(error) => error,
+            RemoteError::Room(error) => error.into(),
+        }
+    }
+}
+
+impl From<Failure> for RemoteError {
+    fn from(failure: Failure) -> Self {
+        Self::Peer(match failure {
+            Failure::Room(error) => return Self::Room(error),
+            Failure::Peer(ref server, ref error) => {
+                let passed_on = error.refusal().and_then(|refusal| pass_on(server, refusal));
+                let gateway = StatusCode::BAD_GATEWAY;
+                passed_on.unwrap_or(MatrixError::new(gateway, ErrorCode::Unknown, failure))
+            }
+            Failure::UnsupportedVersion(error) => {
+                MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error)
+            }
+            Failure::NoServers => MatrixError::not_found(failure),
+        })
+    }
+}
+
+/// A peer's refusal, if it is one that a client can act on. A 401 would log the client out.
+fn pass_on(server: &ServerName, refusal: &Refusal) -> Option<MatrixError> {
+    let Refusal { status, errcode, message, retry_after, body } = refusal;
+    if *status == StatusCode::TOO_MANY_REQUESTS {
+        return Some(MatrixError::limit_exceeded(retry_after.unwrap_or_default()));
+    }
+    let errcode =
+        errcode.as_deref().filter(|_| matches!(status.as_u16(), 400 | 403 | 404 | 413))?;
+    let message = format!("{server} says: {}", message.as_deref().unwrap_or(errcode));
+    let error = MatrixError::new(*status, errcode, message);
+    let fields: serde_json::Value = serde_json::from_slice(body).ok()?;
+    Some(match fields["room_version"].as_str() {
+        Some(version) => error.with_field("room_version", version),
+        None => error,
+    })
+}

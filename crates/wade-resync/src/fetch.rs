@@ -1,0 +1,50 @@
+//! Getting each room what it lacks: the events that others wait for, and the states at its edges.
+//!
+//! [`gaps`] and [`edges`] decide whom to ask and when. They take the time and an input and give
+//! effects, and never give up. A [`driver`] for each room that lacks something connects them to
+//! the room and to the network. Nothing is saved: after a restart the room says again what it lacks.
+
+mod agenda;
+mod driver;
+mod missing_events;
+mod sources;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::HashMap, sync::Arc};
+
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::task::{self, JoinSet};
+use wade_rooms::{Room, Rooms};
+
+use self::driver::{Driver, lacks_something};
+pub use self::sources::Sources;
+use crate::peer_client::Retrieval;
+
+/// Something that can fetch a long gap from its older end, while we walk back from the newer.
+pub trait PullBacklog: Send + Sync {
+    /// The gap before `event` has turned out to be long, and `peer` has it.
+    fn pull_backlog(&self, room: &Room, peer: &OwnedServerName, event: OwnedEventId);
+}
+
+/// Keeps a driver running for every room that needs one, for as long as the server runs.
+pub async fn supervise(rooms: Rooms, retrieval: Retrieval, repair: Arc<dyn PullBacklog>) {
+    let (mut drivers, mut driven) = (JoinSet::new(), HashMap::<task::Id, Room>::new());
+    loop {
+        let needy = tokio::select! {
+            rooms = rooms.awaiting_fetches() => rooms,
+            Some(ended) = drivers.join_next_with_id() => {
+                let task = ended.map_or_else(|error| error.id(), |(task, ())| task);
+                // It may have come to lack something just as its driver left.
+                Vec::from_iter(driven.remove(&task).filter(|room| lacks_something(&room.status())))
+            }
+        };
+        for room in needy {
+            if driven.values().all(|other| other.id() != room.id()) {
+                let driver = Driver::new(room.clone(), retrieval.clone(), repair.clone());
+                driven.insert(drivers.spawn(driver.run()).id(), room);
+            }
+        }
+    }
+}

@@ -1,0 +1,335 @@
+//! Connects one room's two machines to the room, the clock and the network.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::OptionFuture;
+use http::StatusCode;
+use imbl::{OrdMap, ordmap::DiffItem};
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::{
+    task::{AbortHandle, JoinSet},
+    time,
+};
+use wade_graph::Verified;
+use wade_keys::Witnesses;
+use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status};
+
+use super::{
+    PullBacklog, Sources,
+    missing_events::{self, Gaps},
+    state::{self, Edges},
+};
+use crate::{
+    cross_check::before_use::SecondOpinions,
+    failure::Failure,
+    peer_client::{Answer, Precedent, Question, Retrieval, Source},
+};
+
+/// A driver stays for this long without work, since a room that lacked something soon will again.
+const LINGER: Duration = Duration::from_secs(60);
+
+/// Listing the room's servers takes time in proportion to them, so it is not done at every commit.
+const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
+
+/// Once our users have left, nobody would answer.
+pub(super) fn lacks_something(status: &Status) -> bool {
+    status.is_live()
+        && (!status.missing.is_empty()
+            || !status.boundary_events.is_empty()
+            || status.resync.is_some())
+}
+
+pub(super) struct Driver {
+    room: Room,
+    retrieval: Retrieval,
+    repair: Arc<dyn PullBacklog>,
+    opinions: SecondOpinions,
+    precedent: Precedent,
+
+    gaps: Gaps,
+    edges: Edges,
+    sources: Sources,
+    sources_listed: Instant,
+
+    /// What the machines have been told of the room's status.
+    wants: OrdMap<OwnedEventId, MissingEvent>,
+    open_edges: OrdMap<OwnedEventId, OwnedServerName>,
+    resync: Option<Resync>,
+
+    tasks: JoinSet<Done>,
+    inquiries: HashMap<OwnedEventId, AbortHandle>,
+    /// An edge that the Wade witnesses have yet to be asked about, and whether they are being asked.
+    unasked: Option<OwnedEventId>,
+    is_settling: bool,
+}
+
+enum Done {
+    Asked(missing_events::Request, Result<Answer, Failure>),
+    Inquired(state::Request, state::Outcome),
+    Settled,
+    /// The room has been given something, and took this long.
+    Changed(wade_rooms::Result<()>, Duration),
+}
+
+impl Driver {
+    pub(super) fn new(room: Room, retrieval: Retrieval, repair: Arc<dyn PullBacklog>) -> Self {
+        Self {
+            sources: Sources::new(&room.status()),
+            sources_listed: Instant::now(),
+            opinions: SecondOpinions::new(retrieval.clone(), room.clone()),
+            room,
+            retrieval,
+            repair,
+            precedent: Precedent::default(),
+            gaps: Gaps::new(),
+            edges: Edges::default(),
+            wants: OrdMap::new(),
+            open_edges: OrdMap::new(),
+            resync: None,
+            tasks: JoinSet::new(),
+            inquiries: HashMap::new(),
+            unasked: None,
+            is_settling: false,
+        }
+    }
+
+    pub(super) async fn run(mut self) {
+        let (mut watch, mut last_needed) = (self.room.watch(), Instant::now());
+        while last_needed.elapsed() < LINGER {
+            let status = watch.borrow_and_update().clone();
+            let is_needed = lacks_something(&status);
+            let is_new_resync = status.resync.is_some() && status.resync != self.resync;
+            self.observe(status);
+            self.settle_edges();
+            // The resident may have left out of its list the very servers that would contradict it.
+            if is_new_resync && let Ok(witnesses) = Witnesses::of(&self.room).await {
+                self.sources.include(witnesses.all());
+            }
+            let due = self.gaps.next_due().into_iter().chain(self.edges.next_due()).min();
+            tokio::select! {
+                Ok(()) = watch.changed() => {}
+                Some(done) = self.tasks.join_next() => match done {
+                    Ok(done) => {
+                        if matches!(done, Done::Inquired(_, state::Outcome::Denied))
+                            && let Ok(witnesses) = Witnesses::of(&self.room).await
+                        {
+                            self.sources.set_witnesses(witnesses.all());
+                        }
+                        self.conclude(done);
+                    }
+                    Err(error) if error.is_cancelled() => {}
+                    // The machines would wait for it for ever. A new driver starts afresh.
+                    Err(_) => return time::sleep(LINGER).await,
+                },
+                Some(()) = OptionFuture::from(due.map(|due| time::sleep_until(due.into()))) => {
+                    self.step_gaps(missing_events::Input::Woke);
+                    self.step_edges(state::Input::Woke);
+                }
+                () = time::sleep(LINGER) => {}
+            }
+            if is_needed || lacks_something(&watch.borrow()) {
+                last_needed = Instant::now();
+            }
+        }
+    }
+
+    /// Tells the machines what has changed, which costs time in proportion to that alone.
+    fn observe(&mut self, mut status: Status) {
+        if !lacks_something(&status) {
+            (status.missing, status.boundary_events) = Default::default();
+        }
+        if status.boundary_events.is_empty() && status.resync.is_none() {
+            self.precedent.forget();
+        }
+        if status.resync != self.resync {
+            self.resync.clone_from(&status.resync);
+            if let Some(resync) = &status.resync {
+                self.sources = Sources::new(&status);
+                self.opinions = SecondOpinions::new(self.retrieval.clone(), self.room.clone());
+                self.step_gaps(missing_events::Input::Joined(resync.join.clone()));
+            }
+            self.step_edges(state::Input::Resyncing(status.resync.clone()));
+        }
+        if lacks_something(&status) && self.sources_listed.elapsed() >= SERVERS_STAY_FRESH {
+            self.sources_listed = Instant::now();
+            self.sources.list(status.destinations.servers());
+        }
+
+        let wants = std::mem::replace(&mut self.wants, status.missing.clone());
+        for change in wants.diff(&status.missing) {
+            if let DiffItem::Remove(_, old) | DiffItem::Update { old: (_, old), .. } = change
+                && old.needed_as == NeededAs::Parent
+                && !status.boundary_events.contains_key(&old.cited_by)
+            {
+                self.step_edges(state::Input::Closed(old.cited_by.clone()));
+            }
+            self.step_gaps(match change {
+                DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
+                    missing_events::Input::Wanted(event.clone(), want.clone())
+                }
+                DiffItem::Remove(event, _) => missing_events::Input::Met(event.clone()),
+            });
+        }
+        let open_edges = std::mem::replace(&mut self.open_edges, status.boundary_events.clone());
+        for change in open_edges.diff(&status.boundary_events) {
+            if let DiffItem::Add(edge, _) = change {
+                self.unasked = Some(edge.clone());
+            }
+            self.step_edges(match change {
+                DiffItem::Add(event, origin) | DiffItem::Update { new: (event, origin), .. } => {
+                    state::Input::Edge { event: event.clone(), origin: origin.clone() }
+                }
+                DiffItem::Remove(event, _) => state::Input::Closed(event.clone()),
+            });
+        }
+    }
+
+    /// Once guessing has ended, the whole timeline soon waits behind a new edge. An inquiry first
+    /// gives its parents time to come, but asking Wade witnesses costs too little for that.
+    fn settle_edges(&mut self) {
+        if let Some(edge) = self.unasked.take_if(|_| !self.is_settling) {
+            self.is_settling = true;
+            let opinions = self.opinions.clone();
+            self.tasks.spawn(async move {
+                // Whatever stops this will stop the inquiry too, which reports it.
+                opinions.settle_undisputed(&edge).await.ok();
+                Done::Settled
+            });
+        }
+    }
+
+    fn step_gaps(&mut self, input: missing_events::Input) {
+        let (Retrieval { backlogs, strain, .. }, room) = (&self.retrieval, self.room.id());
+        self.gaps.expect_backlog(backlogs.flows_until(room).max(strain.lasts_until(room)));
+        for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
+            match effect {
+                missing_events::Effect::Ask(request) => {
+                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    self.tasks.spawn(async move {
+                        let answer = source.ask(request.question.clone()).await;
+                        Done::Asked(request, answer)
+                    });
+                }
+                missing_events::Effect::Stranded { event, origin } => {
+                    self.step_edges(state::Input::Edge { event, origin });
+                }
+            }
+        }
+    }
+
+    fn step_edges(&mut self, input: state::Input) {
+        for effect in self.edges.step(Instant::now(), input, &mut self.sources) {
+            match effect {
+                state::Effect::Ask(request) => {
+                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    let event = request.event.clone();
+                    let (opinions, precedent) = (self.opinions.clone(), self.precedent.clone());
+                    let inquiry = inquire(self.room.clone(), source, opinions, precedent, request);
+                    self.inquiries.insert(event, self.tasks.spawn(inquiry));
+                }
+                state::Effect::Cancel(event) => {
+                    self.inquiries.remove(&event).iter().for_each(AbortHandle::abort)
+                }
+                state::Effect::SetAside(event) => {
+                    tracing::warn!(room = %self.room.id(), %event, "nobody knows the state before it");
+                    let room = self.room.clone();
+                    self.tasks.spawn(change(async move { room.set_aside(event).await }));
+                }
+            }
+        }
+    }
+
+    fn conclude(&mut self, done: Done) {
+        match done {
+            Done::Asked(request, Ok(Answer { size, events })) => {
+                if let Question::Gap { before, limit } = &request.question
+                    && events.len() >= *limit
+                {
+                    self.repair.pull_backlog(&self.room, &request.server, before.clone());
+                }
+                let brought = events.iter().map(|event| event.id().to_owned()).collect();
+                self.give_to_room(events, request.server.clone());
+                self.step_gaps(missing_events::Input::Ended(
+                    request,
+                    missing_events::Outcome::Answered { size, brought },
+                ));
+            }
+            Done::Asked(request, Err(failure)) => {
+                tracing::debug!(room = %self.room.id(), question = ?request.question, "{failure}");
+                let outcome = match failure.status() {
+                    Some(StatusCode::NOT_FOUND | StatusCode::FORBIDDEN) => {
+                        missing_events::Outcome::Refused
+                    }
+                    _ => missing_events::Outcome::Unreachable,
+                };
+                self.step_gaps(missing_events::Input::Ended(request, outcome));
+            }
+            Done::Settled => self.is_settling = false,
+            Done::Inquired(request, outcome) => {
+                self.inquiries.remove(&request.event);
+                self.step_edges(state::Input::Ended(request, outcome));
+            }
+            // The room goes on lacking it, so the machines will ask again.
+            Done::Changed(Err(error), _) => tracing::warn!(room = %self.room.id(), "{error}"),
+            Done::Changed(Ok(()), took) => self.step_gaps(missing_events::Input::Stored(took)),
+        }
+    }
+
+    fn give_to_room(&mut self, events: Vec<Verified>, origin: OwnedServerName) {
+        if !events.is_empty() {
+            let room = self.room.clone();
+            self.tasks
+                .spawn(change(async move { room.receive(events, origin, Arrival::Fetched).await }));
+        }
+    }
+}
+
+async fn change(call: impl Future<Output = wade_rooms::Result<()>>) -> Done {
+    let began = Instant::now();
+    Done::Changed(call.await, began.elapsed())
+}
+
+async fn inquire(
+    room: Room,
+    source: Source,
+    opinions: SecondOpinions,
+    precedent: Precedent,
+    request: state::Request,
+) -> Done {
+    let learn = async {
+        if opinions.settle_undisputed(&request.event).await? {
+            return Ok(state::Outcome::Told);
+        }
+        if source.offer_parents(&request.event).await? {
+            return Ok(state::Outcome::GaveParents);
+        }
+        let hearsay = match source.learn_state(&request.event, &precedent, request.patience).await?
+        {
+            Ok(state) => state,
+            Err(lacking) => {
+                let (event, teller) = (&request.event, &request.server);
+                tracing::warn!(%event, %teller, "the state before it is still unknown: {lacking}");
+                return Ok(state::Outcome::Unusable);
+            }
+        };
+        let state = opinions.improve(&request.event, hearsay, &request.server).await?;
+        room.supply_state(&request.event, state, request.server.clone()).await?;
+        Ok::<_, Failure>(state::Outcome::Told)
+    };
+    let outcome = match learn.await {
+        Ok(outcome) => outcome,
+        Err(failure) => {
+            tracing::warn!(event = %request.event, "the state before it is still unknown: {failure}");
+            match failure {
+                Failure::Peer(_, wade_net::Error::TimedOut) => state::Outcome::TimedOut,
+                _ if failure.status() == Some(StatusCode::NOT_FOUND) => state::Outcome::Denied,
+                _ => state::Outcome::Failed,
+            }
+        }
+    };
+    Done::Inquired(request, outcome)
+}

@@ -1,0 +1,303 @@
+//! Whom to ask for the parents and auth events that a room's events wait for, and when.
+//!
+//! The server that sent the waiting event is asked first. While no answer comes, another server is
+//! asked every so often, at intervals that grow with the age of the want.
+
+pub(crate) mod search;
+
+use std::{
+    collections::{HashMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use quick_cache::unsync::Cache;
+use ruma::{EventId, OwnedEventId, OwnedServerName};
+use wade_rooms::{MissingEvent, NeededAs};
+
+use self::search::{FIRST_PAGE, Hunt};
+use super::{agenda::Agenda, sources::Sources};
+use crate::peer_client::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
+
+/// One server that is slow on purpose must not slow the search at all the others.
+const SLOWEST_SAMPLE: Duration = Duration::from_secs(2);
+/// How long the room has to take an event that we found, before we look for it again.
+const STORING: Duration = Duration::from_secs(5);
+pub(super) const MAX_PER_SERVER: usize = 24;
+const MAX_IN_FLIGHT: usize = 256;
+/// When this many requests are open they are slow because of us, or of the keys that their answers
+/// need. Asking a stranger as well would add a cold connection to each.
+pub(super) const CROWD: usize = 16;
+pub(super) const HEDGE_IN_A_CROWD: Duration = Duration::from_secs(1);
+/// After an outage thousands of events lack parents, and their gaps are nearly all the same one.
+/// Single events cannot overlap, so the rest are asked for singly.
+pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
+
+/// A page that is not full was all that the server would give that way, so asking again soon is
+/// of no use. Synapse never asks again (ruling 10).
+const WALK_AFTER_A_SHORT_PAGE: u32 = 128;
+
+/// A peer could serve an endless backlog of its own making.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+
+const REMEMBERED: usize = 4096;
+
+#[derive(Debug)]
+pub(super) enum Input {
+    Wanted(OwnedEventId, MissingEvent),
+    /// The room has the event, or no longer needs it.
+    Met(OwnedEventId),
+    /// The parents of our join are from before our time, so there is no gap to fill behind it.
+    Joined(OwnedEventId),
+    Ended(Request, Outcome),
+    /// How long the room took over events that we gave it.
+    Stored(Duration),
+    Woke,
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
+    /// The answer had `size` events, of which these are good and new. They go to the room.
+    Answered {
+        size: usize,
+        brought: Vec<OwnedEventId>,
+    },
+    Refused,
+    Unreachable,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Effect {
+    Ask(Request),
+    /// Nobody serves this event's parent. Someone may know the state before it.
+    Stranded {
+        event: OwnedEventId,
+        origin: OwnedServerName,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Request {
+    pub(super) server: OwnedServerName,
+    pub(super) question: Question,
+    wanted: OwnedEventId,
+    trail: Trail,
+    sent: Instant,
+}
+
+/// How many events in a row, each cited by the last in the same way, we have had to ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Trail {
+    need: NeededAs,
+    steps: u32,
+    /// After this many steps, the rest is asked for in one request.
+    longest_walk: u32,
+}
+
+pub(super) struct Gaps {
+    hunts: HashMap<OwnedEventId, Hunt>,
+    agenda: Agenda,
+    /// Hunts that are due, and for which every server was too busy.
+    crowded_out: VecDeque<OwnedEventId>,
+    in_flight: HashMap<OwnedServerName, usize>,
+    total_in_flight: usize,
+    gaps_in_flight: usize,
+
+    trails: Cache<OwnedEventId, Trail>,
+    /// The events for which all that they lack has been asked in one request.
+    asked_for_all: Cache<(OwnedEventId, NeededAs), ()>,
+    join: Option<OwnedEventId>,
+    backlog_until: Option<Instant>,
+
+    /// A server that is overloaded finds everything late, and must not answer by asking for more.
+    storing: Smoothed,
+    answering: Smoothed,
+}
+
+/// A duration's recent average.
+#[derive(Clone, Copy, Default)]
+struct Smoothed(Duration);
+
+impl Smoothed {
+    fn add(&mut self, sample: Duration) {
+        self.0 = (self.0 * 7 + sample) / 8;
+    }
+}
+
+impl Gaps {
+    pub(super) fn new() -> Self {
+        Self {
+            hunts: HashMap::new(),
+            agenda: Agenda::default(),
+            crowded_out: VecDeque::new(),
+            in_flight: HashMap::new(),
+            total_in_flight: 0,
+            gaps_in_flight: 0,
+            trails: Cache::new(REMEMBERED),
+            asked_for_all: Cache::new(REMEMBERED),
+            join: None,
+            backlog_until: None,
+            storing: Smoothed::default(),
+            answering: Smoothed::default(),
+        }
+    }
+
+    /// When to give [`Input::Woke`].
+    pub(super) fn next_due(&self) -> Option<Instant> {
+        self.agenda.next_due().filter(|_| self.total_in_flight < MAX_IN_FLIGHT)
+    }
+
+    /// A backlog is coming in from its oldest end, so no parent is asked for before `until`.
+    pub(super) fn expect_backlog(&mut self, until: Option<Instant>) {
+        self.backlog_until = until;
+    }
+
+    pub(super) fn step(
+        &mut self,
+        now: Instant,
+        input: Input,
+        sources: &mut Sources,
+    ) -> Vec<Effect> {
+        match input {
+            Input::Wanted(event, want) => self.begin(now, event, want),
+            Input::Met(event) => {
+                self.hunts.remove(&event);
+                self.agenda.remove(&event);
+            }
+            Input::Joined(join) => self.join = Some(join),
+            Input::Ended(request, outcome) => self.end(now, request, outcome, sources),
+            Input::Stored(took) => self.storing.add(took),
+            Input::Woke => {}
+        }
+        let mut effects = Vec::new();
+        while self.total_in_flight < MAX_IN_FLIGHT
+            && let Some(event) = self.agenda.pop_due(now)
+        {
+            let may_wait = |hunt: &Hunt| {
+                hunt.want.needed_as == NeededAs::Parent && now < hunt.since + LONGEST_DEFERRAL
+            };
+            if let Some(until) = self.backlog_until.filter(|&until| now < until)
+                && self.hunts.get(&event).is_some_and(may_wait)
+            {
+                self.agenda.set(&event, until);
+                continue;
+            }
+            effects.extend(self.strand(now, &event));
+            effects.extend(self.attempt(now, event, sources).map(Effect::Ask));
+        }
+        effects
+    }
+
+    fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {
+        let trail = self.trails.get(&want.cited_by).filter(|trail| trail.need == want.needed_as);
+        let is_before_join =
+            want.needed_as == NeededAs::Parent && self.join.as_ref() == Some(&want.cited_by);
+        let trail = trail.copied().unwrap_or(Trail {
+            need: want.needed_as,
+            steps: is_before_join.into(),
+            longest_walk: STEPS_BEFORE_ASKING_FOR_ALL,
+        });
+        let hunt = Hunt::new(now, want, trail, self.storing.0);
+        self.agenda.set(&event, hunt.since);
+        self.hunts.insert(event, hunt);
+    }
+
+    fn strand(&self, now: Instant, parent: &EventId) -> Option<Effect> {
+        let want = &self.hunts.get(parent).filter(|hunt| hunt.is_hopeless(now))?.want;
+        (want.needed_as == NeededAs::Parent)
+            .then(|| Effect::Stranded { event: want.cited_by.clone(), origin: want.origin.clone() })
+    }
+
+    fn attempt(
+        &mut self,
+        now: Instant,
+        wanted: OwnedEventId,
+        sources: &mut Sources,
+    ) -> Option<Request> {
+        let hunt = self.hunts.get_mut(&wanted)?;
+        let mut question = hunt.question(&wanted);
+        let for_all = (hunt.want.cited_by.clone(), hunt.want.needed_as);
+        let least = if self.total_in_flight < CROWD { Duration::ZERO } else { HEDGE_IN_A_CROWD };
+        self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0).max(least));
+        match question {
+            Question::Gap { .. } | Question::AuthChain(_)
+                if self.asked_for_all.get(&for_all).is_some() =>
+            {
+                hunt.attempts += 1;
+                return None;
+            }
+            Question::Gap { .. } if self.gaps_in_flight == MAX_GAPS_IN_FLIGHT => {
+                question = Question::Event(wanted.clone(), Copies::Intact);
+            }
+            _ => {}
+        }
+
+        let in_flight = |server: &_| self.in_flight.get(server).copied().unwrap_or(0);
+        let Some(server) = hunt.choose(sources, in_flight) else {
+            if hunt.outstanding.is_empty() {
+                self.agenda.remove(&wanted);
+                self.crowded_out.push_back(wanted);
+            }
+            return None;
+        };
+        match question {
+            Question::Event(..) => hunt.tried.push(server.clone()),
+            Question::Gap { .. } | Question::AuthChain(_) => self.asked_for_all.insert(for_all, ()),
+        }
+        self.gaps_in_flight += usize::from(matches!(question, Question::Gap { .. }));
+        hunt.attempts += 1;
+        hunt.outstanding.push(server.clone());
+        *self.in_flight.entry(server.clone()).or_default() += 1;
+        self.total_in_flight += 1;
+        Some(Request { server, question, wanted, trail: hunt.trail, sent: now })
+    }
+
+    fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
+        let Request { server, question, wanted, trail, sent } = request;
+        self.gaps_in_flight -= usize::from(matches!(question, Question::Gap { .. }));
+        self.release(now, &server);
+        if let Some(hunt) = self.hunts.get_mut(&wanted) {
+            hunt.outstanding.retain(|asked| *asked != server);
+            // Silence denies nothing: when a partition heals, the gap must be filled and not skipped.
+            if !matches!(outcome, Outcome::Unreachable) {
+                hunt.first_denied.get_or_insert(now);
+            }
+            if hunt.is_eager() {
+                self.agenda.set(&wanted, now);
+            }
+        }
+        match outcome {
+            Outcome::Answered { size, brought } => {
+                sources.answered(&server);
+                self.answering.add((now - sent).min(SLOWEST_SAMPLE));
+                let (steps, longest_walk) = match question {
+                    Question::Event(..) => (trail.steps + 1, trail.longest_walk),
+                    Question::Gap { .. } if size >= FIRST_PAGE => (1, 1),
+                    Question::Gap { .. } => (1, WALK_AFTER_A_SHORT_PAGE),
+                    Question::AuthChain(_) => (1, STEPS_BEFORE_ASKING_FOR_ALL),
+                };
+                for event in brought {
+                    if let Some(hunt) = self.hunts.get_mut(&event) {
+                        hunt.first_denied = None;
+                        self.agenda.set(&event, now + STORING + 3 * self.storing.0);
+                    }
+                    self.trails.insert(event, Trail { steps, longest_walk, ..trail });
+                }
+            }
+            Outcome::Refused => {}
+            Outcome::Unreachable => sources.failed(&server),
+        }
+    }
+
+    /// Gives the place of a request that has ended to the hunt that has waited longest for one.
+    fn release(&mut self, now: Instant, server: &OwnedServerName) {
+        self.total_in_flight -= 1;
+        match self.in_flight.get_mut(server) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.in_flight.remove(server)),
+        }
+        let mut waiting = std::iter::from_fn(|| self.crowded_out.pop_front());
+        if let Some(event) = waiting.find(|event| self.hunts.contains_key(event)) {
+            self.agenda.set(&event, now);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The search for one event: what to ask next, and of whom.
+
+use std::time::{Duration, Instant};
+
+use ruma::{EventId, OwnedServerName};
+use wade_rooms::{MissingEvent, NeededAs};
+
+use super::{MAX_PER_SERVER, Trail};
+use crate::{
+    fetch::Sources,
+    peer_client::{Copies, Question},
+};
+
+/// In a busy room many events overtake a parent, which is then nearly always here by this time.
+pub(crate) const OVERTAKING: Duration = Duration::from_millis(200);
+/// A cold request at 80 ms a round trip, and a little over.
+pub(crate) const HEDGE: Duration = Duration::from_millis(300);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// Nothing waits for it, and it may well be gone for good.
+const LONGEST_FOR_A_HOLE: Duration = Duration::from_hours(1);
+/// How long servers must go on denying a parent before its child may do without it.
+pub(crate) const STRANDING: Duration = Duration::from_secs(60);
+
+/// The attempts that follow a failure at once, and that accept only a copy with its content.
+const EAGER_ATTEMPTS: u32 = 3;
+/// After this many servers it is the origin's turn again.
+const ROUND: usize = 8;
+
+/// With this many requests open to a server that relays others' events, their authors are asked.
+/// A newcomer lacks the member event of nearly everyone who speaks.
+pub(crate) const BUSY: usize = 6;
+
+/// Most gaps are an event or two, and in a wide graph whatever else is sent is held already.
+pub(crate) const FIRST_PAGE: usize = 10;
+const LATER_PAGES: usize = 100;
+
+pub(super) struct Hunt {
+    pub(super) want: MissingEvent,
+    pub(super) trail: Trail,
+    pub(super) since: Instant,
+    pub(super) attempts: u32,
+    pub(super) tried: Vec<OwnedServerName>,
+    pub(super) outstanding: Vec<OwnedServerName>,
+    pub(super) first_denied: Option<Instant>,
+}
+
+impl Hunt {
+    /// `storing` is how long our own room has been taking over events.
+    pub(super) fn new(now: Instant, want: MissingEvent, trail: Trail, storing: Duration) -> Self {
+        let may_be_coming = want.needed_as == NeededAs::Parent && trail.steps == 0;
+        // A parent may be queued behind its sender's previous transaction, and then have its own.
+        let since = if may_be_coming { now + OVERTAKING + 3 * storing } else { now };
+        let (tried, outstanding) = (Vec::new(), Vec::new());
+        Self { want, trail, since, attempts: 0, tried, outstanding, first_denied: None }
+    }
+
+    pub(super) fn is_eager(&self) -> bool {
+        self.attempts <= EAGER_ATTEMPTS && self.outstanding.is_empty()
+    }
+
+    pub(super) fn is_hopeless(&self, now: Instant) -> bool {
+        self.first_denied.is_some_and(|first| now >= first + STRANDING)
+    }
+
+    /// Opens as Synapse does: one `/get_missing_events`, and then `/event` (ruling 10).
+    pub(super) fn question(&self, wanted: &EventId) -> Question {
+        let before = self.want.cited_by.clone();
+        let goes_on = self.trail.steps >= self.trail.longest_walk;
+        match (self.attempts, self.want.needed_as) {
+            (0, NeededAs::Parent) if self.trail.steps == 0 => {
+                Question::Gap { before, limit: FIRST_PAGE }
+            }
+            (0, NeededAs::Parent) if goes_on => Question::Gap { before, limit: LATER_PAGES },
+            (0, NeededAs::Auth) if goes_on => Question::AuthChain(before),
+            (..EAGER_ATTEMPTS, _) => Question::Event(wanted.to_owned(), Copies::Intact),
+            // By now it seems that the event really has been redacted.
+            _ => Question::Event(wanted.to_owned(), Copies::Any),
+        }
+    }
+
+    pub(super) fn pause(&self, now: Instant) -> Duration {
+        let longest =
+            if self.want.needed_as == NeededAs::Hole { LONGEST_FOR_A_HOLE } else { LONGEST_PAUSE };
+        (now.saturating_duration_since(self.since) / 4).clamp(HEDGE, longest)
+    }
+
+    pub(super) fn choose(
+        &mut self,
+        sources: &mut Sources,
+        in_flight: impl Fn(&OwnedServerName) -> usize,
+    ) -> Option<OwnedServerName> {
+        let mut untried = |tried: &[OwnedServerName]| {
+            let will_do = |s: &_| {
+                in_flight(s) < MAX_PER_SERVER && !tried.contains(s) && !self.outstanding.contains(s)
+            };
+            let MissingEvent { origin, author, .. } = &self.want;
+            let obvious =
+                if in_flight(origin) < BUSY { [origin, author] } else { [author, origin] };
+            let obvious = obvious.into_iter().find(|server| will_do(server)).cloned();
+            obvious.or_else(|| sources.find(will_do))
+        };
+        let in_this_round = (self.tried.len() < ROUND).then(|| untried(&self.tried)).flatten();
+        in_this_round.or_else(|| {
+            self.tried.clear();
+            untried(&[])
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! Whom to ask about a room, once the obvious server has not helped.
+
+use ruma::{OwnedServerName, ServerName};
+use wade_rooms::Status;
+
+const MAX_FAVOURITES: usize = 4;
+
+pub struct Sources {
+    /// The resident and the join's `via` at first, and later whoever has been answering.
+    favourites: Vec<OwnedServerName>,
+    /// Every server in the room. They take turns, so that dead ones are soon passed. A turn lasts
+    /// until some search is done with that server, since each new one costs both sides a connection.
+    members: Vec<OwnedServerName>,
+    cursor: usize,
+    via: Vec<OwnedServerName>,
+    witnesses: Vec<OwnedServerName>,
+    /// Taken to be members, whatever the room's list says.
+    presumed: Vec<OwnedServerName>,
+}
+
+impl Sources {
+    pub fn new(status: &Status) -> Self {
+        // Newcomers must not all turn to the same server.
+        let mut sources = Self::starting_at(rand::random(), status.via.to_vec());
+        sources.list(status.destinations.servers());
+        sources
+    }
+
+    pub(super) fn starting_at(cursor: u16, via: Vec<OwnedServerName>) -> Self {
+        let (favourites, members, presumed) = (Vec::new(), Vec::new(), via.clone());
+        let mut sources = Self {
+            favourites,
+            members,
+            cursor: cursor.into(),
+            via: via.clone(),
+            witnesses: Vec::new(),
+            presumed,
+        };
+        via.iter().for_each(|server| sources.answered(server));
+        sources
+    }
+
+    /// Takes a new list of the servers in the room.
+    pub(super) fn list<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.members = servers.cloned().chain(self.presumed.clone()).collect();
+        self.members.sort();
+        self.members.dedup();
+    }
+
+    pub(super) fn include<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.presumed.extend(servers.cloned());
+        let members = std::mem::take(&mut self.members);
+        self.list(members.iter());
+    }
+
+    pub(super) fn members(&self) -> &[OwnedServerName] {
+        &self.members
+    }
+
+    pub(super) fn is_via(&self, server: &OwnedServerName) -> bool {
+        self.via.contains(server)
+    }
+
+    pub(super) fn set_witnesses<'a>(&mut self, servers: impl Iterator<Item = &'a OwnedServerName>) {
+        self.witnesses = servers.cloned().collect();
+    }
+
+    pub(super) fn is_witness(&self, server: &OwnedServerName) -> bool {
+        self.witnesses.contains(server)
+    }
+
+    pub(super) fn favourites(&self) -> &[OwnedServerName] {
+        &self.favourites
+    }
+
+    pub fn next(&mut self, tried: &[OwnedServerName]) -> Option<OwnedServerName> {
+        self.find(|server| !tried.contains(server))
+    }
+
+    pub(super) fn find(
+        &mut self,
+        will_do: impl Fn(&OwnedServerName) -> bool,
+    ) -> Option<OwnedServerName> {
+        if let Some(favourite) = self.favourites.iter().find(|server| will_do(server)) {
+            return Some(favourite.clone());
+        }
+        let count = self.members.len();
+        let mut turns = (self.cursor..self.cursor + count).map(|turn| turn % count);
+        let found = turns.find(|&turn| will_do(&self.members[turn]))?;
+        self.cursor = found;
+        Some(self.members[found].clone())
+    }
+
+    pub(super) fn answered(&mut self, server: &ServerName) {
+        if self.favourites.len() < MAX_FAVOURITES && self.favourites.iter().all(|s| s != server) {
+            self.favourites.push(server.to_owned());
+        }
+    }
+
+    pub(super) fn failed(&mut self, server: &ServerName) {
+        self.favourites.retain(|favourite| favourite != server);
+    }
+}

@@ -1,0 +1,336 @@
+use std::time::{Duration, Instant};
+
+use wade_rooms::{MissingEvent, NeededAs};
+
+use super::{Sources, event, server, sources};
+use crate::{
+    fetch::missing_events::{search::*, *},
+    peer_client::{Copies, Question},
+};
+
+struct Story {
+    gaps: Gaps,
+    sources: Sources,
+    now: Instant,
+}
+
+impl Story {
+    fn new(sources: Sources) -> Self {
+        Self { gaps: Gaps::new(), sources, now: Instant::now() }
+    }
+
+    fn in_a_big_room() -> Self {
+        Self::new(sources(&["resident"], &["a", "b", "origin"]))
+    }
+
+    fn step(&mut self, input: Input) -> Vec<Effect> {
+        self.gaps.step(self.now, input, &mut self.sources)
+    }
+
+    fn want(&mut self, wanted: &str, need: NeededAs, by: &str) -> Vec<Effect> {
+        self.want_for(wanted, need, by, "origin")
+    }
+
+    fn want_for(&mut self, wanted: &str, need: NeededAs, by: &str, author: &str) -> Vec<Effect> {
+        let (origin, author) = (server("origin"), server(author));
+        let want = MissingEvent { needed_as: need, cited_by: event(by), origin, author };
+        self.step(Input::Wanted(event(wanted), want))
+    }
+
+    /// Lets time pass until the machine has something to do.
+    fn wait(&mut self) -> Vec<Effect> {
+        self.now = self.now.max(self.gaps.next_due().expect("it has given up"));
+        self.step(Input::Woke)
+    }
+
+    /// Answers `request`, and has the room take the answer.
+    fn bring(&mut self, request: Request, names: &[&str]) {
+        let brought = Vec::from_iter(names.iter().copied().map(event));
+        let outcome = Outcome::Answered { size: names.len(), brought: brought.clone() };
+        assert_eq!(self.step(Input::Ended(request, outcome)), []);
+        brought.into_iter().for_each(|event| assert_eq!(self.step(Input::Met(event)), []));
+    }
+
+    /// Ends every request in `outcome` for this long, and gives all that the machine did.
+    fn frustrate(&mut self, time: Duration, outcome: fn() -> Outcome) -> Vec<Effect> {
+        let (end, mut done) = (self.now + time, Vec::new());
+        while self.now < end {
+            let mut effects = self.wait();
+            while let Some(effect) = effects.pop() {
+                if let Effect::Ask(request) = &effect {
+                    effects.extend(self.step(Input::Ended(request.clone(), outcome())));
+                }
+                done.push(effect);
+            }
+        }
+        done
+    }
+}
+
+#[track_caller]
+fn only_request(effects: Vec<Effect>) -> Request {
+    match <[_; 1]>::try_from(effects) {
+        Ok([Effect::Ask(request)]) => request,
+        other => panic!("expected one request: {other:?}"),
+    }
+}
+
+fn one(name: &str) -> Question {
+    Question::Event(event(name), Copies::Intact)
+}
+
+#[test]
+fn a_parent_that_was_merely_overtaken_is_never_asked_for() {
+    let mut story = Story::in_a_big_room();
+    assert_eq!(story.want("parent", NeededAs::Parent, "child"), []);
+    assert_eq!(story.gaps.next_due(), Some(story.now + OVERTAKING));
+
+    story.step(Input::Met(event("parent")));
+    assert_eq!(story.gaps.next_due(), None);
+}
+
+#[test]
+fn a_short_gap_costs_one_request_for_all_parents_and_is_then_walked() {
+    let mut story = Story::in_a_big_room();
+    story.want("father", NeededAs::Parent, "child");
+    story.want("mother", NeededAs::Parent, "child");
+
+    let gap = only_request(story.wait());
+    assert_eq!(gap.server, "origin");
+    assert_eq!(gap.question, Question::Gap { before: event("child"), limit: FIRST_PAGE });
+    story.bring(gap, &["father", "mother"]);
+
+    let walk = only_request(story.want("grandfather", NeededAs::Parent, "father"));
+    assert_eq!(walk.question, one("grandfather"));
+}
+
+#[test]
+fn a_long_gap_is_fetched_page_by_page_without_waiting() {
+    let mut story = Story::in_a_big_room();
+    story.want("99", NeededAs::Parent, "100");
+    let first = only_request(story.wait());
+    story.bring(first, &["90", "91", "92", "93", "94", "95", "96", "97", "98", "99"]);
+
+    let second = only_request(story.want("89", NeededAs::Parent, "90"));
+    assert!(matches!(second.question, Question::Gap { before, .. } if before == "$90"));
+}
+
+#[test]
+fn a_server_that_gave_a_short_page_is_not_asked_for_another() {
+    let mut story = Story::in_a_big_room();
+    story.want("100", NeededAs::Parent, "101");
+    let gap = only_request(story.wait());
+    story.bring(gap, &["100"]);
+
+    for number in (0..100).rev() {
+        let (wanted, by) = (number.to_string(), (number + 1).to_string());
+        let request = only_request(story.want(&wanted, NeededAs::Parent, &by));
+        assert_eq!(request.question, one(&wanted));
+        story.bring(request, &[&wanted]);
+    }
+}
+
+#[test]
+fn the_parents_of_our_join_are_asked_for_singly_and_at_once() {
+    let mut story = Story::in_a_big_room();
+    story.step(Input::Joined(event("join")));
+    assert_eq!(
+        only_request(story.want("parent", NeededAs::Parent, "join")).question,
+        one("parent")
+    );
+}
+
+#[test]
+fn an_auth_chain_that_keeps_going_is_asked_for_whole() {
+    let mut story = Story::in_a_big_room();
+    for (wanted, by) in [("3", "message"), ("2", "3"), ("1", "2")] {
+        let request = only_request(story.want(wanted, NeededAs::Auth, by));
+        assert_eq!(request.question, one(wanted));
+        story.bring(request, &[wanted]);
+    }
+    let request = only_request(story.want("0", NeededAs::Auth, "1"));
+    assert_eq!(request.question, Question::AuthChain(event("1")));
+}
+
+#[test]
+fn a_silent_origin_costs_a_moment_and_a_dead_one_nothing() {
+    let mut story = Story::in_a_big_room();
+    let began = story.now;
+    let _unanswered = only_request(story.want("member", NeededAs::Auth, "message"));
+    assert_eq!(only_request(story.wait()).server, "resident");
+    assert_eq!(story.now - began, HEDGE);
+
+    let refused = only_request(story.want("other member", NeededAs::Auth, "other message"));
+    let next = only_request(story.step(Input::Ended(refused, Outcome::Unreachable)));
+    assert_eq!(next.server, "resident");
+}
+
+#[test]
+fn a_copy_without_its_content_will_do_only_once_others_have_been_asked() {
+    let mut story = Story::in_a_big_room();
+    let mut request = only_request(story.want("member", NeededAs::Auth, "message"));
+    for asked in ["origin", "resident", "a"] {
+        assert_eq!((request.server.as_str(), &request.question), (asked, &one("member")));
+        let useless = Outcome::Answered { size: 1, brought: Vec::new() };
+        let effects = story.step(Input::Ended(request, useless));
+        request = only_request(if effects.is_empty() { story.wait() } else { effects });
+    }
+    assert_eq!(request.question, Question::Event(event("member"), Copies::Any));
+}
+
+#[test]
+fn a_day_of_silence_neither_ends_the_search_nor_skips_the_gap() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", NeededAs::Parent, "child");
+
+    let day = Duration::from_hours(24);
+    let effects = story.frustrate(day, || Outcome::Unreachable);
+
+    assert!(effects.iter().all(|effect| matches!(effect, Effect::Ask(_))));
+    assert!(effects.len() < day.div_duration_f64(LONGEST_PAUSE) as usize + 50);
+    assert!(story.gaps.next_due().unwrap() <= story.now + LONGEST_PAUSE);
+}
+
+#[test]
+fn a_child_whose_parent_everyone_denies_is_stranded_after_a_while() {
+    let mut story = Story::in_a_big_room();
+    story.want("parent", NeededAs::Parent, "child");
+    let stranded = Effect::Stranded { event: event("child"), origin: server("origin") };
+
+    assert!(!story.frustrate(STRANDING / 2, || Outcome::Refused).contains(&stranded));
+    assert!(story.frustrate(STRANDING, || Outcome::Refused).contains(&stranded));
+}
+
+#[test]
+fn many_searches_at_once_turn_to_the_same_few_strangers() {
+    let members = Vec::from_iter((0..300).map(|n| format!("server{n}")));
+    let mut story = Story::new(sources(&[], &Vec::from_iter(members.iter().map(String::as_str))));
+    for n in 0..20 {
+        story.want(&format!("parent{n}"), NeededAs::Parent, &format!("child{n}"));
+    }
+
+    let done = story.frustrate(Duration::from_secs(3), || Outcome::Refused);
+
+    let asked = done.iter().filter_map(|it| if let Effect::Ask(it) = it { Some(it) } else { None });
+    let servers = std::collections::HashSet::<_>::from_iter(asked.map(|it| &it.server));
+    assert!(
+        done.len() > 3 * servers.len(),
+        "{} requests went to {} servers",
+        done.len(),
+        servers.len()
+    );
+}
+
+#[test]
+fn a_flood_of_wants_is_let_through_to_one_server_a_few_at_a_time() {
+    let mut story = Story::new(sources(&[], &["origin"]));
+    let flood = (0..1000).flat_map(|n| story.want(&n.to_string(), NeededAs::Auth, "message"));
+    let mut in_flight = Vec::from_iter(flood);
+
+    let mut answered = 0;
+    while let Some(Effect::Ask(request)) = in_flight.pop() {
+        assert!(in_flight.len() < MAX_PER_SERVER);
+        let Question::Event(id, _) = request.question.clone() else { panic!("{request:?}") };
+        let outcome = Outcome::Answered { size: 1, brought: vec![id] };
+        in_flight.extend(story.step(Input::Ended(request, outcome)));
+        answered += 1;
+    }
+    assert_eq!(answered, 1000);
+}
+
+#[test]
+fn a_server_that_is_slow_itself_waits_longer_for_a_parent() {
+    let mut story = Story::in_a_big_room();
+    let slow = Duration::from_secs(1);
+    (0..20).for_each(|_| drop(story.step(Input::Stored(slow))));
+
+    story.want("parent", NeededAs::Parent, "child");
+    assert!(story.gaps.next_due().unwrap() > story.now + 2 * slow);
+}
+
+#[test]
+fn the_same_long_gap_is_not_fetched_once_for_each_event_that_waits_behind_it() {
+    let mut story = Story::in_a_big_room();
+    for n in 0..20 {
+        story.want(&format!("parent{n}"), NeededAs::Parent, &format!("child{n}"));
+    }
+    let is_for_a_gap = |effect: &Effect| {
+        matches!(effect, Effect::Ask(Request { question: Question::Gap { .. }, .. }))
+    };
+
+    let (gaps, singles): (Vec<_>, Vec<_>) = story.wait().into_iter().partition(is_for_a_gap);
+    assert_eq!((gaps.len(), singles.len()), (MAX_GAPS_IN_FLIGHT, 20 - MAX_GAPS_IN_FLIGHT));
+}
+
+#[test]
+fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list() {
+    let mut story = Story::in_a_big_room();
+    let (origin, author) = (server("origin"), server("stranger"));
+    let want =
+        MissingEvent { needed_as: NeededAs::Parent, cited_by: event("child"), origin, author };
+    story.step(Input::Wanted(event("parent"), want));
+
+    let done = story.frustrate(STRANDING / 2, || Outcome::Refused);
+    assert!(
+        done.iter().any(|effect| matches!(effect, Effect::Ask(ask) if ask.server == "stranger"))
+    );
+}
+
+#[test]
+fn the_authors_of_relayed_events_are_asked_once_the_relay_is_busy() {
+    let mut story = Story::in_a_big_room();
+    let mut asked = Vec::new();
+    for n in 0..=BUSY {
+        for effect in
+            story.want_for(&format!("member{n}"), NeededAs::Auth, &format!("said{n}"), "b")
+        {
+            let Effect::Ask(request) = effect else { panic!("{effect:?}") };
+            asked.push(request.server);
+        }
+    }
+    assert_eq!(asked, [vec![server("origin"); BUSY], vec![server("b")]].concat());
+}
+
+#[test]
+fn many_open_requests_are_not_doubled_as_soon_as_one_would_be() {
+    let mut story = Story::in_a_big_room();
+    let (start, count) = (story.now, 4 * CROWD);
+    for n in 0..count {
+        story.want_for(
+            &format!("member{n}"),
+            NeededAs::Auth,
+            &format!("said{n}"),
+            &format!("s{n}"),
+        );
+    }
+    assert_eq!((story.wait().len(), story.now), (CROWD, start + HEDGE));
+}
+
+#[test]
+fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
+    let mut story = Story::in_a_big_room();
+    let start = story.now;
+    story.want("parent", NeededAs::Parent, "child");
+    loop {
+        story.gaps.expect_backlog(Some(story.now + Duration::from_secs(5)));
+        story.now += Duration::from_secs(1);
+        if !story.step(Input::Woke).is_empty() {
+            break;
+        }
+    }
+    assert!((60..70).contains(&(story.now - start).as_secs()));
+}
+
+#[test]
+fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_asked_again() {
+    let mut story = Story::in_a_big_room();
+    let mut at_once = story.want("parent", NeededAs::Hole, "child");
+    while !at_once.is_empty() {
+        at_once = story.step(Input::Ended(only_request(at_once), Outcome::Refused));
+    }
+
+    let effects = story.frustrate(Duration::from_hours(24), || Outcome::Refused);
+    let asked = Vec::from_iter(effects.into_iter().map(|effect| only_request(vec![effect]).server));
+    assert!(asked.len() < 100, "{}", asked.len());
+    assert!(["resident", "a", "b", "origin"].iter().all(|name| asked.contains(&server(name))));
+}

@@ -1,0 +1,229 @@
+use std::time::{Duration, Instant};
+
+use wade_rooms::Resync;
+
+use super::{Sources, event, server, sources};
+use crate::fetch::state::{search::*, *};
+
+struct Story {
+    edges: Edges,
+    sources: Sources,
+    now: Instant,
+}
+
+impl Story {
+    fn new(sources: Sources) -> Self {
+        Self { edges: Edges::default(), sources, now: Instant::now() }
+    }
+
+    fn just_joined() -> Self {
+        let mut story = Self::new(sources(&["resident", "via"], &["a", "b", "origin"]));
+        let (join, resident) = (event("join"), server("resident"));
+        let resync = Resync {
+            join,
+            join_parents: vec![event("parent")],
+            resident,
+            unverified: imbl::OrdSet::new(),
+        };
+        assert_eq!(story.step(Input::Resyncing(Some(resync))), []);
+        story
+    }
+
+    fn with_the_first_state() -> Self {
+        let mut story = Self::just_joined();
+        story.edge("parent", "resident");
+        story.step(Input::Ended(request("parent", "resident"), Outcome::Told));
+        story
+    }
+
+    fn step(&mut self, input: Input) -> Vec<Effect> {
+        self.edges.step(self.now, input, &mut self.sources)
+    }
+
+    fn edge(&mut self, name: &str, origin: &str) -> Vec<Effect> {
+        self.step(Input::Edge { event: event(name), origin: server(origin) })
+    }
+
+    fn wait(&mut self) -> Vec<Effect> {
+        self.now = self.now.max(self.edges.next_due().expect("it has given up"));
+        self.step(Input::Woke)
+    }
+
+    /// Ends every request in `outcome` for this long, and gives all that the machine did.
+    fn frustrate(&mut self, time: Duration, outcome: Outcome) -> Vec<Effect> {
+        let (end, mut done) = (self.now + time, Vec::new());
+        while self.now < end {
+            let mut effects = self.wait();
+            while let Some(effect) = effects.pop() {
+                if let Effect::Ask(request) = &effect {
+                    effects.extend(self.step(Input::Ended(request.clone(), outcome)));
+                }
+                done.push(effect);
+            }
+        }
+        done
+    }
+}
+
+fn request(name: &str, of: &str) -> Request {
+    Request { event: event(name), server: server(of), patience: FIRST_PATIENCE }
+}
+
+fn ask(name: &str, of: &str) -> Effect {
+    Effect::Ask(request(name, of))
+}
+
+#[test]
+fn a_resync_is_one_question_to_the_resident_about_the_joins_parent() {
+    let mut story = Story::just_joined();
+    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+    assert_eq!(story.step(Input::Ended(request("parent", "resident"), Outcome::Told)), []);
+    assert_eq!(story.edges.next_due(), None);
+}
+
+#[test]
+fn a_resync_goes_round_every_server_and_never_gives_up() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
+
+    let effects = story.frustrate(Duration::from_hours(24), Outcome::Failed);
+
+    assert_eq!(effects[0], ask("parent", "via"));
+    let lately = &effects[effects.len() - 10..];
+    for server in ["resident", "via", "a", "b", "origin"] {
+        assert!(lately.contains(&ask("parent", server)), "{server} is no longer asked");
+    }
+    assert!(!effects.contains(&Effect::SetAside(event("parent"))));
+    assert!(story.edges.next_due().unwrap() <= story.now + LONGEST_PAUSE);
+}
+
+#[test]
+fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.edge("other", "origin");
+    story.now += PARENTS_MAY_COME;
+
+    let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
+
+    assert_eq!(effects, [ask("other", "via")]);
+}
+
+#[test]
+fn a_server_that_runs_out_of_time_makes_us_more_patient_with_the_next() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));
+
+    let patience = 2 * FIRST_PATIENCE;
+    assert_eq!(story.wait(), [Effect::Ask(Request { patience, ..request("parent", "via") })]);
+}
+
+#[test]
+fn when_the_joins_parent_never_comes_the_join_itself_is_asked_about() {
+    let mut story = Story::just_joined();
+    let began = story.now;
+    assert_eq!(story.wait(), [ask("join", "resident")]);
+    assert_eq!(story.now - began, JOIN_PARENTS_MAY_COME);
+}
+
+#[test]
+fn when_nobody_knows_the_state_at_the_joins_parent_the_join_itself_is_asked_about() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::Denied));
+    assert!(story.frustrate(2 * DENYING, Outcome::Denied).contains(&ask("join", "resident")));
+}
+
+#[test]
+fn further_edges_wait_for_the_first_state_and_then_go_a_few_at_a_time() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    for edge in 0..10 {
+        assert_eq!(story.edge(&edge.to_string(), "origin"), []);
+    }
+    story.now += PARENTS_MAY_COME;
+    assert_eq!(story.step(Input::Woke), []);
+
+    let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Told));
+    assert_eq!(effects.len(), AT_ONCE);
+}
+
+#[test]
+fn an_edge_whose_parents_arrive_is_no_longer_asked_about() {
+    let mut story = Story::with_the_first_state();
+    story.edge("quick", "origin");
+    story.step(Input::Closed(event("quick")));
+    assert_eq!(story.edges.next_due(), None);
+
+    story.edge("slow", "origin");
+    assert_eq!(story.wait(), [ask("slow", "resident")]);
+    assert_eq!(story.step(Input::Closed(event("slow"))), [Effect::Cancel(event("slow"))]);
+}
+
+#[test]
+fn a_witness_is_asked_about_its_own_edge_once_the_others_have_denied_it() {
+    let mut story = Story::with_the_first_state();
+    story.sources.set_witnesses([server("origin")].iter());
+    story.edge("old", "origin");
+
+    let effects = story.frustrate(DENYING, Outcome::Denied);
+
+    let turn_of = |server| effects.iter().position(|effect| *effect == ask("old", server)).unwrap();
+    assert!(["resident", "via", "a", "b"].iter().all(|other| turn_of(other) < turn_of("origin")));
+}
+
+#[test]
+fn an_edge_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
+    let mut story = Story::with_the_first_state();
+    story.edge("forged", "origin");
+    let set_aside = Effect::SetAside(event("forged"));
+
+    let early = story.frustrate(DENYING / 2, Outcome::Denied);
+    let late = story.frustrate(DENYING, Outcome::Denied);
+
+    assert!(!early.contains(&set_aside) && late.contains(&set_aside));
+    assert!(!early.iter().chain(&late).any(|effect| *effect == ask("forged", "origin")));
+}
+
+#[test]
+fn an_edges_sender_is_believed_when_there_is_nobody_else() {
+    let mut alone = Story::new(sources(&[], &["origin"]));
+    alone.edge("edge", "origin");
+    assert_eq!(alone.wait(), [ask("edge", "origin")]);
+
+    let mut among_the_dead = Story::new(sources(&[], &["dead", "origin"]));
+    among_the_dead.edge("edge", "origin");
+    let effects = among_the_dead.frustrate(DENYING, Outcome::Failed);
+    assert_eq!(effects[0], ask("edge", "dead"));
+    assert!(effects.contains(&ask("edge", "origin")));
+}
+
+#[test]
+fn a_later_edge_whose_state_never_verifies_is_set_aside_and_holds_up_nothing_else() {
+    let mut story = Story::with_the_first_state();
+    story.edge("edge", "origin");
+    let effects = story.frustrate(2 * DENYING, Outcome::Unusable);
+    assert!(effects.contains(&Effect::SetAside(event("edge"))));
+}
+
+#[test]
+fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_set_aside() {
+    let mut story = Story::just_joined();
+    story.edge("parent", "resident");
+    story.step(Input::Ended(request("parent", "resident"), Outcome::Unusable));
+    let effects = story.frustrate(Duration::from_hours(1), Outcome::Unusable);
+    assert!(effects.contains(&ask("join", "via")));
+    assert!(!effects.contains(&Effect::SetAside(event("join"))));
+}
+
+#[test]
+fn a_resident_that_first_gave_us_parents_is_still_the_first_to_be_asked_for_the_state() {
+    let mut story = Story::just_joined();
+    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+
+    story.step(Input::Ended(request("parent", "resident"), Outcome::GaveParents));
+
+    assert_eq!(story.wait(), [ask("parent", "resident")]);
+}

@@ -1,0 +1,166 @@
+//! Answers that may hold a whole room, taken in bounded memory: `send_join`'s and `/state`'s.
+//!
+//! An answer is written to a file as it comes. A first pass notes where each event lies and whose
+//! keys it needs. The second reads the events back, auth events first, and
+//! verifies them on other threads while the room stores the batch before.
+
+mod index;
+mod progress;
+mod scanner;
+
+use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use ruma::ServerName;
+use serde_json::value::RawValue;
+use tokio::task;
+use wade_graph::{Listed, Unverified};
+use wade_keys::verify::{Awaited, Examiner, KeySearch, joined, parse, usable};
+use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
+use wade_rooms::{Room, View};
+
+use self::index::Place;
+pub use self::{
+    index::{Index, Listing, MAX_EVENTS},
+    progress::Progress,
+    scanner::Scanner,
+};
+use crate::failure::{Failure, Result};
+
+/// Three times the largest room that we know of.
+const MAX_BYTES: u64 = 1 << 30;
+const STALL: Duration = Duration::from_secs(30);
+
+/// Live events wait while the room stores a batch, and one from a stranger waits several times.
+pub(crate) const BATCH: usize = 256;
+const BATCHES_AHEAD: usize = 8;
+
+/// Events that are ahead of their auth events. Any more are dropped, and asked for again.
+const MAX_EARLY: usize = 5000;
+
+#[derive(Clone)]
+pub struct Bulk {
+    transport: Transport,
+    examiner: Examiner,
+    /// Files in it have no name, so a crash leaves nothing behind.
+    folder: Arc<Path>,
+}
+
+/// An answer that has had its first pass.
+pub struct Spooled {
+    file: Arc<File>,
+    pub index: Index,
+}
+
+impl Bulk {
+    pub fn new(transport: Transport, examiner: Examiner, folder: &Path) -> Self {
+        Self { transport, examiner, folder: folder.into() }
+    }
+
+    /// Writes the answer to `request` into a file, and makes sense of that with `read`.
+    pub(crate) async fn spool<T: Send + 'static>(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        first_byte: Duration,
+        read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.finish(server, self.begin(server, request, first_byte).await?, read).await
+    }
+
+    /// The first half of [`Self::spool`], for a caller that may prefer another server's answer.
+    pub async fn begin(
+        &self,
+        server: &ServerName,
+        request: impl FederationRequest,
+        first_byte: Duration,
+    ) -> Result<Begun> {
+        let limits = SpoolLimits { first_byte, stall: STALL, max_bytes: MAX_BYTES };
+        self.transport.begin(server, request, limits).await.map_err(Failure::at(server))
+    }
+
+    pub async fn finish<T: Send + 'static>(
+        &self,
+        server: &ServerName,
+        answer: Begun,
+        read: impl FnOnce(File) -> serde_json::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let folder = self.folder.clone();
+        let file = joined(task::spawn_blocking(|| tempfile::tempfile_in(folder))).await?;
+        let file = answer.spool(file).await.map_err(Failure::at(server))?;
+        let outcome = joined(task::spawn_blocking(|| read(file))).await;
+        outcome.map_err(|error| Failure::bad_answer(server, error))
+    }
+
+    /// Has `room` hold every event of `answer` that verifies and whose auth events do. Gives the
+    /// well-formed events that the answer lists as state, held or not.
+    pub async fn load(
+        &self,
+        room: &Room,
+        answer: &Spooled,
+        search: &KeySearch,
+        awaited: Awaited,
+    ) -> Result<Vec<Listed>> {
+        self.examiner.find_keys(answer.index.keys(), search).await;
+        tracing::debug!("the keys are found");
+
+        let places = &answer.index.places;
+        let examine = |start: usize| {
+            let places = places[start..places.len().min(start + BATCH)].to_vec();
+            let (file, room) = (answer.file.clone(), room.clone());
+            let read = move || {
+                let read = |place| read_event(&room, &file, place).transpose();
+                sort_out(&room.view(), places.into_iter().filter_map(read))
+            };
+            let (examiner, search) = (self.examiner.clone(), search.clone());
+            joined(tokio::spawn(
+                async move { examiner.verify_in_bulk(read, &search, awaited).await },
+            ))
+        };
+        let starts = (0..places.len()).step_by(BATCH);
+        let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD);
+
+        let (mut state, mut early) = (Vec::new(), Vec::new());
+        let mut progress = Progress::new(room.id(), places.len());
+        while let Some(batch) = batches.next().await {
+            let (new, listed) = batch?;
+            state.extend(listed);
+            early.extend(room.store_outliers(new).await?);
+            early.truncate(MAX_EARLY);
+            progress.advance(BATCH);
+        }
+        // Only a lie about depth, or an auth event that did not verify, leaves any.
+        if !early.is_empty() {
+            room.store_outliers(early).await?;
+        }
+        Ok(state)
+    }
+}
+
+/// The events that the room lacks, and those that are listed as state.
+pub fn sort_out(
+    view: &View,
+    events: impl Iterator<Item = Result<(Listing, Unverified)>>,
+) -> Result<(Vec<Unverified>, Vec<Listed>)> {
+    let (mut new, mut state) = (Vec::with_capacity(BATCH), Vec::new());
+    for event in events {
+        let (listing, event) = event?;
+        state.extend((listing == Listing::State).then(|| event.listed()).flatten());
+        new.extend((!view.has_intact(event.id())?).then_some(event));
+    }
+    Ok((new, state))
+}
+
+impl Spooled {
+    /// The first pass.
+    pub fn read(file: File) -> serde_json::Result<Self> {
+        Ok(Self { index: Index::of(&file)?, file: Arc::new(file) })
+    }
+}
+
+fn read_event(room: &Room, file: &File, place: Place) -> Result<Option<(Listing, Unverified)>> {
+    let mut bytes = vec![0; place.length as usize];
+    file.read_exact_at(&mut bytes, place.offset)?;
+    let json: &RawValue = serde_json::from_slice(&bytes).map_err(io::Error::from)?;
+    Ok(usable(parse(room.version(), room.id(), json)).map(|event| (place.listing, event)))
+}

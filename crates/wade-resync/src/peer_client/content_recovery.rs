@@ -1,0 +1,184 @@
+//! Getting the content of an event that a third server gave us without it (journal/202, 215, 250).
+//!
+//! It may have stripped it to censor it, or because it could not tell whether we may see it. The
+//! event's own server can tell, so its answer is final. While it gives none, any other server's
+//! intact copy will do, since the hash proves it.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use rand::seq::IteratorRandom;
+use ruma::{OwnedServerName, ServerName};
+use tokio::time::{self, Instant};
+use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
+use wade_keys::verify::usable;
+use wade_rooms::{Rooms, View};
+use wade_store::{Batch, Store, parked::Ticket};
+
+use super::{Copies, Question, Retrieval, Source};
+use crate::{
+    failure::{Failure, Result},
+    waiting_quota::Places,
+};
+
+/// Each pause is half as long again as the last.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+const SOUGHT_FOR: Duration = Duration::from_hours(7 * 24);
+
+/// Until an event is this old, its intact copies may still be on their way.
+const FRESH_FOR: Duration = Duration::from_mins(10);
+const AUTHORS_PATIENCE: Duration = Duration::from_secs(4);
+/// An author that has kept us waiting is not waited for again, or it could slow the room at will.
+const SILENCE_REMEMBERED: Duration = Duration::from_mins(30);
+const SILENT_AUTHORS: usize = 1024;
+
+/// Over all rooms.
+#[derive(Clone)]
+pub(super) struct Menders {
+    store: Store,
+    places: Arc<Mutex<Places>>,
+    silent: Arc<Cache<OwnedServerName, Instant>>,
+}
+
+impl Menders {
+    pub(super) fn new(store: Store) -> Self {
+        Self { store, places: Arc::default(), silent: Cache::new(SILENT_AUTHORS).into() }
+    }
+}
+
+impl Retrieval {
+    pub async fn resume_mending(&self, rooms: &Rooms) -> wade_store::Result<()> {
+        for ticket in self.menders.store.read(Store::stripped).await? {
+            if let Some(room) = rooms.get(&ticket.room) {
+                self.source(&room, ticket.origin.clone()).attend(ticket);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Source {
+    /// What to give the room for a `copy` that this server has pushed. Clients are shown an event
+    /// once, and a stripped ACL shuts everybody out, so news is not left to be mended later.
+    pub async fn best_copy(&self, copy: Verified) -> Verified {
+        let Some(author) = self.better_source(&copy) else { return copy };
+        let age = copy.origin_server_ts().to_system_time().and_then(|made| made.elapsed().ok());
+        let (id, silent) = (copy.id().to_owned(), &self.means.menders.silent);
+        if age < Some(FRESH_FOR)
+            && silent.get(&author.server).is_none_or(|since| since.elapsed() > SILENCE_REMEMBERED)
+            && let Ok(None) = self.room.read(move |view| view.find(&id)).await
+        {
+            let (asked, question) =
+                (Instant::now(), Question::Event(copy.id().into(), Copies::Intact));
+            let answer = time::timeout(AUTHORS_PATIENCE, author.ask_only(question)).await;
+            if asked.elapsed() > AUTHORS_PATIENCE / 2 {
+                silent.insert(author.server, asked);
+            }
+            if let Ok(Ok(mut answer)) = answer {
+                return answer.events.pop().unwrap_or(copy);
+            }
+        }
+        self.mend_later(&copy).await;
+        copy
+    }
+
+    fn better_source(&self, copy: &Verified) -> Option<Self> {
+        let author = copy.sender().server_name();
+        (copy.body() == Body::Redacted && self.is_third_party_to(author))
+            .then(|| self.means.source(&self.room, author.into()))
+    }
+
+    fn is_third_party_to(&self, author: &ServerName) -> bool {
+        author != self.server && author != self.room.status().us
+    }
+
+    /// `copy` is what this server gave us, and the room is yet to take it.
+    pub async fn mend_later(&self, copy: &Verified) {
+        if self.better_source(copy).is_some() {
+            self.note_stripped(copy.hash()).await;
+        }
+    }
+
+    /// For a resident's state. Members are too many, and lose no more than their names.
+    pub async fn mend_settings(self) {
+        let stripped = |view: &View| -> Result<_> {
+            let mut found = Vec::new();
+            for entry in view.status().state.known().entries(view, Prefix::NOT_MEMBERS) {
+                let entry = entry?;
+                if !view.has_intact(&entry.hash.event_id())? {
+                    found.push(view.event(entry.event)?);
+                }
+            }
+            Ok(found)
+        };
+        for event in usable(self.room.read(stripped).await).unwrap_or_default() {
+            if self.is_third_party_to(event.sender().server_name()) {
+                self.note_stripped(event.hash()).await;
+            }
+        }
+    }
+
+    async fn note_stripped(&self, event: EventHash) {
+        let Menders { store, places, .. } = &self.means.menders;
+        if !places.lock().has_room_for(&self.server) {
+            return tracing::debug!(giver = %self.server, "it has stripped too many events to mend");
+        }
+        let (ticket, mut batch) =
+            (Ticket::new(event, &self.server, self.room.id()), Batch::default());
+        batch.note_stripped(&ticket);
+        // A disk that fails here will not take the copy either.
+        if store.commit(batch).await.is_ok() {
+            self.means.source(&self.room, self.server.clone()).attend(ticket);
+        }
+    }
+
+    fn attend(self, ticket: Ticket) {
+        if !self.means.menders.places.lock().take(&ticket) {
+            return;
+        }
+        tokio::spawn(async move {
+            let mut pause = FIRST_PAUSE;
+            while ticket.age() < SOUGHT_FOR {
+                time::sleep(pause).await;
+                if self.mend(&ticket).await.is_ok_and(|is_done| is_done) {
+                    break;
+                }
+                pause = LONGEST_PAUSE.min(pause + pause / 2);
+            }
+            let mut batch = Batch::default();
+            batch.forget_stripped(&ticket);
+            self.means.menders.store.commit(batch).await.ok();
+            self.means.menders.places.lock().give_up(&ticket);
+        });
+    }
+
+    /// Says whether there is nothing more to be done.
+    async fn mend(&self, ticket: &Ticket) -> Result<bool> {
+        let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > LONGEST_PAUSE);
+        let question = Question::Event(id.clone(), Copies::Intact);
+        let unless_fine = move |view: &View| -> Result<_> {
+            let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };
+            let is_fine =
+                view.has_intact(&id)? || view.shown(event.clone())?.redacted_because.is_some();
+            Ok(if is_fine { Err(true) } else { Ok(event) })
+        };
+        let author = match self.room.read(unless_fine).await? {
+            Ok(event) => event.sender().server_name().to_owned(),
+            Err(is_done) => return Ok(is_done),
+        };
+        let ask =
+            async |server| self.means.source(&self.room, server).ask_only(question.clone()).await;
+        if let Ok(answer) = ask(author.clone()).await {
+            self.room.store_outliers(answer.events).await?;
+            return Ok(true);
+        }
+        let status = self.room.status();
+        let others =
+            status.destinations.servers().filter(|&it| *it != author && *it != self.server);
+        let other = others.choose(&mut rand::rng()).ok_or(Failure::NoServers)?;
+        self.room.store_outliers(ask(other.clone()).await?.events).await?;
+        Ok(false)
+    }
+}

@@ -1,0 +1,29 @@
+//! Giving a server events that our state has and its own lacks.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, TransactionId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+};
+use wade_graph::{EventIndex, Graph};
+use wade_rooms::View;
+
+use super::Source;
+use crate::failure::Result;
+
+impl Source {
+    /// The server judges them like any events that are pushed to it, so this gives whoever made
+    /// them nothing that it could not have had by pushing them itself.
+    pub async fn hand_over(&self, events: Vec<EventIndex>) -> Result<()> {
+        if events.is_empty() {
+            return Ok(());
+        }
+        let (us, now) = (self.room.status().us, MilliSecondsSinceUnixEpoch::now());
+        let mut request = send::Request::new(TransactionId::new(), us, now);
+        let copies = move |view: &View| -> wade_rooms::Result<_> {
+            let copy = |index| Ok(view.shown(view.event(index)?)?.event.json().to_owned());
+            events.into_iter().map(copy).collect()
+        };
+        request.pdus = self.room.read(copies).await?;
+        self.send(request).await.map(drop)
+    }
+}

@@ -1,0 +1,75 @@
+//! Asking a server how far it has come.
+
+use std::time::Duration;
+
+use ruma::{
+    OwnedEventId, ServerName, api::federation::membership::prepare_join_event::v1 as make_join,
+};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use wade_graph::{MAX_PDU_BYTES, Unverified};
+use wade_net::Limits;
+use wade_protocol::{Extension, heads, missed};
+use wade_rooms::{HeadStatus, View};
+
+use super::Source;
+use crate::failure::{Failure, Result};
+
+/// The most heads that are named or believed at once.
+pub const MAX_HEADS: usize = 100;
+
+/// For an answer that has one event at most.
+pub const TEMPLATE_LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(10), max_bytes: 2 * MAX_PDU_BYTES as u64 };
+
+impl Source {
+    /// What the server says its heads are. A Wade server hears ours in exchange. A plain one shows
+    /// about ten at most, as the parents that it would give to a join by one of our members.
+    pub async fn heads(&self, us: &ServerName) -> Result<heads::Response> {
+        let mut answer = if self.means.keys.shares(&self.server, Extension::Heads) {
+            let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
+            let request = heads::Request::new(self.room.id().to_owned(), ours);
+            self.send_within(request, TEMPLATE_LIMITS).await?
+        } else {
+            heads::Response { heads: self.parents_of_a_join(us).await?, is_out: false }
+        };
+        answer.heads.truncate(MAX_HEADS);
+        Ok(answer)
+    }
+
+    async fn parents_of_a_join(&self, us: &ServerName) -> Result<Vec<OwnedEventId>> {
+        #[derive(Deserialize)]
+        struct Template {
+            prev_events: Vec<OwnedEventId>,
+        }
+        let us = us.to_owned();
+        let member = self.room.read(move |view| view.a_member_on(&us)).await?;
+        let member = member.ok_or(Failure::NoServers)?;
+        let mut request = make_join::Request::new(self.room.id().to_owned(), member);
+        request.ver = vec![self.room.version().id()];
+        let template =
+            serde_json::from_str(self.send_within(request, TEMPLATE_LIMITS).await?.event.get());
+        let Template { prev_events } =
+            template.map_err(|flaw| Failure::bad_answer(&self.server, flaw))?;
+        Ok(prev_events)
+    }
+
+    /// The oldest of the events that a Wade server has and we lack. It may have none of our heads,
+    /// so we also name those of its `last` page that we have placed.
+    pub async fn missed(&self, last: Vec<Box<RawValue>>) -> Result<missed::Response> {
+        let list = move |view: &View| -> Result<_> {
+            let mut known = [view.head_ids(MAX_HEADS)?, view.milestones()?].concat();
+            for event in last.iter().filter_map(|pdu| Unverified::parse(view.version(), pdu).ok()) {
+                if matches!(view.head_status(event.id())?, HeadStatus::Known) {
+                    known.push(event.id().to_owned());
+                }
+            }
+            Ok(known)
+        };
+        let (known, horizon) = (self.room.read(list).await?, self.room.status().join_boundary);
+        let request = missed::Request::new(self.room.id().to_owned(), known, horizon);
+        let mut page = self.send(request).await?;
+        page.pdus.truncate(missed::MAX_EVENTS);
+        Ok(page)
+    }
+}

@@ -1,0 +1,47 @@
+//! Which rooms' streams are bringing all that we can take.
+//!
+//! Whatever such a room lacks is most likely further down a stream. To ask for it as well costs us
+//! and the peer several times as much, and then both are further behind (journal/262).
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, RoomId};
+use tokio::time;
+use wade_rooms::Room;
+
+/// A hole soon holds up all that the streams bring, and this long afterwards it is sought.
+const LASTS: Duration = Duration::from_secs(3);
+
+/// A server that is never at ease must still compare heads.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// Clones share what they know.
+#[derive(Clone, Default)]
+pub struct Strain(Arc<Mutex<HashMap<OwnedRoomId, Instant>>>);
+
+impl Strain {
+    /// Not during partial state, since much of what a newcomer lacks is in no stream.
+    pub fn note(&self, room: &Room) {
+        if !room.watch().borrow().state.is_partial() {
+            self.0.lock().insert(room.id().to_owned(), Instant::now() + LASTS);
+        }
+    }
+
+    pub(crate) fn lasts_until(&self, room: &RoomId) -> Option<Instant> {
+        self.0.lock().get(room).copied()
+    }
+
+    pub async fn eased(&self, room: &RoomId) {
+        let eased = async {
+            while let Some(until) = self.lasts_until(room).filter(|&it| Instant::now() < it) {
+                time::sleep_until(until.into()).await;
+            }
+        };
+        time::timeout(LONGEST_WAIT, eased).await.ok();
+    }
+}

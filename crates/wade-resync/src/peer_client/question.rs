@@ -1,0 +1,118 @@
+//! The three ways of asking for events that a room wants.
+
+use std::time::Duration;
+
+use ruma::{
+    OwnedEventId, UInt,
+    api::federation::{
+        authorization::get_event_authorization,
+        event::{get_event, get_missing_events},
+    },
+};
+use serde_json::value::RawValue;
+use wade_graph::{Body, Verified};
+use wade_keys::verify::KeySearch;
+use wade_net::{FederationRequest, Limits};
+use wade_rooms::View;
+
+use super::Source;
+use crate::failure::{Failure, Result};
+
+/// Most chains and gaps are short. One that goes on for longer than this is asked for whole.
+pub(crate) const STEPS_BEFORE_ASKING_FOR_ALL: u32 = 3;
+
+const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
+const KEY_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The edges of a join lie a little below its depth, and we want nothing from further back.
+const BELOW_HORIZON: u64 = 5;
+const MAX_EARLIEST: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Question {
+    Event(OwnedEventId, Copies),
+    AuthChain(OwnedEventId),
+    /// What lies between our heads and an event.
+    Gap {
+        before: OwnedEventId,
+        limit: usize,
+    },
+}
+
+/// Synapse serves other servers' events without their content while it has partial state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copies {
+    Intact,
+    Any,
+}
+
+pub struct Answer {
+    /// How many events the server sent.
+    pub size: usize,
+    /// Those that verify and are not held.
+    pub events: Vec<Verified>,
+}
+
+impl Source {
+    pub async fn ask(&self, question: Question) -> Result<Answer> {
+        let makes_do = matches!(question, Question::Event(_, Copies::Any));
+        let answer = self.ask_only(question).await?;
+        for copy in answer.events.iter().filter(|_| makes_do) {
+            self.mend_later(copy).await;
+        }
+        Ok(answer)
+    }
+
+    pub(super) async fn ask_only(&self, question: Question) -> Result<Answer> {
+        let room = self.room.id().to_owned();
+        let mut asked_for = None;
+        let (pdus, copies) = match question {
+            Question::Event(id, copies) => {
+                asked_for = Some(id.clone());
+                (vec![self.send(get_event::v1::Request::new(id)).await?.pdu], copies)
+            }
+            Question::AuthChain(id) => {
+                let request = get_event_authorization::v1::Request::new(room, id);
+                // Redaction spares what authorization needs, and a long chain always has some.
+                (self.send(request).await?.auth_chain, Copies::Any)
+            }
+            Question::Gap { before, limit } => {
+                (self.ask_for_gap(before, limit).await?, Copies::Intact)
+            }
+        };
+        let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_PATIENCE));
+        let mut events = self.means.examiner.sift(&self.room, pdus, &search).await?;
+        events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
+        events.retain(|event| asked_for.as_ref().is_none_or(|id| id == event.id()));
+        Ok(Answer { size, events })
+    }
+
+    async fn ask_for_gap(&self, before: OwnedEventId, limit: usize) -> Result<Vec<Box<RawValue>>> {
+        let newest_heads =
+            |view: &View| view.hashes(view.status().heads.iter().rev().take(MAX_EARLIEST).copied());
+        let earliest = self.room.read(newest_heads).await?.iter().map(|h| h.event_id()).collect();
+        let mut request =
+            get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
+        request.limit = UInt::new_saturating(limit as u64);
+        request.min_depth = UInt::new_saturating(
+            self.room.status().join_boundary.depth.saturating_sub(BELOW_HORIZON),
+        );
+        Ok(self.send(request).await?.events)
+    }
+
+    pub(super) async fn send<R: FederationRequest>(
+        &self,
+        request: R,
+    ) -> Result<R::IncomingResponse> {
+        self.send_within(request, LIMITS).await
+    }
+
+    pub(super) async fn send_within<R: FederationRequest>(
+        &self,
+        request: R,
+        limits: Limits,
+    ) -> Result<R::IncomingResponse> {
+        let answer = self.means.transport.send_within(&self.server, request, limits).await;
+        answer.map_err(Failure::at(&self.server))
+    }
+}

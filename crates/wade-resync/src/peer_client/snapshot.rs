@@ -1,0 +1,215 @@
+//! Following a [`Manifest`]: fetching its chunks, finding their keys, and having the room hold them.
+//!
+//! The three overlap. Chunks come as fast as they can and wait in stock, so a dead server's key
+//! holds up only its own chunk, and memory holds only the few that are being checked.
+
+use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future, stream};
+use ruma::{OwnedEventId, ServerName};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time,
+};
+use wade_graph::{Body, EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
+use wade_keys::{
+    Pace, Wholesale, Witnesses,
+    verify::{Awaited, KeySearch},
+};
+use wade_protocol::manifest::Manifest;
+use wade_rooms::{MemberBatch, StateIds, View};
+
+use super::{
+    Source,
+    chunks::Download,
+    stages::{Stage, Stages},
+    state::KEY_PATIENCE,
+    window::{self, Window},
+};
+use crate::{
+    failure::{Failure, Result},
+    large_answer::{BATCH, sort_out},
+    snapshot::{Reader, Stock, chunk},
+};
+
+/// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
+/// spend as long in waiting for commits as in being checked (journal/292).
+const LOADED_AT_ONCE: usize = 6;
+/// Each holds the names of its signers, and a teller may list thousands of chunks.
+const AWAITING_KEYS_AT_ONCE: usize = 256;
+
+/// In the second after a join, a large room's servers all come for our key and are brought our
+/// first message. So many chunks would take our link and the teller's from that, and save little.
+const MANY_CHUNKS: usize = 32;
+const FIRST_WORDS: Duration = Duration::from_secs(1);
+
+impl Source {
+    /// The state that `manifest` describes. The room then holds all of its members that verify.
+    pub(super) async fn gather(&self, manifest: Manifest, patience: Duration) -> Result<StateIds> {
+        let (room, teller) = (self.room.id(), &self.server);
+        let subtrees = manifest.subtrees();
+        let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(teller, "chunks overlap"))?;
+        let earlier = self.room.gathered().await?;
+        let (wanted, mut removed) =
+            self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;
+        let (chunks, relays) = (wanted.len(), manifest.relays.len());
+        tracing::info!(%room, %teller, chunks, relays, "downloading the state");
+
+        if chunks >= MANY_CHUNKS {
+            time::sleep(FIRST_WORDS).await;
+        }
+        let witnesses = Witnesses::of(&self.room).await?;
+        let search = KeySearch::among(witnesses.clone(), KEY_PATIENCE).insisting(Pace::Thrifty);
+        let servers = self.room.status().destinations;
+        let wholesale = self.means.keys.fetch_wholesale(servers.servers().cloned(), witnesses);
+        let download = Download::new(self, &manifest, patience).await?;
+        let mut added =
+            self.load_all(&download, wanted, &manifest.redacted, wholesale, &search).await?;
+        self.hold(self.means.examiner.sift(&self.room, manifest.pdus, &search).await?).await?;
+        tracing::info!(%room, %teller, "stored the state");
+
+        let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
+        removed.extend(hashes(manifest.removed));
+        added.retain(|hash| !removed.contains(hash));
+        added.extend(hashes(manifest.added));
+        Ok(StateIds::Relative { base: FullState(self.room.gathered().await?), removed, added })
+    }
+
+    /// Gives the members that the room could not hold.
+    async fn load_all(
+        &self,
+        download: &Download<'_>,
+        wanted: Vec<Subtree>,
+        redacted: &BTreeSet<OwnedEventId>,
+        wholesale: Wholesale,
+        search: &KeySearch,
+    ) -> Result<BTreeSet<EventHash>> {
+        let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
+        let stages = &Stages::new(self.room.id(), wanted.len());
+        let fetching = async move {
+            let _expecting = download.stock.expect(wanted.iter().map(|chunk| chunk.digest));
+            // A place is taken before the request, which would time out unread while it waited.
+            let places = &Arc::new(Semaphore::new(AWAITING_KEYS_AT_ONCE));
+            // A busy teller's chunks are slow too, and hundreds must not then come one by one.
+            let window = &(wanted.len() < MANY_CHUNKS).then(Window::new);
+            let fetch = |chunk: Subtree| async move {
+                let place = places.clone().acquire_owned().await;
+                let needs = match window {
+                    Some(window) => window.pass(download.fetch(chunk.digest)).await,
+                    None => download.fetch(chunk.digest).await,
+                };
+                Ok::<_, Failure>((chunk, needs?, place))
+            };
+            let mut fetched = stream::iter(wanted).map(fetch).buffer_unordered(window::WIDEST);
+            let mut searches = JoinSet::new();
+            loop {
+                let (chunk, needs, place) = match fetched.try_next().await {
+                    Ok(Some(fetched)) => fetched,
+                    end => break (searches, end.map(drop)),
+                };
+                stages.reach(Stage::Fetched);
+                let (examiner, search, ready) =
+                    (self.means.examiner.clone(), search.clone(), ready.clone());
+                let (wholesale, stages) = (wholesale.clone(), stages.clone());
+                searches.spawn(async move {
+                    examiner.find_keys(wholesale.meet(needs).await, &search).await;
+                    drop(place);
+                    stages.reach(Stage::Keyed);
+                    ready.send(chunk).await.ok();
+                });
+            }
+        };
+        let loading = stream::poll_fn(|context| readied.poll_recv(context))
+            .map(|chunk| self.load(download.stock.clone(), chunk, redacted, search))
+            .buffer_unordered(LOADED_AT_ONCE)
+            .inspect(|_| stages.reach(Stage::Stored))
+            .try_concat();
+        // What came before a teller failed is still loaded: the next teller has mostly the same.
+        let ((_searches, fetched), lacking) = tokio::select! {
+            ended = future::try_join(fetching.map(Ok), loading) => ended?,
+            never = stages.keep_reporting() => match never {},
+        };
+        fetched.map(|()| lacking.into_iter().collect())
+    }
+
+    async fn load(
+        &self,
+        stock: Arc<Stock>,
+        Subtree { prefix, digest }: Subtree,
+        redacted: &BTreeSet<OwnedEventId>,
+        search: &KeySearch,
+    ) -> Result<Vec<EventHash>> {
+        let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
+        let reader = self.means.examiner.run_in_background(open).await?;
+        let reader = reader.ok_or_else(|| malformed(&self.server))?;
+        let (mut haul, mut next) =
+            (MemberBatch::default(), self.check_batch(reader, search).await?);
+        while let Some(Batch { new, members, rest }) = next {
+            let as_shown = |event: Verified| match redacted.contains(event.id()) {
+                true => Verified::from_storage(event.redacted(self.room.version()), Body::Redacted),
+                false => event,
+            };
+            let holding = async {
+                let new = new.into_iter().map(as_shown).collect();
+                let (early, haul) = self.room.store_listed(new, members, haul).await?;
+                if !early.is_empty() {
+                    self.hold(early).await?;
+                }
+                Ok(haul)
+            };
+            (haul, next) = future::try_join(holding, self.check_batch(rest, search)).await?;
+        }
+        let lacking = self.room.gather(prefix, haul).await?;
+        tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
+        Ok(lacking)
+    }
+
+    /// `None` at the chunk's end.
+    async fn check_batch(&self, mut reader: Reader, search: &KeySearch) -> Result<Option<Batch>> {
+        if !reader.has_more() {
+            return Ok(None);
+        }
+        let (room, teller) = (self.room.clone(), self.server.clone());
+        let read = move || {
+            let next = || reader.has_more().then(|| reader.next(room.version(), room.id()));
+            let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&teller)));
+            let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
+            Ok::<_, Failure>((new, (members, reader)))
+        };
+        let (new, (members, rest)) =
+            self.means.examiner.verify_in_bulk(read, search, Awaited::ByAResync).await?;
+        Ok(Some(Batch { new, members, rest }))
+    }
+}
+
+/// Some of a chunk's events, ready for the room.
+struct Batch {
+    new: Vec<Verified>,
+    members: Vec<Listed>,
+    rest: Reader,
+}
+
+fn malformed(teller: &ServerName) -> Failure {
+    Failure::bad_answer(teller, "a chunk is malformed")
+}
+
+/// The subtrees that `earlier` lacks, and what another manifest left in it outside all of them.
+fn take_stock(
+    view: &View,
+    earlier: State,
+    subtrees: &[Subtree],
+) -> Result<(Vec<Subtree>, BTreeSet<EventHash>)> {
+    let (mut wanted, mut strays) = (Vec::new(), BTreeSet::new());
+    for &subtree in subtrees {
+        wanted.extend((!earlier.has(view, subtree)?).then_some(subtree));
+    }
+    for entry in earlier.entries(view, Prefix::ALL) {
+        let entry = entry?;
+        let after = subtrees.partition_point(|subtree| subtree.prefix <= entry.slot.into());
+        if subtrees[..after].last().is_none_or(|subtree| !subtree.prefix.contains(&entry.slot)) {
+            strays.insert(entry.hash);
+        }
+    }
+    Ok((wanted, strays))
+}

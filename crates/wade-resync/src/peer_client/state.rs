@@ -1,0 +1,182 @@
+//! Learning the state before an event, and whichever of its events the room lacks.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use ruma::{EventId, api::federation::event::get_room_state};
+use wade_graph::{Event, EventHash, FullState, Trust};
+use wade_keys::verify::{Awaited, KeySearch};
+use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
+
+use super::Source;
+use crate::{
+    failure::{Failure, Result},
+    large_answer::Spooled,
+};
+
+/// What has no key by then is left for the next attempt.
+pub(super) const KEY_PATIENCE: Duration = Duration::from_secs(120);
+
+/// When one in this many of a state's events is lacking, they are all asked for at once.
+const WORTH_THE_WHOLE: usize = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Heard {
+    InFull,
+    /// Some of the witness's events cannot be had or verified yet.
+    InPart,
+}
+
+/// The state that was last learned in a room, with its list. A busy room has dozens of edges, for
+/// each of which a plain server lists nearly the same events (journal/227). Clones share it.
+#[derive(Clone, Default)]
+pub struct Precedent(Arc<Mutex<Option<Learned>>>);
+
+type Learned = (Arc<StateIds>, FullState);
+
+impl Precedent {
+    /// A large room's list takes megabytes.
+    pub fn forget(&self) {
+        self.0.lock().take();
+    }
+
+    async fn shorten(&self, room: &Room, ids: Arc<StateIds>) -> wade_rooms::Result<Arc<StateIds>> {
+        let Some((earlier, base)) = self.0.lock().clone() else { return Ok(ids) };
+        room.read(move |view| Ok(view.restate(&ids, &earlier, base)?.map_or(ids, Arc::new))).await
+    }
+}
+
+impl Source {
+    /// Gives the room those parents of `event` that it wants and the server has, and says whether
+    /// there were any. Being told the state instead would leave them unfetched for good.
+    pub(crate) async fn offer_parents(&self, event: &EventId) -> Result<bool> {
+        let id = event.to_owned();
+        let wanted = self.room.read(move |view| -> Result<_> {
+            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+            let parents = event.prev_events().iter().cloned();
+            Ok(parents.filter(|parent| view.status().missing.contains_key(parent)).collect())
+        });
+        let parents = self.fetch(wanted.await?).await?;
+        if parents.is_empty() {
+            return Ok(false);
+        }
+        self.room.receive(parents, self.server.clone(), Arrival::Fetched).await?;
+        Ok(true)
+    }
+
+    /// The server's word on the state before `event`, all of whose events the room then holds. It
+    /// has `patience` to begin listing the state, and twice that for the events.
+    pub async fn learn_state(
+        &self,
+        event: &EventId,
+        precedent: &Precedent,
+        patience: Duration,
+    ) -> Result<Result<FullState, Lacking>> {
+        let ids = self.state_ids(event, patience).await?;
+        let short = precedent.shorten(&self.room, ids.clone()).await?;
+        let state =
+            self.supply(event, &ids, patience, || self.room.assemble(short.clone())).await?;
+        Ok(state.inspect(|&state| *precedent.0.lock() = Some((ids, state))))
+    }
+
+    /// The `state` that this server has listed before `event`, all of whose events the room then holds.
+    pub(crate) async fn assemble(
+        &self,
+        event: &EventId,
+        state: &Arc<StateIds>,
+        patience: Duration,
+    ) -> Result<Result<FullState, Lacking>> {
+        self.supply(event, state, patience, || self.room.assemble(state.clone())).await
+    }
+
+    /// `hearsay` on the state before `event`, with what this server's word proves it to lack. The
+    /// server must be a [witness](wade_keys::witnesses).
+    pub(crate) async fn improve_state(
+        &self,
+        event: &EventId,
+        hearsay: FullState,
+        state: Arc<StateIds>,
+        patience: Duration,
+    ) -> Result<FullState> {
+        let improve = |state| self.room.improve(event, hearsay, state);
+        let (improved, _) = self.supply_some(event, state, patience, improve).await?;
+        if improved != hearsay {
+            let (room, witness) = (self.room.id(), &self.server);
+            tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
+        }
+        Ok(improved)
+    }
+
+    /// Has the room compare the server's word on the state before `anchor` with what it was told.
+    pub(crate) async fn compare_state(
+        &self,
+        anchor: &Event,
+        state: Arc<StateIds>,
+        trust: Trust,
+        patience: Duration,
+    ) -> Result<(Comparison, Heard)> {
+        let compare = |state| self.room.compare(anchor.index, state, trust);
+        self.supply_some(anchor.id(), state, patience, compare).await
+    }
+
+    /// A witness can only add to our state, so what it proves counts though the rest is unusable.
+    async fn supply_some<T, F: Future<Output = wade_rooms::Result<Result<T, Lacking>>>>(
+        &self,
+        event: &EventId,
+        state: Arc<StateIds>,
+        patience: Duration,
+        attempt: impl Fn(Arc<StateIds>) -> F,
+    ) -> Result<(T, Heard)> {
+        let outcome = match self.supply(event, &state, patience, || attempt(state.clone())).await? {
+            Ok(outcome) => return Ok((outcome, Heard::InFull)),
+            Err(Lacking::Few(unusable)) => attempt(state.without(&unusable).into()).await?,
+            Err(many) => Err(many),
+        };
+        Ok((outcome.map_err(|why| Failure::bad_answer(&self.server, why))?, Heard::InPart))
+    }
+
+    /// Repeats an `attempt` to use `state`, fetching in between what the room lacks of it.
+    async fn supply<T, F: Future<Output = wade_rooms::Result<Result<T, Lacking>>>>(
+        &self,
+        event: &EventId,
+        state: &StateIds,
+        patience: Duration,
+        attempt: impl Fn() -> F,
+    ) -> Result<Result<T, Lacking>> {
+        let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, state) {
+            (Err(Lacking::Many), _) => true,
+            (Err(Lacking::Few(few)), StateIds::Whole(all)) => {
+                few.len() * WORTH_THE_WHOLE >= all.len()
+            }
+            _ => false,
+        };
+
+        let mut outcome = attempt().await?;
+        if lacks_much(&outcome) {
+            let is_second = self.means.whole_states.is_taken(self.room.id());
+            let _turn = self.means.whole_states.take(self.room.id()).await;
+            if !is_second || lacks_much(&attempt().await?) {
+                self.load_state(event, 2 * patience).await?;
+            }
+            outcome = attempt().await?;
+        }
+        if let Err(Lacking::Few(lacking)) = &outcome {
+            self.hold(self.fetch(lacking.iter().map(EventHash::event_id).collect()).await?).await?;
+            outcome = attempt().await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn load_state(&self, event: &EventId, patience: Duration) -> Result<()> {
+        let (room, source, bulk) = (self.room.id(), &self.server, &self.means.bulk);
+        tracing::info!(%room, %source, "downloading the state");
+        let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
+        let answer = bulk.spool(source, request, patience, Spooled::read).await?;
+
+        tracing::info!(%room, %source, total = answer.index.count(), "finding the state's keys");
+        let search = KeySearch::new(&self.room, KEY_PATIENCE);
+        bulk.load(&self.room, &answer, &search, Awaited::ByAResync).await?;
+        tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
+        Ok(())
+    }
+}

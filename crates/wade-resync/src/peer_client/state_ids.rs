@@ -1,0 +1,209 @@
+//! Asking which events make up the state before an event.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs::File,
+    sync::Arc,
+    time::Duration,
+};
+
+use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
+use serde::{
+    Deserialize,
+    de::{Error as _, IgnoredAny},
+};
+use wade_graph::{Event, EventHash, FullState, Graph};
+use wade_net::{Error::BadAnswer, Limits};
+use wade_protocol::{
+    Extended, Extension,
+    digest::{Difference, Landmark},
+    manifest::{self, Manifest},
+    states::{self, SharedState},
+};
+use wade_rooms::{Error, StateIds, View};
+
+use super::Source;
+use crate::{
+    failure::{Failure, Result},
+    large_answer::{MAX_EVENTS, Scanner},
+    state_digest::digest_of,
+};
+
+/// A plain server may build a whole list before it sends any, and a manifest or a chunk is short.
+const QUICKER_THAN_PLAIN: u32 = 5;
+const BRIEF: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 4 << 20 };
+
+/// The events whose states a server knows. `None` for a state that it could not put briefly.
+pub type Accounts = HashMap<OwnedEventId, Option<Arc<StateIds>>>;
+
+impl Source {
+    /// The server's word on the state before `event`, which must be held.
+    pub async fn state_ids(&self, event: &EventId, patience: Duration) -> Result<Arc<StateIds>> {
+        self.state_ids_beside(event, None, patience).await
+    }
+
+    /// The same, where `hearsay` is another server's word on it, which the room has yet to be told.
+    pub(crate) async fn state_ids_beside(
+        &self,
+        event: &EventId,
+        hearsay: Option<FullState>,
+        patience: Duration,
+    ) -> Result<Arc<StateIds>> {
+        let (room, source) = (self.room.id(), &self.server);
+        let (id, has_digests) = (event.to_owned(), self.has_digests());
+        let near = move |view: &View| {
+            let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
+            if !has_digests {
+                return Ok(None);
+            }
+            // Hearsay comes last, since a lie in it makes the answer a long one.
+            let near =
+                full_state_near(view, event.clone())?.or(hearsay.map(|state| (event, state)));
+            near.map(|near| landmark(view, near)).transpose()
+        };
+        let (landmark, base) = self.room.read(near).await?.unzip();
+
+        tracing::info!(%room, %source, %event, "asking for the state's event IDs");
+        if landmark.is_none() && self.has_checkpoints() && self.room.status().resync.is_some() {
+            match self.first_state_ids(event, patience / QUICKER_THAN_PLAIN).await {
+                Err(Failure::Peer(_, error @ BadAnswer(_))) => {
+                    tracing::warn!(%room, %source, %error, "its checkpoint is of no use");
+                }
+                outcome => return outcome.map(Arc::new),
+            }
+        }
+        let answer = self.ask_for_ids(event, landmark.as_ref().map(Landmark::parameter), patience);
+        self.ids_in(answer.await?, base).map(Arc::new)
+    }
+
+    /// Fetches a large room's members too, since their IDs alone would cost a third as much.
+    async fn first_state_ids(&self, event: &EventId, patience: Duration) -> Result<StateIds> {
+        let _turn = self.means.whole_states.take(self.room.id()).await;
+        let mut answer =
+            self.ask_for_ids(event, Some(manifest::PARAMETER.into()), patience).await?;
+        match answer.manifest.take() {
+            Some(manifest) => self.gather(manifest, patience).await,
+            None => self.ids_in(answer, None),
+        }
+    }
+
+    async fn ask_for_ids(
+        &self,
+        event: &EventId,
+        parameter: Option<String>,
+        patience: Duration,
+    ) -> Result<Answer> {
+        let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
+        let read = Answer::read;
+        self.means
+            .bulk
+            .spool(&self.server, Extended { request, parameter, preference: None }, patience, read)
+            .await
+    }
+
+    fn ids_in(&self, answer: Answer, base: Option<FullState>) -> Result<StateIds> {
+        let set = |ids: Vec<Id>| BTreeSet::from_iter(ids.into_iter().map(|id| id.0));
+        match (answer.pdu_ids, base.zip(answer.difference)) {
+            (Some(ids), _) => Ok(StateIds::Whole(ids)),
+            (None, Some((base, Difference { removed, added }))) => {
+                Ok(StateIds::Relative { base, removed: set(removed), added: set(added) })
+            }
+            (None, None) => Err(Failure::bad_answer(&self.server, "`pdu_ids` is missing")),
+        }
+    }
+
+    fn has_checkpoints(&self) -> bool {
+        self.means.keys.shares(&self.server, Extension::Checkpoints)
+    }
+
+    /// A Wade server's word on the states before `events`, which must be held. `None` while the
+    /// room has no full state for them to differ from.
+    pub(crate) async fn states_before(&self, events: &[OwnedEventId]) -> Result<Option<Accounts>> {
+        let Some(id) = events.first().cloned() else { return Ok(None) };
+        let near = move |view: &View| {
+            let near = full_state_near(view, view.find(&id)?.ok_or(Error::Lacks(id))?)?;
+            near.map(|near| landmark(view, near)).transpose()
+        };
+        let Some((landmark, base)) = self.room.read(near).await? else { return Ok(None) };
+        let request = states::Request::new(self.room.id().to_owned(), landmark, events.to_vec());
+        let set = |ids: Vec<OwnedEventId>| ids.iter().filter_map(|id| EventHash::of(id)).collect();
+        let mut accounts = Accounts::new();
+        for SharedState { before, difference } in self.send_within(request, BRIEF).await?.states {
+            let state = difference.map(|Difference { removed, added }| {
+                Arc::new(StateIds::Relative { base, removed: set(removed), added: set(added) })
+            });
+            accounts.extend(before.into_iter().map(|event| (event, state.clone())));
+        }
+        Ok(Some(accounts))
+    }
+
+    pub(crate) fn has_digests(&self) -> bool {
+        self.means.keys.shares(&self.server, Extension::StateDigests)
+    }
+}
+
+fn landmark(
+    view: &View,
+    (event, state): (Arc<Event>, FullState),
+) -> Result<(Landmark, FullState), Error> {
+    Ok((Landmark { event: event.id().to_owned(), digest: digest_of(view, state)? }, state))
+}
+
+/// Of the full states that we have, the one likeliest to be close to that before `event`.
+fn full_state_near(
+    view: &View,
+    event: Arc<Event>,
+) -> Result<Option<(Arc<Event>, FullState)>, Error> {
+    let mut candidates = vec![event.clone()];
+    candidates.extend(view.events_with_supplied_state()?);
+    candidates.extend(view.status().heads.last().map(|&head| view.event(head)).transpose()?);
+    candidates.sort_by_key(|candidate| candidate.depth().abs_diff(event.depth()));
+    for candidate in candidates {
+        if let Some(state) = view.meta(candidate.index)?.state_before().and_then(|s| s.full()) {
+            return Ok(Some((candidate, state)));
+        }
+    }
+    Ok(None)
+}
+
+#[derive(Default)]
+struct Answer {
+    pdu_ids: Option<BTreeSet<EventHash>>,
+    difference: Option<Difference<Id>>,
+    manifest: Option<Manifest>,
+}
+
+impl Answer {
+    fn read(file: File) -> serde_json::Result<Self> {
+        let (mut answer, mut json) = (Self::default(), Scanner::new(file));
+        json.object(|json, name| match name {
+            "pdu_ids" => {
+                let mut ids = Vec::new();
+                json.array(|json| match ids.len() {
+                    MAX_EVENTS => Err(serde_json::Error::custom("it has too many IDs")),
+                    _ => json.value().map(|Id(id)| ids.push(id)),
+                })?;
+                answer.pdu_ids = Some(BTreeSet::from_iter(ids));
+                Ok(())
+            }
+            // A held event has its whole chain.
+            "auth_chain_ids" => json.array(|json| json.value().map(|IgnoredAny| ())),
+            "org.riverbendcommons.difference" => json.value().map(|it| answer.difference = it),
+            "org.riverbendcommons.checkpoint" => json.value().map(|it| answer.manifest = it),
+            _ => json.value().map(|IgnoredAny| ()),
+        })?;
+        json.end().map(|()| answer)
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct Id(EventHash);
+
+impl TryFrom<String> for Id {
+    type Error = &'static str;
+
+    fn try_from(id: String) -> Result<Self, Self::Error> {
+        EventHash::parse(&id).map(Self).ok_or("not an event ID")
+    }
+}

@@ -1,0 +1,193 @@
+//! A large room's members, cut into chunks that newcomers hand on to each other.
+//!
+//! The server that is asked for a state, its *teller*, answers with a [`Manifest`]: the subtrees
+//! of a recent *checkpoint* of the members, and how the state differs from that. It packs and
+//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it in [`Stock`] for a while,
+//! and is named to the next newcomers as a *relay*. A relay can withhold a chunk and do no worse,
+//! so the state is the teller's word alone, just as that of `/state_ids` is.
+
+pub(crate) mod chunk;
+mod chunk_file;
+mod plan;
+mod records;
+mod seeders;
+
+use std::{
+    collections::HashMap,
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use tokio::time::{self, Instant};
+use wade_graph::{Digest, FullState, Identity};
+use wade_keys::threads::Background;
+use wade_protocol::manifest::Manifest;
+use wade_rooms::{Room, View};
+
+use self::plan::Plan;
+pub use self::{
+    chunk_file::Stock,
+    records::Reader,
+    seeders::{Relays, Service},
+};
+use crate::failure::Result;
+
+/// In each room. The older ones are for newcomers that are still at work on them.
+const MAX_STOCKS: usize = 3;
+const KEPT_IDLE: Duration = Duration::from_mins(5);
+
+/// Any member can redact its own name, so that has a new checkpoint cut only this often.
+const PURGE_EVERY: Duration = Duration::from_mins(2);
+
+/// How long a request may wait for a chunk that we are still fetching ourselves.
+const RELAY_WAIT: Duration = Duration::from_secs(1);
+
+/// Those that this server made, and those that it fetched. Cheap to clone.
+#[derive(Clone)]
+pub struct Checkpoints(Arc<Shared>);
+
+struct Shared {
+    identity: Arc<Identity>,
+    folder: Box<Path>,
+    /// With no more members than this, a room is fetched in the standard way in no more time.
+    largest_small: u32,
+    /// The newest last.
+    rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
+    /// Manifests take one thread, however many newcomers there are, and do not wait for packing.
+    desk: Arc<tokio::sync::Mutex<()>>,
+    /// Packing takes another.
+    workbench: Arc<tokio::sync::Mutex<()>>,
+    packer: Background,
+}
+
+#[derive(Clone)]
+struct Checkpoint {
+    stock: Arc<Stock>,
+    /// If we are its teller.
+    plan: Option<Arc<Plan>>,
+}
+
+impl Checkpoints {
+    /// Chunks are kept in `folder`, in files without a name.
+    pub fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
+        let (rooms, desk, workbench) = Default::default();
+        let packer = Background::new(1);
+        Self(Arc::new(Shared {
+            identity,
+            folder: folder.into(),
+            largest_small,
+            rooms,
+            desk,
+            workbench,
+            packer,
+        }))
+    }
+
+    /// `None` if the room is small, or `state` is far from its present one.
+    pub async fn manifest(
+        &self,
+        room: &Room,
+        state: FullState,
+        asker: OwnedServerName,
+    ) -> Result<Option<Manifest>> {
+        let turn = self.0.desk.clone().lock_owned().await;
+        let (this, id) = (self.clone(), room.id().to_owned());
+        room.read(move |view| {
+            let _turn = turn;
+            if state.member_counts(view)?.entries <= this.0.largest_small {
+                return Ok(None);
+            }
+            let plan = this.present_plan(&id, view)?;
+            Ok(plan.manifest(view, state, asker, this.0.identity.key_id())?)
+        })
+        .await
+    }
+
+    /// No asker can make us cut many checkpoints.
+    fn present_plan(&self, room: &RoomId, view: &View) -> Result<Arc<Plan>> {
+        let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
+        let mut kept_until = Instant::now();
+        if let Some(plan) = self.find(room, |newest| newest.plan.is_some()).and_then(|c| c.plan)
+            && plan.is_near(view, present)?
+        {
+            if Instant::now() < plan.kept_until || !plan.is_tainted(view)? {
+                return Ok(plan);
+            }
+            kept_until += PURGE_EVERY;
+        }
+        let plan = Arc::new(Plan::cut(view, present, kept_until)?);
+        self.add(room, plan.id, Some(plan.clone()))?;
+        Ok(plan)
+    }
+
+    /// Where to put the chunks of another server's checkpoint. It blocks.
+    pub(crate) fn stock_for(&self, room: &RoomId, id: u32) -> Result<Arc<Stock>> {
+        self.add(room, id, None)
+    }
+
+    /// Sealed, and packed now if it is ours and nobody has asked for it before.
+    pub async fn chunk(&self, room: &Room, id: u32, digest: Digest) -> Result<Option<Vec<u8>>> {
+        let Some(Checkpoint { stock, plan }) = self.find(room.id(), |c| c.stock.id == id) else {
+            return Ok(None);
+        };
+        match plan {
+            Some(plan) if !stock.has(digest) => self.pack(room, &stock, plan, digest).await?,
+            _ => time::timeout(RELAY_WAIT, stock.awaits(digest)).await.unwrap_or_default(),
+        }
+        room.read(move |_| Ok(stock.get(digest)?)).await
+    }
+
+    async fn pack(
+        &self,
+        room: &Room,
+        stock: &Arc<Stock>,
+        plan: Arc<Plan>,
+        digest: Digest,
+    ) -> Result<()> {
+        let turn = self.0.workbench.clone().lock_owned().await;
+        let (identity, stock, id) = (self.0.identity.clone(), stock.clone(), room.id().to_owned());
+        let view = room.view();
+        let pack = move || {
+            let _turn = turn;
+            if !stock.has(digest)
+                && let Some(events) = plan.events_of(&view, digest)?
+            {
+                let name = chunk::Name { room: &id, checkpoint: plan.id, digest };
+                stock.put(digest, &chunk::seal(name, &events, &identity)?)?;
+            }
+            Ok(())
+        };
+        self.0.packer.run(pack).await
+    }
+
+    fn find(&self, room: &RoomId, is_it: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {
+        let found = self.0.rooms.lock().get(room)?.iter().rfind(|c| is_it(c)).cloned()?;
+        found.stock.touch();
+        Some(found)
+    }
+
+    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<Stock>> {
+        let stock = Arc::new(Stock::new(id, &self.0.folder)?);
+        let mut rooms = self.0.rooms.lock();
+        let checkpoints = rooms.entry(room.to_owned()).or_default();
+        checkpoints.drain(..checkpoints.len().saturating_sub(MAX_STOCKS - 1));
+        checkpoints.push(Checkpoint { stock: stock.clone(), plan });
+        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&stock)));
+        Ok(stock)
+    }
+
+    async fn clear_when_idle(self, room: OwnedRoomId, stock: Weak<Stock>) {
+        while let Some(idle) = stock.upgrade().map(|stock| stock.idle()).filter(|&i| i < KEPT_IDLE)
+        {
+            time::sleep(KEPT_IDLE - idle).await;
+        }
+        let mut rooms = self.0.rooms.lock();
+        if let Some(checkpoints) = rooms.get_mut(&room) {
+            checkpoints.retain(|checkpoint| Arc::as_ptr(&checkpoint.stock) != stock.as_ptr());
+        }
+        rooms.retain(|_, checkpoints| !checkpoints.is_empty());
+    }
+}

@@ -1,0 +1,163 @@
+//! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+
+use parking_lot::Mutex;
+use ruma::{OwnedEventId, OwnedServerName};
+use tokio::time::Instant;
+use wade_graph::{Change, Digest, EventIndex, FullState, Graph, Prefix, Subtree};
+use wade_protocol::manifest::Manifest;
+use wade_rooms::{PackedEvent, Result, View};
+
+use super::chunk::{Events, MAX_JSON_BYTES};
+use crate::large_answer::Listing;
+
+/// A chunk is then about 700 kB at most, and a sixteenth of that at least.
+const MEMBERS_PER_CHUNK: u32 = 2048;
+
+/// A checkpoint is replaced once this many members have changed, and serves states within twice
+/// as many.
+const MAX_DRIFT: usize = 1000;
+
+const RELAYS_NAMED: usize = 5;
+
+pub(super) struct Plan {
+    pub(super) id: u32,
+    /// Until then it is not replaced for being [tainted](Self::is_tainted).
+    pub(super) kept_until: Instant,
+    state: FullState,
+    subtrees: Vec<Subtree>,
+    /// No chunk was packed before this event came.
+    cut_after: EventIndex,
+    /// What the redactions since then had done already, and so is in no chunk.
+    redacted_at_cut: BTreeSet<OwnedEventId>,
+    /// The state other than members, and its auth chain. A newcomer has it from its join.
+    spine: HashSet<EventIndex>,
+    /// The latest last.
+    askers: Mutex<VecDeque<OwnedServerName>>,
+}
+
+impl Plan {
+    pub(super) fn cut(view: &View, state: FullState, kept_until: Instant) -> Result<Self> {
+        let rest = state.entries(view, Prefix::NOT_MEMBERS).map(|entry| Ok(entry?.event));
+        let mut spine = rest.collect::<Result<HashSet<_>>>()?;
+        spine.extend(view.auth_chain(spine.clone())?);
+        let subtrees = state.0.subtrees(view, Prefix::MEMBERS, MEMBERS_PER_CHUNK)?;
+        let cut_after = view.status().heads.iter().copied().min().unwrap_or(EventIndex(0));
+        let redacted_at_cut = view.members_redacted_since(cut_after)?;
+        let (id, askers) = (rand::random(), Mutex::default());
+        Ok(Self { id, kept_until, state, subtrees, cut_after, redacted_at_cut, spine, askers })
+    }
+
+    /// Whether a chunk may have content that has been redacted since it was packed.
+    pub(super) fn is_tainted(&self, view: &View) -> Result<bool> {
+        Ok(!view.members_redacted_since(self.cut_after)?.is_subset(&self.redacted_at_cut))
+    }
+
+    pub(super) fn is_near(&self, view: &View, state: FullState) -> Result<bool> {
+        Ok(self.changes(view, state, MAX_DRIFT)?.is_some())
+    }
+
+    pub(super) fn manifest(
+        &self,
+        view: &View,
+        state: FullState,
+        asker: OwnedServerName,
+        key_id: String,
+    ) -> Result<Option<Manifest>> {
+        let Some(changes) = self.changes(view, state, 2 * MAX_DRIFT)? else { return Ok(None) };
+        let old = || changes.iter().filter_map(|change| change.old);
+        let new = || changes.iter().filter_map(|change| change.new);
+        let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
+        let roots = Vec::from_iter(new().map(|entry| entry.event));
+        let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
+        let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
+        let json =
+            |event: PackedEvent| Ok(view.shown(view.event(event.index)?)?.event.json().to_owned());
+        Ok(Some(Manifest {
+            id: self.id,
+            key_id,
+            chunks: self.subtrees.iter().map(Into::into).collect(),
+            relays: self.relays_for(asker),
+            removed: old().map(|entry| entry.hash.event_id()).collect(),
+            added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
+            redacted: view.members_redacted_since(self.cut_after)?,
+            pdus: events.into_iter().map(json).collect::<Result<_>>()?,
+        }))
+    }
+
+    /// `None` if there is no such chunk, or it would be too large.
+    pub(super) fn events_of(&self, view: &View, digest: Digest) -> Result<Option<Events>> {
+        let Some(subtree) = self.subtrees.iter().find(|subtree| subtree.digest == digest) else {
+            return Ok(None);
+        };
+        let members = self.state.entries(view, subtree.prefix).map(|entry| Ok(entry?.event));
+        let members = members.collect::<Result<Vec<_>>>()?;
+        let events = self.with_chains(view, &members, &HashSet::new())?;
+        let members = HashSet::<_>::from_iter(members);
+        let listed = |event: PackedEvent| match members.contains(&event.index) {
+            true => (Listing::State, event),
+            false => (Listing::AuthChain, event),
+        };
+        Ok(events.map(|events| events.into_iter().map(listed).collect()))
+    }
+
+    /// `roots` and what they cite, as far as the spine and the `known`.
+    fn with_chains(
+        &self,
+        view: &View,
+        roots: &[EventIndex],
+        known: &HashSet<EventIndex>,
+    ) -> Result<Option<Vec<PackedEvent>>> {
+        let (mut events, mut bytes) = (HashMap::new(), 0);
+        let (mut next, mut seen) = (roots.to_vec(), HashSet::<_>::from_iter(roots.to_vec()));
+        while !next.is_empty() && bytes <= MAX_JSON_BYTES {
+            next.sort_unstable();
+            view.visit_packed(&std::mem::take(&mut next), |event| {
+                let cited = event.auth.iter().copied();
+                let is_new = |cited: &_| !self.spine.contains(cited) && !known.contains(cited);
+                next.extend(cited.filter(|cited| is_new(cited) && seen.insert(*cited)));
+                bytes += event.pdu.json_bytes();
+                events.extend((bytes <= MAX_JSON_BYTES).then_some((event.index, event)));
+            })?;
+        }
+        Ok((bytes <= MAX_JSON_BYTES).then(|| chain_by_chain(roots, events)))
+    }
+
+    fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {
+        let mut changes = Vec::new();
+        self.state.0.visit_diff(view, state.0, Prefix::MEMBERS, &mut |change| {
+            changes.extend((changes.len() <= limit).then_some(change));
+        })?;
+        Ok((changes.len() <= limit).then_some(changes))
+    }
+
+    /// Each newcomer draws on the few before it, so none has more than a few drawing on it.
+    fn relays_for(&self, asker: OwnedServerName) -> Vec<OwnedServerName> {
+        let mut askers = self.askers.lock();
+        askers.retain(|earlier| *earlier != asker);
+        let relays = askers.iter().cloned().collect();
+        if askers.len() == RELAYS_NAMED {
+            askers.pop_front();
+        }
+        askers.push_back(asker);
+        relays
+    }
+}
+
+/// Each root straight after what it cites. One user's events then compress together, one server's
+/// are checked together, and whoever stores an event still has its auth events at hand.
+fn chain_by_chain(
+    roots: &[EventIndex],
+    mut events: HashMap<EventIndex, PackedEvent>,
+) -> Vec<PackedEvent> {
+    let (mut ordered, mut stack) = (Vec::new(), Vec::from_iter(roots.iter().rev().copied()));
+    while let Some(index) = stack.pop() {
+        let mut cited = events.get(&index).into_iter().flat_map(|event| &event.auth);
+        match cited.find(|cited| events.contains_key(cited)) {
+            Some(&cited) => stack.extend([index, cited]),
+            None => ordered.extend(events.remove(&index)),
+        }
+    }
+    ordered
+}

@@ -1,0 +1,100 @@
+//! A chunk's events in binary: each [packed](PackedPdu), and naming others by their place.
+//!
+//! Event IDs are most of what does not compress, so each is spelt out once in a chunk at most, and
+//! that of an event in the chunk never: the reader works it out anyway.
+
+use std::{collections::HashMap, io, vec};
+
+use ruma::RoomId;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use wade_graph::{EventHash, MAX_PDU_BYTES, PackedPdu, RoomVersion, Unverified};
+use wade_keys::verify::parse;
+
+use super::chunk::{Events, MAX_JSON_BYTES};
+use crate::large_answer::Listing;
+
+/// As many as an event may have of parents and auth events together.
+const MAX_CITED: usize = 30;
+
+#[derive(Serialize, Deserialize)]
+struct Record<'a> {
+    listing: Listing,
+    /// How far back each is among the IDs so far, or 0 for the next of the spelt ones.
+    auth: Vec<u32>,
+    parents: Vec<u32>,
+    rest: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Records<'a> {
+    /// Apart from the rest, since they would only spoil its compression.
+    spelt: Vec<EventHash>,
+    compressed: &'a [u8],
+}
+
+pub(super) fn write(events: &Events, out: Vec<u8>) -> io::Result<Vec<u8>> {
+    let (mut places, mut count) = (HashMap::<_, u32>::new(), 0);
+    let (mut spelt, mut records) = (Vec::new(), Vec::new());
+    for (listing, event) in events {
+        let PackedPdu { auth, parents, rest } = &event.pdu;
+        let [auth, parents] = [auth, parents].map(|cited| {
+            let back = |hash| {
+                places.get(&hash).map(|place| count - place).unwrap_or_else(|| {
+                    spelt.push(hash);
+                    places.insert(hash, count);
+                    count += 1;
+                    0
+                })
+            };
+            cited.iter().copied().map(back).collect()
+        });
+        places.insert(event.hash, count);
+        count += 1;
+        let record = Record { listing: *listing, auth, parents, rest };
+        records = postcard::to_extend(&record, records).map_err(io::Error::other)?;
+    }
+    let compressed = &zstd::bulk::compress(&records, 1)?;
+    postcard::to_extend(&Records { spelt, compressed }, out).map_err(io::Error::other)
+}
+
+/// A parsed event takes twenty times the memory of its record, so they are read a few at a time.
+pub struct Reader {
+    records: Vec<u8>,
+    at: usize,
+    spelt: vec::IntoIter<EventHash>,
+    ids: Vec<EventHash>,
+    json_bytes: usize,
+}
+
+impl Reader {
+    pub(super) fn new(Records { spelt, compressed }: Records) -> Option<Self> {
+        let records = zstd::bulk::decompress(compressed, MAX_JSON_BYTES).ok()?;
+        Some(Self { records, at: 0, spelt: spelt.into_iter(), ids: Vec::new(), json_bytes: 0 })
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.at < self.records.len()
+    }
+
+    /// `None` if anything is amiss, since a teller holds nothing but well-formed events.
+    pub fn next(&mut self, version: RoomVersion, room: &RoomId) -> Option<(Listing, Unverified)> {
+        let (Record { listing, auth, parents, rest }, after) =
+            postcard::take_from_bytes(&self.records[self.at..]).ok()?;
+        self.at = self.records.len() - after.len();
+        if auth.len() + parents.len() > MAX_CITED || rest.len() > 2 * MAX_PDU_BYTES {
+            return None;
+        }
+        let mut id = |back: u32| match back {
+            0 => self.spelt.next().inspect(|&hash| self.ids.push(hash)),
+            _ => self.ids.get(self.ids.len().checked_sub(back as usize)?).copied(),
+        };
+        let auth = auth.into_iter().map(&mut id).collect::<Option<_>>()?;
+        let parents = parents.into_iter().map(&mut id).collect::<Option<_>>()?;
+        let json = PackedPdu { auth, parents, rest: rest.to_vec() }.unpack(room)?;
+        self.json_bytes = Some(self.json_bytes + json.len()).filter(|&n| n <= MAX_JSON_BYTES)?;
+        let event = parse(version, room, &RawValue::from_string(json).ok()?).ok()?;
+        self.ids.push(event.hash());
+        Some((listing, event))
+    }
+}
