@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::sync::{mpsc, oneshot, watch};
 use wade_protocol::gossip::Role;
-use wade_resync::peer_client::Retrieval;
+use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Room, Rooms};
 
 use self::driver::{Driver, Input};
@@ -38,16 +38,16 @@ use crate::{
 
 /// Clones share their rooms.
 #[derive(Clone)]
-pub struct Relay {
-    means: Arc<Means>,
+pub struct Gossip {
+    parts: Arc<Parts>,
     hubs: Arc<Mutex<HashMap<OwnedRoomId, Hub>>>,
 }
 
 /// What the relays of all rooms use.
-pub struct Means {
+pub struct Parts {
     pub rooms: Rooms,
     pub rosters: Rosters,
-    pub retrieval: Retrieval,
+    pub peer_clients: PeerClients,
     pub inbox: Inbox,
     pub repair: Repair,
 }
@@ -66,29 +66,29 @@ pub struct Route {
     /// These are pushed each event, and their answers show that it is safely elsewhere.
     pub entries: Vec<OwnedServerName>,
     /// These get it from others.
-    pub(crate) relayed: Servers,
+    pub(crate) gossiped: Servers,
     /// So do these, most likely. Any that turns out not to is still owed all of it.
     pub(crate) presumed: Servers,
 }
 
 impl Route {
     pub(crate) fn reaches(&self, server: &ServerName) -> bool {
-        self.relayed.contains(server) || self.presumed.contains(server)
+        self.gossiped.contains(server) || self.presumed.contains(server)
     }
 }
 
-impl Relay {
-    pub fn new(means: Means) -> Self {
-        Self { means: means.into(), hubs: Arc::default() }
+impl Gossip {
+    pub fn new(parts: Parts) -> Self {
+        Self { parts: parts.into(), hubs: Arc::default() }
     }
 
     /// Starts a driver for each room that is or becomes large.
     pub async fn supervise(self) {
-        let mut survey = Survey::new(self.means.rosters.clone(), self.means.rooms.clone());
+        let mut survey = Survey::new(self.parts.rosters.clone(), self.parts.rooms.clone());
         loop {
-            for room in self.means.rooms.awaiting_destination_changes().await {
+            for room in self.parts.rooms.awaiting_destination_changes().await {
                 survey.cover(&room);
-                if self.means.rosters.of(&room).is_large {
+                if self.parts.rosters.of(&room).is_large {
                     self.hub(&room);
                 }
             }
@@ -98,12 +98,12 @@ impl Relay {
     /// Nobody is relayed in a small room, or when we have no neighbours. Nor once we have left,
     /// since we then compare heads with nobody. A change has the room's delivery looked at again.
     pub(crate) fn route(&self, room: &Room) -> Route {
-        let roster = self.means.rosters.of(room);
-        let is_relayed = roster.is_large && room.status().local_members > 0;
-        let entries = is_relayed.then(|| self.hub(room).entries.borrow().clone()).flatten();
+        let roster = self.parts.rosters.of(room);
+        let is_gossiped = roster.is_large && room.status().local_members > 0;
+        let entries = is_gossiped.then(|| self.hub(room).entries.borrow().clone()).flatten();
         let Some(entries) = entries else { return Route::default() };
-        let relayed = entries.iter().fold(roster.wade, |rest, entry| rest.without(entry));
-        Route { entries, relayed, presumed: roster.likely_wade }
+        let gossiped = entries.iter().fold(roster.wade, |rest, entry| rest.without(entry));
+        Route { entries, gossiped, presumed: roster.likely_wade }
     }
 
     /// The stream for a server that is in the room, unless we have no place for it.
@@ -121,6 +121,6 @@ impl Relay {
     fn hub(&self, room: &Room) -> Hub {
         let mut hubs = self.hubs.lock();
         let hub = hubs.entry(room.id().to_owned());
-        hub.or_insert_with(|| Driver::spawn(room.clone(), self.means.clone())).clone()
+        hub.or_insert_with(|| Driver::spawn(room.clone(), self.parts.clone())).clone()
     }
 }

@@ -20,7 +20,7 @@ use wade_keys::{
     Unproven, Witnesses,
     verify::{KeySearch, parse, usable},
 };
-use wade_resync::peer_client::Retrieval;
+use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::Store;
 
@@ -28,14 +28,14 @@ pub use self::reminders::{Reminder, Reminders};
 use self::{
     admission::Admission,
     joins::Joins,
-    key_queue::{Full, Parking},
+    key_queue::{Full, KeyQueue},
 };
 use crate::outside::outside_event;
 
 /// An origin has one transaction in flight, so a missing key must not hold it up for long.
-const KEY_PATIENCE: Duration = Duration::from_secs(1);
+const KEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Less than senders wait for an answer.
-const JOIN_PATIENCE: Duration = Duration::from_secs(20);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What we say of each event whose ID is known. One that is rejected, or that waits for others,
 /// has been taken like any other.
@@ -45,10 +45,10 @@ pub type Report = BTreeMap<OwnedEventId, Result<(), String>>;
 pub struct Inbox {
     store: Store,
     rooms: Rooms,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     joins: Joins,
     reminders: Reminders,
-    parking: Parking,
+    key_queue: KeyQueue,
     admission: Admission,
 }
 
@@ -72,18 +72,18 @@ impl Inbox {
     pub async fn open(
         store: Store,
         rooms: Rooms,
-        retrieval: Retrieval,
+        peer_clients: PeerClients,
         joins: Joins,
         reminders: Reminders,
     ) -> wade_store::Result<Self> {
-        let parking = Parking::open(store.clone(), rooms.clone(), retrieval.clone()).await?;
+        let key_queue = KeyQueue::open(store.clone(), rooms.clone(), peer_clients.clone()).await?;
         Ok(Self {
             store,
             rooms,
-            retrieval,
+            peer_clients,
             joins,
             reminders,
-            parking,
+            key_queue,
             admission: Admission::default(),
         })
     }
@@ -111,7 +111,7 @@ impl Inbox {
         let live = || self.rooms.get(&id).filter(|room| room.watch().borrow().is_live());
         if live().is_none() {
             // The room starts sending when the resident has taken our join, before we have.
-            time::timeout(JOIN_PATIENCE, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
+            time::timeout(JOIN_TIMEOUT, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
         }
         let room = self.rooms.get(&id);
         if room.as_ref().is_none_or(|room| room.watch().borrow().local_members == 0)
@@ -131,12 +131,12 @@ impl Inbox {
     }
 
     /// Keeps an event that `origin` gave us until a key for it turns up.
-    pub(crate) async fn park(
+    pub(crate) async fn queue_for_key(
         &self,
         event: &Unverified,
         origin: &OwnedServerName,
     ) -> Result<Result<(), Full>> {
-        self.parking.park(event, origin).await
+        self.key_queue.queue_for_key(event, origin).await
     }
 
     async fn take_inside(
@@ -148,28 +148,31 @@ impl Inbox {
         let (id, version) = (room.id().to_owned(), room.version());
         let parse = move |pdu: Box<RawValue>| usable(parse(version, &id, &pdu));
         if !room.watch().borrow().acl.allows(origin) {
-            let events = self.retrieval.examiner.map(pdus, parse).await.into_iter().flatten();
+            let events = self.peer_clients.verifier.map(pdus, parse).await.into_iter().flatten();
             let banned = || Err("Your server is banned from the room".to_owned());
             return Ok(events.map(|event| (event.id().to_owned(), banned())).collect());
         }
 
-        let search = KeySearch::new(room, KEY_PATIENCE);
+        let search = KeySearch::new(room, KEY_TIMEOUT);
         let (mut report, mut verified) = (Report::new(), Vec::new());
-        for (id, outcome) in self.retrieval.examiner.examine(pdus, parse, &search).await {
+        for (id, outcome) in self.peer_clients.verifier.parse_and_verify(pdus, parse, &search).await
+        {
             let taken = match outcome {
                 Ok(event) => {
                     verified.push(event);
                     Ok(())
                 }
-                Err(Unproven::KeyUnavailable { event, .. }) => {
-                    self.parking.park(&event, origin).await?.map_err(|full| full.to_string())
-                }
+                Err(Unproven::KeyUnavailable { event, .. }) => self
+                    .key_queue
+                    .queue_for_key(&event, origin)
+                    .await?
+                    .map_err(|full| full.to_string()),
                 Err(bad) => Err(bad.to_string()),
             };
             report.insert(id, taken);
         }
         if verified.iter().any(|copy| copy.body() == Body::Redacted) {
-            let source = self.retrieval.source(room, origin.clone());
+            let source = self.peer_clients.source(room, origin.clone());
             verified = join_all(verified.into_iter().map(|copy| source.best_copy(copy))).await;
         }
         if !verified.is_empty() {
@@ -191,9 +194,9 @@ impl Inbox {
             return Ok(None);
         };
         let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
-        let search = KeySearch::among(Witnesses::none(room), KEY_PATIENCE);
+        let search = KeySearch::among(Witnesses::none(room), KEY_TIMEOUT);
         let event =
-            usable(self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0));
+            usable(self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0));
         let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
         self.rooms.record_outside(&event, Vec::new()).await?;
         Ok(Some(event.id().to_owned()))

@@ -36,15 +36,15 @@ use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Rooms, Status};
 use wade_store::{Batch, Store};
 
-pub use self::delegates::{Depot, Job, Unfit};
+pub use self::delegates::{DelegateService, Job, Unfit};
 use self::{
-    delegates::Carriers,
+    delegates::Delegates,
     links::Intervals,
     machine::{Effect, Input, Machine},
-    outbox::{Consignment, News},
-    sender::Courier,
+    outbox::{DelegatedRange, News},
+    sender::Sender,
 };
-use crate::{gossip::Relay, inbound::Inbox, roster::Rosters};
+use crate::{gossip::Gossip, inbound::Inbox, roster::Rosters};
 
 const MAX_INPUTS: usize = 1024;
 
@@ -52,29 +52,29 @@ const MAX_INPUTS: usize = 1024;
 #[derive(Clone)]
 pub struct Delivery(mpsc::Sender<Input>);
 
-pub struct Means {
+pub struct Parts {
     pub us: OwnedServerName,
     pub store: Store,
     pub rooms: Rooms,
     pub transport: Transport,
     pub digests: Digests,
-    pub relay: Relay,
+    pub gossip: Gossip,
     pub rosters: Rosters,
     pub inbox: Inbox,
 }
 
 impl Delivery {
     /// Resumes from the cursors in the store. The depot is for what others have us deliver.
-    pub async fn start(means: Means) -> wade_store::Result<(Self, Depot)> {
-        let Means { us, store, rooms, transport, digests, relay, rosters, inbox } = means;
+    pub async fn start(parts: Parts) -> wade_store::Result<(Self, DelegateService)> {
+        let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox } = parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
-        let carriers = Carriers::new(us.clone(), rosters, transport.clone(), inputs.clone());
-        tokio::spawn(follow(rooms.clone(), relay, carriers.clone(), inputs.clone()));
+        let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
+        tokio::spawn(follow(rooms.clone(), gossip, delegates.clone(), inputs.clone()));
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
-            courier: Arc::new(Courier::new(us, rooms.clone(), transport.clone(), digests)),
-            carriers: carriers.clone(),
+            sender: Arc::new(Sender::new(us, rooms.clone(), transport.clone(), digests)),
+            delegates: delegates.clone(),
             consignments: FuturesOrdered::new(),
             last_queued: None,
             inputs: inputs.clone(),
@@ -83,7 +83,7 @@ impl Delivery {
             transport,
         };
         tokio::spawn(driver.run(incoming));
-        Ok((Self(inputs), Depot::new(carriers, inbox)))
+        Ok((Self(inputs), DelegateService::new(delegates, inbox)))
     }
 
     /// Ends any rest that `peer` has earned by failing.
@@ -103,11 +103,11 @@ fn intervals() -> Intervals {
     }
 }
 
-async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Sender<Input>) {
+async fn follow(rooms: Rooms, gossip: Gossip, delegates: Delegates, inputs: mpsc::Sender<Input>) {
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
-            let (route, carriage) = (relay.route(&room), carriers.carriage(&room, &status));
+            let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
             let Status { outbox_end: end, repeated, destinations, .. } = status;
             let news = News { end, repeated, destinations, route, carriage };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
@@ -119,8 +119,8 @@ async fn follow(rooms: Rooms, relay: Relay, carriers: Carriers, inputs: mpsc::Se
 
 struct Driver {
     machine: Machine,
-    courier: Arc<Courier>,
-    carriers: Carriers,
+    sender: Arc<Sender>,
+    delegates: Delegates,
     consignments: FuturesOrdered<JoinHandle<Input>>,
     /// Ends when the latest consignment is on its way, which the next must not overtake.
     last_queued: Option<oneshot::Receiver<()>>,
@@ -150,9 +150,9 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect) {
         match effect {
             Effect::Send(peer, contents) => {
-                let courier = self.courier.clone();
+                let sender = self.sender.clone();
                 self.report(async move {
-                    let outcome = courier.send(&peer, contents).await;
+                    let outcome = sender.send(&peer, contents).await;
                     Input::Ended(peer, outcome)
                 });
             }
@@ -170,7 +170,7 @@ impl Driver {
             Effect::Consign(room, consignment) => self.consign(room, consignment),
             Effect::Inquire(subject, range) => {
                 let Some(room) = self.rooms.get(&subject.0) else { return };
-                let (transport, plain) = (self.transport.clone(), self.carriers.plain(&room));
+                let (transport, plain) = (self.transport.clone(), self.delegates.plain(&room));
                 self.report(async move {
                     let finding =
                         delegates::inquire(&transport, &room, &subject.1, range.clone(), plain).await;
@@ -178,22 +178,22 @@ impl Driver {
                     Input::Inquired(subject, range, finding)
                 });
             }
-            Effect::Dismiss(room, carrier) => {
-                self.rooms.get(&room).inspect(|room| self.carriers.dismiss(room, &carrier));
+            Effect::Dismiss(room, delegate) => {
+                self.rooms.get(&room).inspect(|room| self.delegates.dismiss(room, &delegate));
             }
         }
     }
 
-    fn consign(&mut self, id: OwnedRoomId, consignment: Consignment) {
+    fn consign(&mut self, id: OwnedRoomId, consignment: DelegatedRange) {
         let Some(room) = self.rooms.get(&id) else { return };
-        let (courier, carriers) = (self.courier.clone(), self.carriers.clone());
+        let (sender, delegates) = (self.sender.clone(), self.delegates.clone());
         let (queued, latest) = oneshot::channel();
         let earlier = OptionFuture::from(self.last_queued.replace(latest));
         self.consignments.push_back(tokio::spawn(async move {
-            let stretch = courier.stretches.get(&room, consignment.range.clone()).await;
+            let stretch = sender.stretches.get(&room, consignment.range.clone()).await;
             earlier.await;
             let fates = match stretch {
-                Ok(stretch) => Some(carriers.consign(&room, &stretch, &consignment).await),
+                Ok(stretch) => Some(delegates.consign(&room, &stretch, &consignment).await),
                 // The peers are then pushed to directly, which reports the failure.
                 Err(_) => None,
             };

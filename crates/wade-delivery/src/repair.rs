@@ -6,7 +6,7 @@
 //! pushed what it lacks, by a few of the room's Wade servers.
 //!
 //! The [`machine`] decides whom to visit and when, and a [`driver`] for each room carries out each
-//! [`visit`]. Nothing is saved: a restart counts as news, and each room must then [`catch_up`].
+//! [`round`]. Nothing is saved: a restart counts as news, and each room must then [`catch_up`].
 
 mod catch_up;
 mod driver;
@@ -24,12 +24,12 @@ use wade_protocol::Extension;
 use wade_resync::{
     failure::Result,
     fetch::PullBacklog,
-    peer_client::{MAX_HEADS, Retrieval},
-    room_locks::Turns,
+    peer_client::{MAX_HEADS, PeerClients},
+    room_locks::RoomLocks,
 };
 use wade_rooms::{Room, Rooms};
 
-use self::{driver::Driver, round::Visit};
+use self::{driver::Driver, round::Round};
 use crate::inbound::Inbox;
 
 const MAX_CLAIMS: usize = 64;
@@ -44,17 +44,17 @@ type Claim = (OwnedServerName, Vec<OwnedEventId>);
 #[derive(Clone)]
 pub struct Repair {
     claims: mpsc::Sender<(Room, Claim)>,
-    means: Arc<Means>,
+    shared: Arc<Shared>,
 }
 
 /// What the visits of all rooms use.
-struct Means {
+struct Shared {
     us: OwnedServerName,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     inbox: Inbox,
     asking: Semaphore,
     /// Taken for each page, so that two peers are not asked for the same one.
-    pulling: Turns,
+    pulling: RoomLocks,
 }
 
 impl Repair {
@@ -62,22 +62,22 @@ impl Repair {
     pub fn new(
         us: OwnedServerName,
         rooms: Rooms,
-        retrieval: Retrieval,
+        peer_clients: PeerClients,
         inbox: Inbox,
         catch_up_wait: Duration,
     ) -> (Self, impl Future<Output = ()>) {
         let (handle, claims) = mpsc::channel(MAX_CLAIMS);
-        let means = Arc::new(Means {
+        let shared = Arc::new(Shared {
             us,
-            retrieval,
+            peer_clients,
             inbox,
             asking: Semaphore::new(MAX_ASKING),
-            pulling: Turns::default(),
+            pulling: RoomLocks::default(),
         });
         if !catch_up_wait.is_zero() {
-            catch_up::start(rooms.all(), &means, catch_up_wait);
+            catch_up::start(rooms.all(), &shared, catch_up_wait);
         }
-        (Self { claims: handle, means: means.clone() }, supervise(rooms, means, claims))
+        (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
     }
 
     /// Notes that `peer` has heads which we lack.
@@ -86,19 +86,19 @@ impl Repair {
         self.claims.try_send((room, (peer, heads))).ok();
     }
 
-    fn visit(&self, room: &Room, peer: &OwnedServerName) -> Visit {
-        Visit { room: room.clone(), peer: peer.clone(), means: self.means.clone() }
+    fn round(&self, room: &Room, peer: &OwnedServerName) -> Round {
+        Round { room: room.clone(), peer: peer.clone(), shared: self.shared.clone() }
     }
 
     /// Pulls from a Wade server what we lack of its `heads`, unless that comes soon by itself.
-    pub(crate) async fn draw_level(
+    pub(crate) async fn catch_up_with(
         &self,
         room: &Room,
         peer: &OwnedServerName,
         mut heads: Vec<OwnedEventId>,
     ) -> Result<()> {
         heads.truncate(MAX_HEADS);
-        self.visit(room, peer).pull_unless_they_come(&heads).await
+        self.round(room, peer).pull_unless_they_come(&heads).await
     }
 }
 
@@ -106,23 +106,23 @@ impl PullBacklog for Repair {
     /// The gap before `event` has turned out to be long. If `peer` is a Wade server, it is pulled
     /// from its other end at once, and meanwhile it is not walked back.
     fn pull_backlog(&self, room: &Room, peer: &OwnedServerName, event: OwnedEventId) {
-        let Retrieval { keys, backlogs, .. } = &self.means.retrieval;
+        let PeerClients { keys, backlogs, .. } = &self.shared.peer_clients;
         if keys.shares(peer, Extension::Heads) && backlogs.begin(room) {
-            let visit = self.visit(room, peer);
+            let round = self.round(room, peer);
             tokio::spawn(async move {
-                if let Err(failure) = visit.pull(&[event]).await {
-                    tracing::debug!(room = %visit.room.id(), "a backlog was not pulled: {failure}");
+                if let Err(failure) = round.pull(&[event]).await {
+                    tracing::debug!(room = %round.room.id(), "a backlog was not pulled: {failure}");
                 }
             });
         }
     }
 }
 
-async fn supervise(rooms: Rooms, means: Arc<Means>, mut claims: mpsc::Receiver<(Room, Claim)>) {
+async fn supervise(rooms: Rooms, shared: Arc<Shared>, mut claims: mpsc::Receiver<(Room, Claim)>) {
     let mut drivers = HashMap::<OwnedRoomId, mpsc::Sender<Claim>>::new();
     let mut driver_of = |room: Room| {
         let entry = drivers.entry(room.id().to_owned());
-        entry.or_insert_with(|| Driver::spawn(room, means.clone())).clone()
+        entry.or_insert_with(|| Driver::spawn(room, shared.clone())).clone()
     };
     loop {
         tokio::select! {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::watch;
 use wade_keys::{Announced, KeyRing};
-use wade_protocol::{Dialect, Extension};
+use wade_protocol::{Extension, ExtensionMode};
 use wade_rooms::{Destinations, Room, Status};
 
 pub use self::survey::Survey;
@@ -55,8 +55,9 @@ struct Kept {
 }
 
 impl Rosters {
-    pub fn new(keys: KeyRing, dialect: Dialect, relay_above: usize) -> Self {
-        let largest_small = if dialect == Dialect::Extended { relay_above } else { usize::MAX };
+    pub fn new(keys: KeyRing, extension_mode: ExtensionMode, relay_above: usize) -> Self {
+        let largest_small =
+            if extension_mode == ExtensionMode::Extended { relay_above } else { usize::MAX };
         Self { announced: keys.announced(), keys, largest_small, rooms: Arc::default() }
     }
 
@@ -80,7 +81,7 @@ impl Rosters {
             lists.iter_mut().for_each(|list| drop(list.remove(server)));
             if destinations.contains(server) {
                 let [wade, plain, unknown] = lists;
-                let speaks_wade = announced.get(server).map(|all| all.contains(&Extension::Relay));
+                let speaks_wade = announced.get(server).map(|all| all.contains(&Extension::Gossip));
                 speaks_wade
                     .map_or(unknown, |yes| if yes { wade } else { plain })
                     .insert(server.clone());
@@ -88,7 +89,7 @@ impl Rosters {
         }
         *is_large = wade.len() + plain.len() + unknown.len() > self.largest_small;
         *has_many_plain = plain.len() + unknown.len() > self.largest_small;
-        // A server that has joined need not guess: its resident knows the room, and is its agent.
+        // A server that has joined need not guess: its resident knows the room, and is its coordinator.
         let is_guessing = !*is_surveyed && via.is_empty() && plain.len() <= wade.len();
         *likely_wade = if is_guessing { unknown.clone() } else { Servers::new() };
         (kept.destinations, kept.announced) = (destinations, announced);

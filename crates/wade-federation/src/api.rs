@@ -27,17 +27,17 @@ mod state;
 pub(crate) mod welcome;
 
 use wade_delivery::{
-    gossip::Relay,
+    gossip::Gossip,
     inbound::Inbox,
-    outbound::{Delivery, Depot},
+    outbound::{DelegateService, Delivery},
     repair::Repair,
 };
 use wade_keys::KeyRing;
-use wade_protocol::Dialect;
-use wade_resync::{cross_check::digests::Digests, snapshot::Checkpoints};
+use wade_protocol::ExtensionMode;
+use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
 use self::{about::Delegation, membership::Resident};
-pub(crate) use self::{key_hints::Outlooks, large_answer::Streams, read_limiter::Favours};
+pub(crate) use self::{key_hints::KeyHintCache, large_answer::Streams, read_limiter::ReadLimiter};
 
 use std::sync::Arc;
 
@@ -70,18 +70,18 @@ macro_rules! parts {
 }
 
 parts! {
-    checkpoints: Checkpoints,
+    snapshots: Snapshots,
     delegation: Delegation,
     delivery: Delivery,
-    depot: Depot,
-    dialect: Dialect,
+    delegate_service: DelegateService,
+    extension_mode: ExtensionMode,
     digests: Digests,
-    favours: Favours,
+    read_limiter: ReadLimiter,
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
-    outlooks: Outlooks,
-    relay: Relay,
+    key_hint_cache: KeyHintCache,
+    gossip: Gossip,
     repair: Repair,
     rooms: Rooms,
     store: Store,
@@ -110,7 +110,7 @@ impl FromRef<Api> for Resident {
 
 impl Api {
     pub(crate) fn routes(self) -> Routes<Self> {
-        let dialect = self.dialect;
+        let extension_mode = self.extension_mode;
         let routes = Routes::new(self, MAX_BODY_BYTES)
             .serve(about::version)
             .serve(about::well_known)
@@ -135,8 +135,8 @@ impl Api {
             .serve(state::state)
             .serve(state::state_ids)
             .serve(state::event_auth);
-        match dialect {
-            Dialect::Extended => routes
+        match extension_mode {
+            ExtensionMode::Extended => routes
                 .serve(delegation::carry)
                 .serve(heads::heads)
                 .serve(heads::missed)
@@ -144,7 +144,7 @@ impl Api {
                 .serve(chunk::chunk)
                 .serve(feed::feed)
                 .serve(gossip::stream),
-            Dialect::Plain => routes,
+            ExtensionMode::Plain => routes,
         }
     }
 }

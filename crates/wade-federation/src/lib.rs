@@ -12,7 +12,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use axum::Router;
 use ruma::OwnedServerName;
 use wade_delivery::{
-    gossip::{self, Relay},
+    gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
     outbound::{self, Delivery},
     repair::Repair,
@@ -20,20 +20,20 @@ use wade_delivery::{
 };
 use wade_graph::Identity;
 use wade_keys::KeyRing;
-use wade_keys::verify::Examiner;
+use wade_keys::verify::Verifier;
 use wade_net::Transport;
-pub use wade_protocol::Dialect;
+pub use wade_protocol::ExtensionMode;
 pub use wade_resync::failure::RemoteError;
 use wade_resync::{
-    cross_check::{Checks, digests::Digests},
+    cross_check::{CrossChecks, digests::Digests},
     fetch, key_revocation,
-    peer_client::Retrieval,
-    snapshot::Checkpoints,
+    peer_client::PeerClients,
+    snapshot::Snapshots,
 };
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::api::{Api, Favours, Outlooks, Streams, about::Delegation};
+use self::api::{Api, KeyHintCache, ReadLimiter, Streams, about::Delegation};
 pub use self::{
     membership::Remote,
     restricted::{AUTHORISER, vouch_for},
@@ -46,7 +46,7 @@ pub struct Settings {
     pub notaries: Vec<OwnedServerName>,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
     pub well_known: Option<OwnedServerName>,
-    pub dialect: Dialect,
+    pub extension_mode: ExtensionMode,
     /// How long, after a start, the first request for a room waits for peers to name their heads.
     pub catch_up_wait: Duration,
     /// Whether rooms go on comparing heads with peers. It needs no extension.
@@ -80,89 +80,108 @@ impl Federation {
         let Settings {
             notaries,
             well_known,
-            dialect,
+            extension_mode,
             catch_up_wait,
             rejoin_after,
             relay_above,
             ..
         } = settings;
-        let keys =
-            KeyRing::open(identity.clone(), store.clone(), transport.clone(), notaries, dialect)
-                .await?;
-        let (examiner, joins) = (Examiner::new(keys.clone()), Joins::default());
-        let checkpoints = Checkpoints::new(identity.clone(), spool_folder, settings.chunks_above);
-        let retrieval = Retrieval::new(
+        let keys = KeyRing::open(
+            identity.clone(),
+            store.clone(),
+            transport.clone(),
+            notaries,
+            extension_mode,
+        )
+        .await?;
+        let (verifier, joins) = (Verifier::new(keys.clone()), Joins::default());
+        let snapshots = Snapshots::new(identity.clone(), spool_folder, settings.chunks_above);
+        let peer_clients = PeerClients::new(
             store.clone(),
             transport.clone(),
             keys.clone(),
-            examiner,
-            checkpoints.clone(),
+            verifier,
+            snapshots.clone(),
             spool_folder,
         );
-        retrieval.resume_mending(&rooms).await?;
+        peer_clients.resume_content_recovery(&rooms).await?;
         let (reminders, reminded) = Reminders::new(identity.server_name.clone());
-        let inbox =
-            Inbox::open(store.clone(), rooms.clone(), retrieval.clone(), joins.clone(), reminders)
-                .await?;
-        tokio::spawn(key_revocation::supervise(rooms.clone(), retrieval.clone()));
+        let inbox = Inbox::open(
+            store.clone(),
+            rooms.clone(),
+            peer_clients.clone(),
+            joins.clone(),
+            reminders,
+        )
+        .await?;
+        tokio::spawn(key_revocation::supervise(rooms.clone(), peer_clients.clone()));
         let us = identity.server_name.clone();
-        let checks = Checks::start(us.clone(), rooms.clone(), retrieval.clone());
+        let checks = CrossChecks::start(us.clone(), rooms.clone(), peer_clients.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
-        let rosters = Rosters::new(keys.clone(), dialect, relay_above);
-        let (repair, repairing) =
-            Repair::new(us.clone(), rooms.clone(), retrieval.clone(), inbox.clone(), catch_up_wait);
-        tokio::spawn(fetch::supervise(rooms.clone(), retrieval.clone(), Arc::new(repair.clone())));
-        let relay = Relay::new(gossip::Means {
+        let rosters = Rosters::new(keys.clone(), extension_mode, relay_above);
+        let (repair, repairing) = Repair::new(
+            us.clone(),
+            rooms.clone(),
+            peer_clients.clone(),
+            inbox.clone(),
+            catch_up_wait,
+        );
+        tokio::spawn(fetch::supervise(
+            rooms.clone(),
+            peer_clients.clone(),
+            Arc::new(repair.clone()),
+        ));
+        let gossip = Gossip::new(gossip::Parts {
             rooms: rooms.clone(),
             rosters: rosters.clone(),
-            retrieval: retrieval.clone(),
+            peer_clients: peer_clients.clone(),
             inbox: inbox.clone(),
             repair: repair.clone(),
         });
         if settings.repair {
             tokio::spawn(repairing);
         }
-        if dialect == Dialect::Extended {
-            tokio::spawn(relay.clone().supervise());
+        if extension_mode == ExtensionMode::Extended {
+            tokio::spawn(gossip.clone().supervise());
         }
         let remote = Remote::new(
             identity.clone(),
             store.clone(),
             rooms.clone(),
-            retrieval,
+            peer_clients,
             joins,
             rejoin_after,
         );
         remote.resume_joins().await?;
-        tokio::spawn(remote.clone().tie_loose_ends());
-        tokio::spawn(remote.clone().watch_receptions());
+        tokio::spawn(remote.clone().backfill_unasked());
+        tokio::spawn(remote.clone().watch_join_confirmations());
         tokio::spawn(remote.clone().heed(reminded));
-        let means = outbound::Means {
+        let parts = outbound::Parts {
             us,
             store: store.clone(),
             rooms: rooms.clone(),
             transport,
             digests: digests.clone(),
-            relay: relay.clone(),
+            gossip: gossip.clone(),
             rosters,
             inbox: inbox.clone(),
         };
-        let (delivery, depot) = Delivery::start(means).await?;
+        let (delivery, delegate_service) = Delivery::start(parts).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
             api: Api {
-                checkpoints,
+                snapshots,
                 delegation,
                 delivery,
-                depot,
-                dialect,
+                delegate_service,
+                extension_mode,
                 digests,
                 identity,
                 inbox,
                 keys,
-                outlooks: Outlooks::new(),
-                favours: Favours::new(),
-                relay,
+                key_hint_cache: KeyHintCache::new(),
+                read_limiter: ReadLimiter::new(),
+                gossip,
                 repair,
                 rooms,
                 store,

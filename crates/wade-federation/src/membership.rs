@@ -6,9 +6,9 @@ mod invite;
 mod join;
 mod knock;
 mod leave;
-mod loose_ends;
 mod lost;
-mod regard;
+mod membership_at_peer;
+mod unasked_backfill;
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,8 +21,8 @@ use wade_delivery::inbound::joins::Joins;
 use wade_graph::{Identity, Pdu};
 use wade_resync::{
     failure::{Failure, RemoteError},
-    peer_client::Retrieval,
-    room_locks::Turns,
+    peer_client::PeerClients,
+    room_locks::RoomLocks,
 };
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -33,9 +33,9 @@ pub struct Remote {
     identity: Arc<Identity>,
     store: Store,
     rooms: Rooms,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     joins: Joins,
-    backfills: Turns,
+    backfills: RoomLocks,
     silent: backfill::Silent,
     rejoin_after: Duration,
 }
@@ -45,12 +45,12 @@ impl Remote {
         identity: Arc<Identity>,
         store: Store,
         rooms: Rooms,
-        retrieval: Retrieval,
+        peer_clients: PeerClients,
         joins: Joins,
         rejoin_after: Duration,
     ) -> Self {
-        let (backfills, silent) = (Turns::default(), backfill::Silent::new());
-        Self { identity, store, rooms, retrieval, joins, backfills, silent, rejoin_after }
+        let (backfills, silent) = (RoomLocks::default(), backfill::Silent::new());
+        Self { identity, store, rooms, peer_clients, joins, backfills, silent, rejoin_after }
     }
 
     /// Before the first question on who is in a room. By default it is that of ruling 10.
@@ -65,7 +65,7 @@ impl Remote {
     ) -> Result<get_room_information::v1::Response, RemoteError> {
         let server = alias.server_name();
         let request = get_room_information::v1::Request::new(alias.to_owned());
-        let answer = self.retrieval.transport.send(server, request).await;
+        let answer = self.peer_clients.transport.send(server, request).await;
         let mut answer = answer.map_err(Failure::at(server))?;
         // It has just shown that it is up, which is more than we know of the others.
         answer.servers.sort_by_key(|listed| listed != server);
@@ -80,7 +80,7 @@ impl Remote {
     ) -> Result<get_profile_information::v1::Response, RemoteError> {
         let mut request = get_profile_information::v1::Request::new(user.to_owned());
         request.field = field;
-        let answer = self.retrieval.transport.send(user.server_name(), request).await;
+        let answer = self.peer_clients.transport.send(user.server_name(), request).await;
         Ok(answer.map_err(Failure::at(user.server_name()))?)
     }
 }

@@ -1,7 +1,7 @@
 //! The key ring: other servers' signing keys, and whose word we have for them.
 //!
 //! [`KeyRing::check`] judges an event by the keys at hand and never waits, so it suits CPU threads.
-//! What it lacks it names as [`Need`]s, any number of which go to one `fetch`.
+//! What it lacks it names as [`KeyNeed`]s, any number of which go to one `fetch`.
 //! `verify` does both for a single event.
 //!
 //! A missing key is never a verdict, and neither is a signature that fails under a key which we
@@ -30,10 +30,10 @@ use serde_json::value::RawValue;
 use tokio::{sync::watch, time::Instant};
 use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
 use wade_net::Transport;
-use wade_protocol::{Dialect, Extension, Extensions};
+use wade_protocol::{Extension, ExtensionMode, Extensions};
 use wade_store::Store;
 
-pub use self::{bulk_query::Wholesale, disputes::Dispute, fetch::Pace};
+pub use self::{bulk_query::BulkQuery, disputes::Dispute, fetch::Urgency};
 use self::{
     held::{HeldKeys, Provenance},
     owners::Owners,
@@ -52,7 +52,7 @@ pub type Announced = imbl::OrdMap<OwnedServerName, Extensions>;
 
 /// Any one of a server's keys, as valid at some moment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Need {
+pub struct KeyNeed {
     server: OwnedServerName,
     key_ids: Vec<String>,
     /// `None` if any key that the server has ever had will do.
@@ -61,7 +61,7 @@ pub struct Need {
     doubted: Vec<[u8; 32]>,
 }
 
-impl Need {
+impl KeyNeed {
     pub fn new<'a>(
         server: &ServerName,
         ids: impl IntoIterator<Item = &'a str>,
@@ -98,7 +98,7 @@ pub enum Unproven {
     BadSignature(OwnedServerName),
     /// Undecided until the `needs` are met.
     #[error("a key that signed {} is unavailable", event.id())]
-    KeyUnavailable { event: Box<Unverified>, needs: Vec<Need> },
+    KeyUnavailable { event: Box<Unverified>, needs: Vec<KeyNeed> },
 }
 
 /// Clones share their keys.
@@ -130,12 +130,12 @@ impl KeyRing {
         store: Store,
         transport: Transport,
         notaries: Vec<OwnedServerName>,
-        dialect: Dialect,
+        extension_mode: ExtensionMode,
     ) -> wade_store::Result<Self> {
         let ring = Ring::load(store).await?;
         ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
         let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
-        let (extensions, queries) = (dialect.extensions(), Queries::new(transport.clone()));
+        let (extensions, queries) = (extension_mode.extensions(), Queries::new(transport.clone()));
         let shared = Shared {
             identity,
             transport,
@@ -168,7 +168,7 @@ impl KeyRing {
             Err(failure) => failure,
         };
 
-        let mut needs: Vec<_> = Need::of(&event).collect();
+        let mut needs: Vec<_> = KeyNeed::of(&event).collect();
         if let SignatureError::Bad(server) = error {
             let used = second_hand.into_inner().into_iter();
             let doubted: Vec<_> = used.filter(|(s, _)| *s == server).map(|(_, key)| key).collect();
@@ -195,10 +195,10 @@ impl KeyRing {
         event: Unverified,
         witnesses: &Witnesses,
     ) -> Result<Verified, Unproven> {
-        self.fetch(Need::of(&event).collect::<Vec<_>>(), witnesses).await;
+        self.fetch(KeyNeed::of(&event).collect::<Vec<_>>(), witnesses).await;
         match self.check(event) {
             Err(Unproven::KeyUnavailable { event, needs })
-                if needs.iter().any(Need::is_for_a_better_key) =>
+                if needs.iter().any(KeyNeed::is_for_a_better_key) =>
             {
                 self.fetch(needs, witnesses).await;
                 self.check(*event)
@@ -208,7 +208,7 @@ impl KeyRing {
     }
 
     /// Whether a key at hand meets `need` for an event of `room`.
-    pub fn meets(&self, need: &Need, room: &RoomId) -> bool {
+    pub fn meets(&self, need: &KeyNeed, room: &RoomId) -> bool {
         let good = |(key, provenance): (VerifyKey, Provenance)| {
             provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
         };

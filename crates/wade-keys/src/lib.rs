@@ -8,6 +8,6 @@ pub mod verify;
 pub mod witnesses;
 
 pub use self::{
-    key_ring::{Announced, Dispute, KeyRing, Need, Pace, Unproven, Wholesale},
+    key_ring::{Announced, BulkQuery, Dispute, KeyNeed, KeyRing, Unproven, Urgency},
     witnesses::Witnesses,
 };

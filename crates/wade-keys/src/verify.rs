@@ -13,7 +13,7 @@ use tokio::{
 use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
 use wade_rooms::Room;
 
-use crate::{KeyRing, Need, Pace, Unproven, Witnesses, threads::Background};
+use crate::{KeyNeed, KeyRing, Unproven, Urgency, Witnesses, threads::Background};
 
 /// Room for an event of the largest size together with an `unsigned` that quotes two more.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
@@ -33,7 +33,7 @@ pub struct KeySearch {
     among: Among,
     until: Instant,
     /// At which to ask again those who were busy. Without it each is asked once.
-    insistence: Option<Pace>,
+    insistence: Option<Urgency>,
 }
 
 #[derive(Clone)]
@@ -44,25 +44,21 @@ enum Among {
 }
 
 impl KeySearch {
-    pub fn new(room: &Room, patience: Duration) -> Self {
-        Self {
-            among: Among::Room(room.clone()),
-            until: Instant::now() + patience,
-            insistence: None,
-        }
+    pub fn new(room: &Room, timeout: Duration) -> Self {
+        Self { among: Among::Room(room.clone()), until: Instant::now() + timeout, insistence: None }
     }
 
     /// For a room that we are not in, and which so has no witnesses of its own.
-    pub fn among(witnesses: Witnesses, patience: Duration) -> Self {
+    pub fn among(witnesses: Witnesses, timeout: Duration) -> Self {
         Self {
             among: Among::These(witnesses.into()),
-            until: Instant::now() + patience,
+            until: Instant::now() + timeout,
             insistence: None,
         }
     }
 
     /// For keys without which a join or a resync fails.
-    pub fn insisting(self, pace: Pace) -> Self {
+    pub fn insisting(self, pace: Urgency) -> Self {
         Self { insistence: Some(pace), ..self }
     }
 
@@ -93,7 +89,7 @@ pub enum Awaited {
 
 /// Clones share one allowance of threads.
 #[derive(Clone)]
-pub struct Examiner {
+pub struct Verifier {
     keys: KeyRing,
     background: Background,
     bulk_threads: Arc<Semaphore>,
@@ -101,7 +97,7 @@ pub struct Examiner {
     live_threads: Arc<Semaphore>,
 }
 
-impl Examiner {
+impl Verifier {
     pub fn new(keys: KeyRing) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_THREADS);
         let [bulk_threads, live_threads] = [cores, 2 * cores].map(|it| Semaphore::new(it).into());
@@ -126,7 +122,7 @@ impl Examiner {
     }
 
     /// Parses and verifies a transaction's worth of events in one go, if their keys are at hand.
-    pub async fn examine(
+    pub async fn parse_and_verify(
         &self,
         pdus: Vec<Box<RawValue>>,
         parse: impl Fn(Box<RawValue>) -> Option<Unverified> + Send + Sync + 'static,
@@ -178,7 +174,7 @@ impl Examiner {
         search: &KeySearch,
     ) -> Vec<Result<Verified, Unproven>> {
         // A second look is for the keys that the first one put in doubt.
-        for is_sought in [|_: &Need| true, Need::is_for_a_better_key] {
+        for is_sought in [|_: &KeyNeed| true, KeyNeed::is_for_a_better_key] {
             let needs = outcomes.iter().flat_map(|outcome| match outcome {
                 Err(Unproven::KeyUnavailable { needs, .. }) => &needs[..],
                 _ => &[],
@@ -198,8 +194,8 @@ impl Examiner {
         outcomes
     }
 
-    /// The search outlives our patience, so that a slow owner's keys are there the next time.
-    pub async fn find_keys(&self, mut needs: Vec<Need>, search: &KeySearch) {
+    /// The search outlives our timeout, so that a slow owner's keys are there the next time.
+    pub async fn find_keys(&self, mut needs: Vec<KeyNeed>, search: &KeySearch) {
         needs.retain(|need| !self.keys.meets(need, search.room()));
         if !needs.is_empty() && Instant::now() < search.until {
             let (keys, witnesses) = (self.keys.clone(), search.clone().witnesses());

@@ -1,5 +1,5 @@
 //! `GET /_matrix/federation/unstable/org.riverbendcommons.chunk/{roomId}/{checkpoint}/{digest}`:
-//! one chunk of a checkpoint of a room's members, as its teller sealed it.
+//! one chunk of a snapshot of a room's members, as its state source sealed it.
 
 use ruma::{
     OwnedRoomId,
@@ -11,7 +11,7 @@ metadata! {
     method: GET,
     rate_limited: true,
     authentication: ServerSignatures,
-    path: "/_matrix/federation/unstable/org.riverbendcommons.chunk/{room_id}/{checkpoint}/{digest}",
+    path: "/_matrix/federation/unstable/org.riverbendcommons.chunk/{room_id}/{snapshot}/{digest}",
 }
 
 #[request]
@@ -19,15 +19,15 @@ pub struct Request {
     #[ruma_api(path)]
     pub room_id: OwnedRoomId,
     #[ruma_api(path)]
-    pub checkpoint: String,
+    pub snapshot: String,
     /// In URL-safe Base64.
     #[ruma_api(path)]
     pub digest: String,
 }
 
 impl Request {
-    pub fn new(room_id: OwnedRoomId, checkpoint: u32, digest: String) -> Self {
-        Self { room_id, checkpoint: checkpoint.to_string(), digest }
+    pub fn new(room_id: OwnedRoomId, snapshot: u32, digest: String) -> Self {
+        Self { room_id, snapshot: snapshot.to_string(), digest }
     }
 }
 

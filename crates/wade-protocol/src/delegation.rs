@@ -9,7 +9,7 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-pub const MAX_COMMISSIONS: usize = 64;
+pub const MAX_DELEGATIONS: usize = 64;
 
 metadata! {
     method: POST,
@@ -23,12 +23,13 @@ pub struct Request {
     #[ruma_api(path)]
     pub room_id: OwnedRoomId,
     /// In the order in which they are to be pushed. None, to ask only for reports.
-    pub commissions: Vec<Commission>,
+    #[serde(rename = "commissions")]
+    pub delegations: Vec<Delegation>,
 }
 
 impl Request {
-    pub fn new(room_id: OwnedRoomId, commissions: Vec<Commission>) -> Self {
-        Self { room_id, commissions }
+    pub fn new(room_id: OwnedRoomId, delegations: Vec<Delegation>) -> Self {
+        Self { room_id, delegations }
     }
 }
 
@@ -39,7 +40,7 @@ pub struct Response {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commission {
+pub struct Delegation {
     pub ticket: u32,
     /// One transaction's worth at most, parents first.
     pub pdus: Vec<Box<RawValue>>,
@@ -50,7 +51,7 @@ pub struct Commission {
 #[serde(rename_all = "snake_case")]
 pub enum Task {
     PushTo(Vec<OwnedServerName>),
-    /// Be the agent of a server that knows too few carriers. To name the exceptions keeps a
+    /// Be the coordinator of a server that knows too few delegates. To name the exceptions keeps a
     /// newcomer's first message within a new connection's first packets.
     ShareOutAllBut(Vec<OwnedServerName>),
 }

@@ -17,39 +17,39 @@ pub const MAX_CHANGES: usize = 10_000;
 /// A state's digest, in URL-safe Base64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Base64<UrlSafe>", try_from = "Base64<UrlSafe>")]
-pub struct Encoded([u8; 32]);
+pub struct EncodedDigest([u8; 32]);
 
-impl Encoded {
+impl EncodedDigest {
     pub fn parse(text: &str) -> Option<Self> {
         Base64::parse(text).ok()?.try_into().ok()
     }
 }
 
-impl fmt::Display for Encoded {
+impl fmt::Display for EncodedDigest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Base64::from(*self).fmt(f)
     }
 }
 
-impl From<Digest> for Encoded {
+impl From<Digest> for EncodedDigest {
     fn from(digest: Digest) -> Self {
         Self(digest.0)
     }
 }
 
-impl From<Encoded> for Digest {
-    fn from(digest: Encoded) -> Self {
+impl From<EncodedDigest> for Digest {
+    fn from(digest: EncodedDigest) -> Self {
         Self(digest.0)
     }
 }
 
-impl From<Encoded> for Base64<UrlSafe> {
-    fn from(digest: Encoded) -> Self {
+impl From<EncodedDigest> for Base64<UrlSafe> {
+    fn from(digest: EncodedDigest) -> Self {
         Self::new(digest.0.to_vec())
     }
 }
 
-impl TryFrom<Base64<UrlSafe>> for Encoded {
+impl TryFrom<Base64<UrlSafe>> for EncodedDigest {
     type Error = std::array::TryFromSliceError;
 
     fn try_from(digest: Base64<UrlSafe>) -> Result<Self, Self::Error> {
@@ -61,7 +61,7 @@ impl TryFrom<Base64<UrlSafe>> for Encoded {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Landmark {
     pub event: OwnedEventId,
-    pub digest: Encoded,
+    pub digest: EncodedDigest,
 }
 
 impl Landmark {
@@ -76,7 +76,7 @@ impl Landmark {
         let value = query.split('&').find_map(|pair| pair.strip_prefix(PARAMETER))?;
         let (event, digest) = value.split_once('.')?;
         let event = EventHash::parse(&format!("${event}"))?.event_id();
-        Some(Self { event, digest: Encoded::parse(digest)? })
+        Some(Self { event, digest: EncodedDigest::parse(digest)? })
     }
 }
 

@@ -17,33 +17,36 @@ pub enum Extension {
     /// The endpoints [`heads`] and [`missed`]. See [`wade_delivery::repair`].
     Heads,
     /// See [`wade_resync::snapshot`].
-    Checkpoints,
-    /// An [`express`] `make_join`, and the endpoint [`feed`].
-    Express,
-    /// The endpoint [`relay`]. See [`wade_delivery::gossip`].
-    Relay,
+    #[serde(rename = "checkpoints")]
+    Snapshots,
+    /// An [`fast_join`] `make_join`, and the endpoint [`feed`].
+    #[serde(rename = "express")]
+    FastJoin,
+    /// The endpoint [`gossip`]. See [`wade_delivery::gossip`].
+    #[serde(rename = "relay")]
+    Gossip,
 }
 
 pub type Extensions = BTreeSet<Extension>;
 
 /// How much of the protocol this server speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Dialect {
+pub enum ExtensionMode {
     #[default]
     Extended,
     /// The specification and nothing else.
     Plain,
 }
 
-impl Dialect {
+impl ExtensionMode {
     pub fn extensions(self) -> Extensions {
         match self {
             Self::Extended => [
-                Extension::Checkpoints,
+                Extension::Snapshots,
                 Extension::StateDigests,
                 Extension::Heads,
-                Extension::Express,
-                Extension::Relay,
+                Extension::FastJoin,
+                Extension::Gossip,
             ]
             .into(),
             Self::Plain => [].into(),

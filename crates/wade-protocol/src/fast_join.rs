@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 
 pub const PREFERENCE: &str = "org.riverbendcommons.express";
 
-/// Of each list in an [`Outlook`].
+/// Of each list in an [`KeyHints`].
 pub const MAX_LISTED: usize = 256;
 
 /// Any server's answer to `make_join`, `make_knock` or `make_leave`.
@@ -18,12 +18,12 @@ pub struct Offer {
     pub room_version: Option<RoomVersionId>,
     pub event: Box<RawValue>,
     #[serde(rename = "org.riverbendcommons.outlook", skip_serializing_if = "Option::is_none")]
-    pub outlook: Option<Outlook>,
+    pub key_hints: Option<KeyHints>,
 }
 
 /// Whose keys the joiner is about to need. It says whom to ask, and vouches for nothing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Outlook {
+pub struct KeyHints {
     /// For the answer to `send_join`: a server, the IDs of its keys, and when it last used them.
     pub signers: Vec<(OwnedServerName, Vec<String>, Timestamp)>,
     /// Those who can bear witness to the keys of the dead among them.

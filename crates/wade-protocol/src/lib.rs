@@ -15,4 +15,4 @@ pub mod manifest;
 pub mod missed;
 pub mod states;
 
-pub use self::extension::{Dialect, Extended, Extension, Extensions, PREFER};
+pub use self::extension::{Extended, Extension, ExtensionMode, Extensions, PREFER};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wade_graph::{Prefix, Subtree};
 
-use crate::digest::Encoded;
+use crate::digest::EncodedDigest;
 
 /// Asks for a manifest.
 pub const PARAMETER: &str = "org.riverbendcommons.checkpoint=1";
@@ -16,11 +16,12 @@ pub const PARAMETER: &str = "org.riverbendcommons.checkpoint=1";
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub id: u32,
-    /// Of the teller's key that seals the chunks.
+    /// Of the state source's key that seals the chunks.
     pub key_id: String,
     pub chunks: Vec<Listed>,
-    /// Servers that began to fetch this checkpoint earlier.
-    pub relays: Vec<OwnedServerName>,
+    /// Servers that began to fetch this snapshot earlier.
+    #[serde(rename = "relays")]
+    pub seeders: Vec<OwnedServerName>,
     pub removed: Vec<OwnedEventId>,
     pub added: Vec<OwnedEventId>,
     /// Members that may have been redacted only after their chunk was packed.
@@ -30,7 +31,7 @@ pub struct Manifest {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Listed(String, Encoded);
+pub struct Listed(String, EncodedDigest);
 
 impl From<&Subtree> for Listed {
     fn from(subtree: &Subtree) -> Self {

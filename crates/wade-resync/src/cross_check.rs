@@ -19,18 +19,18 @@ use tokio::sync::mpsc;
 use wade_rooms::{Room, Rooms};
 
 use self::driver::{Driver, Handle};
-use crate::peer_client::Retrieval;
+use crate::peer_client::PeerClients;
 
 const MAX_DISPUTES: usize = 64;
 
 /// A handle on the checks that run in the background.
 #[derive(Clone)]
-pub struct Checks(mpsc::Sender<(Room, OwnedServerName)>);
+pub struct CrossChecks(mpsc::Sender<(Room, OwnedServerName)>);
 
-impl Checks {
-    pub fn start(us: OwnedServerName, rooms: Rooms, retrieval: Retrieval) -> Self {
+impl CrossChecks {
+    pub fn start(us: OwnedServerName, rooms: Rooms, peer_clients: PeerClients) -> Self {
         let (disputes, inbox) = mpsc::channel(MAX_DISPUTES);
-        tokio::spawn(supervise(us, rooms, retrieval, inbox));
+        tokio::spawn(supervise(us, rooms, peer_clients, inbox));
         Self(disputes)
     }
 
@@ -44,14 +44,14 @@ impl Checks {
 async fn supervise(
     us: OwnedServerName,
     rooms: Rooms,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     mut disputes: mpsc::Receiver<(Room, OwnedServerName)>,
 ) {
     // A driver with nothing to do costs nothing, and it remembers who has wasted our time.
     let mut drivers = HashMap::<OwnedRoomId, Handle>::new();
     let mut driver_of = |room: Room| {
         let entry = drivers.entry(room.id().to_owned());
-        entry.or_insert_with(|| Driver::spawn(us.clone(), room, retrieval.clone())).clone()
+        entry.or_insert_with(|| Driver::spawn(us.clone(), room, peer_clients.clone())).clone()
     };
     loop {
         tokio::select! {

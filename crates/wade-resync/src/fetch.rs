@@ -20,7 +20,7 @@ use wade_rooms::{Room, Rooms};
 
 use self::driver::{Driver, lacks_something};
 pub use self::sources::Sources;
-use crate::peer_client::Retrieval;
+use crate::peer_client::PeerClients;
 
 /// Something that can fetch a long gap from its older end, while we walk back from the newer.
 pub trait PullBacklog: Send + Sync {
@@ -29,7 +29,7 @@ pub trait PullBacklog: Send + Sync {
 }
 
 /// Keeps a driver running for every room that needs one, for as long as the server runs.
-pub async fn supervise(rooms: Rooms, retrieval: Retrieval, repair: Arc<dyn PullBacklog>) {
+pub async fn supervise(rooms: Rooms, peer_clients: PeerClients, repair: Arc<dyn PullBacklog>) {
     let (mut drivers, mut driven) = (JoinSet::new(), HashMap::<task::Id, Room>::new());
     loop {
         let needy = tokio::select! {
@@ -42,7 +42,7 @@ pub async fn supervise(rooms: Rooms, retrieval: Retrieval, repair: Arc<dyn PullB
         };
         for room in needy {
             if driven.values().all(|other| other.id() != room.id()) {
-                let driver = Driver::new(room.clone(), retrieval.clone(), repair.clone());
+                let driver = Driver::new(room.clone(), peer_clients.clone(), repair.clone());
                 driven.insert(drivers.spawn(driver.run()).id(), room);
             }
         }

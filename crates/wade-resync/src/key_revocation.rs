@@ -15,7 +15,7 @@ use wade_graph::{Event, EventIndex, Pdu, Unverified};
 use wade_keys::{Dispute, KeyRing, Witnesses};
 use wade_rooms::{Authenticity, Result, Room, Rooms, View};
 
-use crate::peer_client::{Retrieval, Sighting};
+use crate::peer_client::{PeerClients, Sighting};
 
 const ASK_OWNERS_EVERY: Duration = Duration::from_hours(1);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -30,8 +30,8 @@ enum Pass {
 }
 
 /// One pass runs at a time, so that however many keys are contradicted they take one task.
-pub async fn supervise(rooms: Rooms, retrieval: Retrieval) {
-    let (keys, mut audits) = (&retrieval.keys, HashMap::<Dispute, (Instant, u32)>::new());
+pub async fn supervise(rooms: Rooms, peer_clients: PeerClients) {
+    let (keys, mut audits) = (&peer_clients.keys, HashMap::<Dispute, (Instant, u32)>::new());
     let mut owners_due = Instant::now() + ASK_OWNERS_EVERY;
     loop {
         let resume = |dispute| {
@@ -51,7 +51,7 @@ pub async fn supervise(rooms: Rooms, retrieval: Retrieval) {
             continue;
         };
         let pass = match rooms.get(&dispute.room) {
-            Some(room) => audit(&retrieval, &room, &dispute.server).await,
+            Some(room) => audit(&peer_clients, &room, &dispute.server).await,
             None => Ok(Pass::Inconclusive),
         };
         let pass = pass.inspect_err(|error| tracing::warn!(?dispute, "the audit failed: {error}"));
@@ -63,8 +63,8 @@ pub async fn supervise(rooms: Rooms, retrieval: Retrieval) {
     }
 }
 
-async fn audit(retrieval: &Retrieval, room: &Room, signer: &ServerName) -> Result<Pass> {
-    let (keys, server) = (retrieval.keys.clone(), signer.to_owned());
+async fn audit(peer_clients: &PeerClients, room: &Room, signer: &ServerName) -> Result<Pass> {
+    let (keys, server) = (peer_clients.keys.clone(), signer.to_owned());
     let some_wait = move |view: &View| -> Result<_> {
         Ok(view.pending_events()?.iter().any(|pdu| is_in_doubt(&keys, view, pdu, &server)))
     };
@@ -73,7 +73,7 @@ async fn audit(retrieval: &Retrieval, room: &Room, signer: &ServerName) -> Resul
 
     let mut from = Some(EventIndex(0));
     while let Some(start) = from {
-        let (keys, server) = (retrieval.keys.clone(), signer.to_owned());
+        let (keys, server) = (peer_clients.keys.clone(), signer.to_owned());
         let page = move |view: &View| -> Result<_> {
             let mut events = view.signed_by(&server, start)?;
             let next = events.last().map(|last| EventIndex(last.index.0 + 1));
@@ -83,7 +83,7 @@ async fn audit(retrieval: &Retrieval, room: &Room, signer: &ServerName) -> Resul
         let suspects;
         (suspects, from) = room.read(page).await?;
         for event in suspects {
-            if inquire(retrieval, room, signer, &event).await? == Pass::Inconclusive {
+            if inquire(peer_clients, room, signer, &event).await? == Pass::Inconclusive {
                 pass = Pass::Inconclusive;
             }
         }
@@ -99,14 +99,14 @@ fn is_in_doubt(keys: &KeyRing, view: &View, pdu: &Pdu, signer: &ServerName) -> b
 }
 
 async fn inquire(
-    retrieval: &Retrieval,
+    peer_clients: &PeerClients,
     room: &Room,
     signer: &ServerName,
     event: &Event,
 ) -> Result<Pass> {
     let witnesses = Witnesses::of(room).await?;
     let ask = async |server: &ServerName| {
-        retrieval.source(room, server.to_owned()).sighting(event.id()).await
+        peer_clients.source(room, server.to_owned()).sighting(event.id()).await
     };
     let us = room.status().us;
     let others = witnesses.all().filter(|w| *w != signer && **w != us).map(|witness| ask(witness));

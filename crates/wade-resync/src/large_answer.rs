@@ -15,7 +15,7 @@ use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
 use wade_graph::{Listed, Unverified};
-use wade_keys::verify::{Awaited, Examiner, KeySearch, joined, parse, usable};
+use wade_keys::verify::{Awaited, KeySearch, Verifier, joined, parse, usable};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 
@@ -39,9 +39,9 @@ const BATCHES_AHEAD: usize = 8;
 const MAX_EARLY: usize = 5000;
 
 #[derive(Clone)]
-pub struct Bulk {
+pub struct LargeAnswers {
     transport: Transport,
-    examiner: Examiner,
+    verifier: Verifier,
     /// Files in it have no name, so a crash leaves nothing behind.
     folder: Arc<Path>,
 }
@@ -52,9 +52,9 @@ pub struct Spooled {
     pub index: Index,
 }
 
-impl Bulk {
-    pub fn new(transport: Transport, examiner: Examiner, folder: &Path) -> Self {
-        Self { transport, examiner, folder: folder.into() }
+impl LargeAnswers {
+    pub fn new(transport: Transport, verifier: Verifier, folder: &Path) -> Self {
+        Self { transport, verifier, folder: folder.into() }
     }
 
     /// Writes the answer to `request` into a file, and makes sense of that with `read`.
@@ -101,24 +101,24 @@ impl Bulk {
         search: &KeySearch,
         awaited: Awaited,
     ) -> Result<Vec<Listed>> {
-        self.examiner.find_keys(answer.index.keys(), search).await;
+        self.verifier.find_keys(answer.index.keys(), search).await;
         tracing::debug!("the keys are found");
 
         let places = &answer.index.places;
-        let examine = |start: usize| {
+        let parse_and_verify = |start: usize| {
             let places = places[start..places.len().min(start + BATCH)].to_vec();
             let (file, room) = (answer.file.clone(), room.clone());
             let read = move || {
                 let read = |place| read_event(&room, &file, place).transpose();
                 sort_out(&room.view(), places.into_iter().filter_map(read))
             };
-            let (examiner, search) = (self.examiner.clone(), search.clone());
+            let (verifier, search) = (self.verifier.clone(), search.clone());
             joined(tokio::spawn(
-                async move { examiner.verify_in_bulk(read, &search, awaited).await },
+                async move { verifier.verify_in_bulk(read, &search, awaited).await },
             ))
         };
         let starts = (0..places.len()).step_by(BATCH);
-        let mut batches = stream::iter(starts).map(examine).buffered(BATCHES_AHEAD);
+        let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);
 
         let (mut state, mut early) = (Vec::new(), Vec::new());
         let mut progress = Progress::new(room.id(), places.len());

@@ -18,13 +18,13 @@ mod window;
 use std::path::Path;
 
 use ruma::OwnedServerName;
-use wade_keys::{KeyRing, verify::Examiner};
+use wade_keys::{KeyRing, verify::Verifier};
 use wade_net::Transport;
 use wade_rooms::Room;
 use wade_store::Store;
 
 pub(crate) use self::question::STEPS_BEFORE_ASKING_FOR_ALL;
-use self::{backlogs::Backlogs, overload::Strain};
+use self::{backlogs::Backlogs, overload::Overload};
 pub use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
     question::{Answer, Copies, Question},
@@ -32,53 +32,53 @@ pub use self::{
     state::{Heard, Precedent},
     state_ids::Accounts,
 };
-use crate::{large_answer::Bulk, room_locks::Turns, snapshot::Checkpoints};
+use crate::{large_answer::LargeAnswers, room_locks::RoomLocks, snapshot::Snapshots};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]
-pub struct Retrieval {
+pub struct PeerClients {
     pub transport: Transport,
     pub keys: KeyRing,
-    pub examiner: Examiner,
-    pub bulk: Bulk,
+    pub verifier: Verifier,
+    pub bulk: LargeAnswers,
     pub backlogs: Backlogs,
-    pub strain: Strain,
-    checkpoints: Checkpoints,
-    whole_states: Turns,
-    menders: content_recovery::Menders,
+    pub overload: Overload,
+    snapshots: Snapshots,
+    whole_states: RoomLocks,
+    recoveries: content_recovery::Recoveries,
 }
 
-impl Retrieval {
+impl PeerClients {
     /// Large answers are spooled in `folder`.
     pub fn new(
         store: Store,
         transport: Transport,
         keys: KeyRing,
-        examiner: Examiner,
-        checkpoints: Checkpoints,
+        verifier: Verifier,
+        snapshots: Snapshots,
         folder: &Path,
     ) -> Self {
-        let bulk = Bulk::new(transport.clone(), examiner.clone(), folder);
+        let bulk = LargeAnswers::new(transport.clone(), verifier.clone(), folder);
         Self {
             transport,
             keys,
-            examiner,
+            verifier,
             bulk,
             backlogs: Backlogs::default(),
-            strain: Strain::default(),
-            checkpoints,
-            whole_states: Turns::default(),
-            menders: content_recovery::Menders::new(store),
+            overload: Overload::default(),
+            snapshots,
+            whole_states: RoomLocks::default(),
+            recoveries: content_recovery::Recoveries::new(store),
         }
     }
 
-    pub fn source(&self, room: &Room, server: OwnedServerName) -> Source {
-        Source { means: self.clone(), room: room.clone(), server }
+    pub fn source(&self, room: &Room, server: OwnedServerName) -> PeerClient {
+        PeerClient { clients: self.clone(), room: room.clone(), server }
     }
 }
 
-pub struct Source {
-    means: Retrieval,
+pub struct PeerClient {
+    clients: PeerClients,
     room: Room,
     server: OwnedServerName,
 }

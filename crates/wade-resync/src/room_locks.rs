@@ -13,9 +13,9 @@ type Lock = tokio::sync::Mutex<()>;
 
 /// Clones share their turns.
 #[derive(Clone, Default)]
-pub struct Turns(Arc<Mutex<HashMap<OwnedRoomId, Weak<Lock>>>>);
+pub struct RoomLocks(Arc<Mutex<HashMap<OwnedRoomId, Weak<Lock>>>>);
 
-impl Turns {
+impl RoomLocks {
     /// Waits for those who came earlier.
     pub async fn take(&self, room: &RoomId) -> OwnedMutexGuard<()> {
         let lock = {

@@ -1,10 +1,10 @@
 //! A large room's members, cut into chunks that newcomers hand on to each other.
 //!
-//! The server that is asked for a state, its *teller*, answers with a [`Manifest`]: the subtrees
-//! of a recent *checkpoint* of the members, and how the state differs from that. It packs and
-//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it in [`Stock`] for a while,
-//! and is named to the next newcomers as a *relay*. A relay can withhold a chunk and do no worse,
-//! so the state is the teller's word alone, just as that of `/state_ids` is.
+//! The server that is asked for a state, its *state source*, answers with a [`Manifest`]: the subtrees
+//! of a recent *snapshot* of the members, and how the state differs from that. It packs and
+//! signs each subtree's [`chunk`] once. Whoever fetches a chunk keeps it in [`ChunkFile`] for a while,
+//! and is named to the next newcomers as a *seeder*. A seeder can withhold a chunk and do no worse,
+//! so the state is the state source's word alone, just as that of `/state_ids` is.
 
 pub(crate) mod chunk;
 mod chunk_file;
@@ -29,9 +29,9 @@ use wade_rooms::{Room, View};
 
 use self::plan::Plan;
 pub use self::{
-    chunk_file::Stock,
+    chunk_file::ChunkFile,
     records::Reader,
-    seeders::{Relays, Service},
+    seeders::{Seeders, Service},
 };
 use crate::failure::Result;
 
@@ -39,15 +39,15 @@ use crate::failure::Result;
 const MAX_STOCKS: usize = 3;
 const KEPT_IDLE: Duration = Duration::from_mins(5);
 
-/// Any member can redact its own name, so that has a new checkpoint cut only this often.
+/// Any member can redact its own name, so that has a new snapshot cut only this often.
 const PURGE_EVERY: Duration = Duration::from_mins(2);
 
 /// How long a request may wait for a chunk that we are still fetching ourselves.
-const RELAY_WAIT: Duration = Duration::from_secs(1);
+const SEEDER_WAIT: Duration = Duration::from_secs(1);
 
 /// Those that this server made, and those that it fetched. Cheap to clone.
 #[derive(Clone)]
-pub struct Checkpoints(Arc<Shared>);
+pub struct Snapshots(Arc<Shared>);
 
 struct Shared {
     identity: Arc<Identity>,
@@ -55,7 +55,7 @@ struct Shared {
     /// With no more members than this, a room is fetched in the standard way in no more time.
     largest_small: u32,
     /// The newest last.
-    rooms: Mutex<HashMap<OwnedRoomId, Vec<Checkpoint>>>,
+    rooms: Mutex<HashMap<OwnedRoomId, Vec<Snapshot>>>,
     /// Manifests take one thread, however many newcomers there are, and do not wait for packing.
     desk: Arc<tokio::sync::Mutex<()>>,
     /// Packing takes another.
@@ -64,13 +64,13 @@ struct Shared {
 }
 
 #[derive(Clone)]
-struct Checkpoint {
-    stock: Arc<Stock>,
-    /// If we are its teller.
+struct Snapshot {
+    chunk_file: Arc<ChunkFile>,
+    /// If we are its state source.
     plan: Option<Arc<Plan>>,
 }
 
-impl Checkpoints {
+impl Snapshots {
     /// Chunks are kept in `folder`, in files without a name.
     pub fn new(identity: Arc<Identity>, folder: &Path, largest_small: u32) -> Self {
         let (rooms, desk, workbench) = Default::default();
@@ -106,7 +106,7 @@ impl Checkpoints {
         .await
     }
 
-    /// No asker can make us cut many checkpoints.
+    /// No asker can make us cut many snapshots.
     fn present_plan(&self, room: &RoomId, view: &View) -> Result<Arc<Plan>> {
         let present = view.status().state.full().ok_or(wade_rooms::Error::PartialState)?;
         let mut kept_until = Instant::now();
@@ -123,71 +123,76 @@ impl Checkpoints {
         Ok(plan)
     }
 
-    /// Where to put the chunks of another server's checkpoint. It blocks.
-    pub(crate) fn stock_for(&self, room: &RoomId, id: u32) -> Result<Arc<Stock>> {
+    /// Where to put the chunks of another server's snapshot. It blocks.
+    pub(crate) fn stock_for(&self, room: &RoomId, id: u32) -> Result<Arc<ChunkFile>> {
         self.add(room, id, None)
     }
 
     /// Sealed, and packed now if it is ours and nobody has asked for it before.
     pub async fn chunk(&self, room: &Room, id: u32, digest: Digest) -> Result<Option<Vec<u8>>> {
-        let Some(Checkpoint { stock, plan }) = self.find(room.id(), |c| c.stock.id == id) else {
+        let Some(Snapshot { chunk_file, plan }) = self.find(room.id(), |c| c.chunk_file.id == id)
+        else {
             return Ok(None);
         };
         match plan {
-            Some(plan) if !stock.has(digest) => self.pack(room, &stock, plan, digest).await?,
-            _ => time::timeout(RELAY_WAIT, stock.awaits(digest)).await.unwrap_or_default(),
+            Some(plan) if !chunk_file.has(digest) => {
+                self.pack(room, &chunk_file, plan, digest).await?
+            }
+            _ => time::timeout(SEEDER_WAIT, chunk_file.awaits(digest)).await.unwrap_or_default(),
         }
-        room.read(move |_| Ok(stock.get(digest)?)).await
+        room.read(move |_| Ok(chunk_file.get(digest)?)).await
     }
 
     async fn pack(
         &self,
         room: &Room,
-        stock: &Arc<Stock>,
+        chunk_file: &Arc<ChunkFile>,
         plan: Arc<Plan>,
         digest: Digest,
     ) -> Result<()> {
         let turn = self.0.workbench.clone().lock_owned().await;
-        let (identity, stock, id) = (self.0.identity.clone(), stock.clone(), room.id().to_owned());
+        let (identity, chunk_file, id) =
+            (self.0.identity.clone(), chunk_file.clone(), room.id().to_owned());
         let view = room.view();
         let pack = move || {
             let _turn = turn;
-            if !stock.has(digest)
+            if !chunk_file.has(digest)
                 && let Some(events) = plan.events_of(&view, digest)?
             {
-                let name = chunk::Name { room: &id, checkpoint: plan.id, digest };
-                stock.put(digest, &chunk::seal(name, &events, &identity)?)?;
+                let name = chunk::Name { room: &id, snapshot: plan.id, digest };
+                chunk_file.put(digest, &chunk::seal(name, &events, &identity)?)?;
             }
             Ok(())
         };
         self.0.packer.run(pack).await
     }
 
-    fn find(&self, room: &RoomId, is_it: impl Fn(&Checkpoint) -> bool) -> Option<Checkpoint> {
+    fn find(&self, room: &RoomId, is_it: impl Fn(&Snapshot) -> bool) -> Option<Snapshot> {
         let found = self.0.rooms.lock().get(room)?.iter().rfind(|c| is_it(c)).cloned()?;
-        found.stock.touch();
+        found.chunk_file.touch();
         Some(found)
     }
 
-    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<Stock>> {
-        let stock = Arc::new(Stock::new(id, &self.0.folder)?);
+    fn add(&self, room: &RoomId, id: u32, plan: Option<Arc<Plan>>) -> Result<Arc<ChunkFile>> {
+        let chunk_file = Arc::new(ChunkFile::new(id, &self.0.folder)?);
         let mut rooms = self.0.rooms.lock();
-        let checkpoints = rooms.entry(room.to_owned()).or_default();
-        checkpoints.drain(..checkpoints.len().saturating_sub(MAX_STOCKS - 1));
-        checkpoints.push(Checkpoint { stock: stock.clone(), plan });
-        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&stock)));
-        Ok(stock)
+        let snapshots = rooms.entry(room.to_owned()).or_default();
+        snapshots.drain(..snapshots.len().saturating_sub(MAX_STOCKS - 1));
+        snapshots.push(Snapshot { chunk_file: chunk_file.clone(), plan });
+        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&chunk_file)));
+        Ok(chunk_file)
     }
 
-    async fn clear_when_idle(self, room: OwnedRoomId, stock: Weak<Stock>) {
-        while let Some(idle) = stock.upgrade().map(|stock| stock.idle()).filter(|&i| i < KEPT_IDLE)
+    async fn clear_when_idle(self, room: OwnedRoomId, chunk_file: Weak<ChunkFile>) {
+        while let Some(idle) =
+            chunk_file.upgrade().map(|chunk_file| chunk_file.idle()).filter(|&i| i < KEPT_IDLE)
         {
             time::sleep(KEPT_IDLE - idle).await;
         }
         let mut rooms = self.0.rooms.lock();
-        if let Some(checkpoints) = rooms.get_mut(&room) {
-            checkpoints.retain(|checkpoint| Arc::as_ptr(&checkpoint.stock) != stock.as_ptr());
+        if let Some(snapshots) = rooms.get_mut(&room) {
+            snapshots.retain(|snapshot| Arc::as_ptr(&snapshot.chunk_file) != chunk_file.as_ptr());
         }
-        rooms.retain(|_, checkpoints| !checkpoints.is_empty());
+        rooms.retain(|_, snapshots| !snapshots.is_empty());
     }
 }

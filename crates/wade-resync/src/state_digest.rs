@@ -1,10 +1,10 @@
 //! The digest of a full state, and the difference between two states, in the form that peers exchange.
 
 use wade_graph::{FullState, Prefix};
-use wade_protocol::digest::{Difference, Encoded, Landmark, MAX_CHANGES};
+use wade_protocol::digest::{Difference, EncodedDigest, Landmark, MAX_CHANGES};
 use wade_rooms::{Result, View};
 
-pub(crate) fn digest_of(view: &View, state: FullState) -> Result<Encoded> {
+pub(crate) fn digest_of(view: &View, state: FullState) -> Result<EncodedDigest> {
     Ok(state.0.digest(view)?.into())
 }
 

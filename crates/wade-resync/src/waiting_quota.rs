@@ -10,12 +10,12 @@ const MAX_PER_ORIGIN: usize = 500;
 const MAX_IN_ALL: usize = 10_000;
 
 #[derive(Default)]
-pub struct Places {
+pub struct WaitingQuota {
     by_origin: HashMap<OwnedServerName, HashSet<EventHash>>,
     taken: usize,
 }
 
-impl Places {
+impl WaitingQuota {
     pub fn has_room_for(&self, origin: &OwnedServerName) -> bool {
         self.taken < MAX_IN_ALL
             && self.by_origin.get(origin).map_or(0, HashSet::len) < MAX_PER_ORIGIN

@@ -17,7 +17,7 @@ pub struct Cursors {
     /// A peer has taken all before this that it is entitled to.
     pub taken: HashMap<OwnedServerName, OutboxIndex>,
     /// From here on we have only another server's word for that.
-    pub hearsay: HashMap<OwnedServerName, OutboxIndex>,
+    pub unconfirmed: HashMap<OwnedServerName, OutboxIndex>,
 }
 
 impl Store {

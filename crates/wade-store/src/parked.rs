@@ -53,7 +53,7 @@ impl Store {
 }
 
 impl Batch {
-    pub fn park(&mut self, ticket: &Ticket, json: &RawValue) {
+    pub fn queue_for_key(&mut self, ticket: &Ticket, json: &RawValue) {
         let Ticket { event, origin, room, since } = ticket;
         self.push(
             "INSERT INTO parked VALUES (?1, ?2, ?3, ?4, ?5)
@@ -62,7 +62,7 @@ impl Batch {
         );
     }
 
-    pub fn unpark(&mut self, ticket: &Ticket) {
+    pub fn dequeue(&mut self, ticket: &Ticket) {
         let sql = "DELETE FROM parked WHERE hash = ?1 AND origin = ?2";
         self.push(sql, params![ticket.event, &*ticket.origin]);
     }

@@ -6,13 +6,13 @@
 mod backup;
 mod data_dir;
 mod embedded;
+mod handshake_limiter;
 mod home;
 mod import;
 mod listener;
 mod process;
 mod serve;
 mod settings;
-mod turnstile;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 

@@ -24,7 +24,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
 use wade_http::{MatrixError, RemoteAddress};
 
-use crate::{settings::TlsFiles, turnstile::Turnstile};
+use crate::{handshake_limiter::HandshakeLimiter, settings::TlsFiles};
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
@@ -61,13 +61,17 @@ impl Listener {
 
     /// Returns once `stop` has fired and the connections have ended or had their grace.
     pub(crate) async fn serve(self, router: Router, stop: CancellationToken) {
-        let (connections, turnstile) = (TaskTracker::new(), Turnstile::new());
+        let (connections, handshake_limiter) = (TaskTracker::new(), HandshakeLimiter::new());
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
                     let connection = Connection { remote, router, stop };
-                    connections.spawn(connection.open(stream, self.tls.clone(), turnstile.clone()));
+                    connections.spawn(connection.open(
+                        stream,
+                        self.tls.clone(),
+                        handshake_limiter.clone(),
+                    ));
                 }
                 // Most likely out of files, which passes as connections end.
                 Err(error) => {
@@ -91,13 +95,18 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    async fn open(self, stream: TcpStream, tls: Option<TlsAcceptor>, turnstile: Turnstile) {
+    async fn open(
+        self,
+        stream: TcpStream,
+        tls: Option<TlsAcceptor>,
+        handshake_limiter: HandshakeLimiter,
+    ) {
         let serve = async {
             stream.set_nodelay(true)?;
             let Some(tls) = tls else { return self.serve(stream).await };
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
-                turnstile.pass().await;
+                handshake_limiter.pass().await;
                 tls.accept(stream).await
             });
             match self.stop.run_until_cancelled(handshake).await {

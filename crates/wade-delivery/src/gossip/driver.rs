@@ -20,10 +20,10 @@ use wade_protocol::gossip::Role;
 use wade_rooms::Room;
 
 use super::{
-    Hub, Means,
+    Hub, Parts,
     intake::Intake,
     link::Link,
-    neighbours::{HOSTS, Neighbours},
+    neighbours::{Neighbours, OUTBOUND_NEIGHBOURS},
     seen::Seen,
     strangers::Strangers,
     tail::Tail,
@@ -55,7 +55,7 @@ pub(super) enum Input {
 
 pub(super) struct Driver {
     room: Room,
-    means: Arc<Means>,
+    parts: Arc<Parts>,
     neighbours: Neighbours,
     tail: Tail,
     intake: Intake,
@@ -70,13 +70,13 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn spawn(room: Room, means: Arc<Means>) -> Hub {
+    pub(super) fn spawn(room: Room, parts: Arc<Parts>) -> Hub {
         let (inputs, inbox) = mpsc::channel(MAX_INPUTS);
         let (seen, now) = (Arc::new(Mutex::new(Seen::default())), Instant::now());
         let driver = Self {
             neighbours: Neighbours::new(now),
-            tail: Tail::new(room.clone(), means.retrieval.keys.clone(), seen.clone()),
-            intake: Intake::spawn(room.clone(), means.clone(), seen, inputs.clone()),
+            tail: Tail::new(room.clone(), parts.peer_clients.keys.clone(), seen.clone()),
+            intake: Intake::spawn(room.clone(), parts.clone(), seen, inputs.clone()),
             strangers: Arc::default(),
             inputs: inputs.clone(),
             entries: watch::Sender::new(Some(Vec::new())),
@@ -85,7 +85,7 @@ impl Driver {
             write_due: None,
             written: now,
             room,
-            means,
+            parts,
         };
         let entries = driver.entries.subscribe();
         tokio::spawn(driver.run(inbox));
@@ -119,7 +119,7 @@ impl Driver {
     }
 
     fn takes_part(&self) -> bool {
-        self.room.watch().borrow().is_live() && self.means.rosters.of(&self.room).is_large
+        self.room.watch().borrow().is_live() && self.parts.rosters.of(&self.room).is_large
     }
 
     fn handle(&mut self, input: Input) {
@@ -167,7 +167,7 @@ impl Driver {
     }
 
     fn choose(&mut self) {
-        let (wade, acl) = (self.means.rosters.of(&self.room).wade, self.room.status().acl);
+        let (wade, acl) = (self.parts.rosters.of(&self.room).wade, self.room.status().acl);
         let mut some = wade.iter().sample(&mut rand::rng(), CANDIDATES);
         some.shuffle(&mut rand::rng());
         let candidates = some.into_iter().filter(|server| acl.allows(server)).cloned().collect();
@@ -180,7 +180,7 @@ impl Driver {
         let link = Link {
             room: self.room.clone(),
             neighbour: neighbour.clone(),
-            means: self.means.clone(),
+            parts: self.parts.clone(),
             intake: self.intake.clone(),
             strangers: self.strangers.clone(),
             driver: self.inputs.clone(),
@@ -208,14 +208,14 @@ impl Driver {
                 tracing::debug!(room = %self.room.id(), "with no neighbours, we push to everybody");
             }
             self.entries.send_replace(entries);
-            self.means.rooms.reconsider_delivery(&self.room);
+            self.parts.rooms.reconsider_delivery(&self.room);
         }
     }
 
     /// A newcomer's resident is the one server that surely knows of it, and is connected already.
     fn entries(&self) -> Vec<OwnedServerName> {
         let resident = self.room.watch().borrow().resync.as_ref().map(|it| it.resident.clone());
-        let mut entries = Vec::from_iter(self.neighbours.all().take(HOSTS).cloned());
+        let mut entries = Vec::from_iter(self.neighbours.all().take(OUTBOUND_NEIGHBOURS).cloned());
         entries.extend(resident.filter(|resident| !entries.contains(resident)));
         entries
     }

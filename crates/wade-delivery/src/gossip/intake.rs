@@ -15,7 +15,7 @@ use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Arrival, LogIndex, Room};
 
 use super::{
-    Means,
+    Parts,
     driver::Input,
     seen::{Print, Seen},
 };
@@ -60,7 +60,7 @@ struct Checked {
 
 struct Worker {
     room: Room,
-    means: Arc<Means>,
+    parts: Arc<Parts>,
     seen: Arc<Mutex<Seen>>,
     driver: mpsc::Sender<Input>,
 }
@@ -68,12 +68,12 @@ struct Worker {
 impl Intake {
     pub(super) fn spawn(
         room: Room,
-        means: Arc<Means>,
+        parts: Arc<Parts>,
         seen: Arc<Mutex<Seen>>,
         driver: mpsc::Sender<Input>,
     ) -> Self {
         let (queue, runs) = mpsc::unbounded_channel();
-        tokio::spawn(Worker { room, means, seen: seen.clone(), driver }.run(runs));
+        tokio::spawn(Worker { room, parts, seen: seen.clone(), driver }.run(runs));
         Self { seen, queue, space: Semaphore::new(MAX_WAITING_BYTES as usize).into() }
     }
 
@@ -111,18 +111,18 @@ impl Worker {
         let mut runs = Vec::new();
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
             let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
-            let keys = self.means.retrieval.keys.clone();
+            let keys = self.parts.peer_clients.keys.clone();
             let events = runs.iter().flat_map(|run| &run.events);
             let (count, log_end) = (events.clone().count(), self.log_end());
             let bytes = events.map(|(_, event)| event.json().get().len()).sum();
             let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&keys, r)));
-            let checked = self.means.retrieval.examiner.check(bytes, check).await;
+            let checked = self.parts.peer_clients.verifier.check(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
             let placed = self.log_end().0.saturating_sub(log_end.0) as usize;
             if tick == LONGEST_TICK && placed >= STRAINING.max(count / 2) {
-                self.means.retrieval.strain.note(&self.room);
+                self.parts.peer_clients.overload.note(&self.room);
             }
             time::sleep_until(began + tick).await;
         }
@@ -160,7 +160,7 @@ impl Worker {
         for why in unproven {
             match why {
                 Unproven::KeyUnavailable { event, .. } => {
-                    let parked = self.means.inbox.park(&event, neighbour).await?;
+                    let parked = self.parts.inbox.queue_for_key(&event, neighbour).await?;
                     parked.map_err(|full| Failure::bad_answer(neighbour, full))?;
                 }
                 Unproven::BadSignature(_) => return Err(Failure::bad_answer(neighbour, why)),

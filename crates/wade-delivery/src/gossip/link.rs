@@ -9,7 +9,7 @@ use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time::Instant};
 use wade_graph::{Body, Unverified};
 use wade_keys::{
-    Need,
+    KeyNeed,
     verify::{KeySearch, parse},
 };
 use wade_protocol::gossip::{Request, Role};
@@ -17,7 +17,7 @@ use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
 
 use super::{
-    Means,
+    Parts,
     driver::{HEARTBEAT_EVERY, Input},
     intake::Intake,
     seen::Print,
@@ -29,7 +29,7 @@ use super::{
 const BEGINNING: Duration = Duration::from_secs(10);
 const SILENCE: Duration = HEARTBEAT_EVERY.saturating_mul(2);
 
-const KEY_PATIENCE: Duration = Duration::from_secs(1);
+const KEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A neighbour can make us ask for keys this often, and for a burst's worth at once.
 const STRANGER_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ const STRANGER_BURST: Duration = Duration::from_secs(5);
 pub(super) struct Link {
     pub(super) room: Room,
     pub(super) neighbour: OwnedServerName,
-    pub(super) means: Arc<Means>,
+    pub(super) parts: Arc<Parts>,
     pub(super) intake: Intake,
     pub(super) strangers: Arc<Mutex<Strangers>>,
     pub(super) driver: mpsc::Sender<Input>,
@@ -47,7 +47,7 @@ pub(super) struct Link {
 impl Link {
     /// Reads until the stream fails or ends.
     pub(super) async fn follow(&self, role: Role) -> Result<()> {
-        let (neighbour, transport) = (&self.neighbour, &self.means.retrieval.transport);
+        let (neighbour, transport) = (&self.neighbour, &self.parts.peer_clients.transport);
         let request = Request::new(self.room.id().to_owned(), role);
         let stream = transport.listen(neighbour, request, BEGINNING, SILENCE).await;
         let mut stream = stream.map_err(Failure::at(neighbour))?;
@@ -64,7 +64,7 @@ impl Link {
                     Message::Pdu(json) => pdus.push(json),
                     Message::Heads(heads) => {
                         self.take(mem::take(&mut pdus)).await?;
-                        self.means.repair.draw_level(&self.room, neighbour, heads).await?;
+                        self.parts.repair.catch_up_with(&self.room, neighbour, heads).await?;
                     }
                     Message::Stranger(server) => {
                         let now = Instant::now();
@@ -90,7 +90,7 @@ impl Link {
             copies.push((print, is_new.then(|| self.parse(json)).transpose()?));
         }
         let events = copies.iter().filter_map(|(_, event)| event.as_ref());
-        self.find_keys(events.flat_map(Need::of).collect()).await;
+        self.find_keys(events.flat_map(KeyNeed::of).collect()).await;
         let is_stripped = |(_, event): &mut (_, Option<Unverified>)| {
             event.as_ref().is_some_and(|event| event.body() == Body::Redacted)
         };
@@ -98,7 +98,7 @@ impl Link {
         let stripped = Vec::from_iter(stripped.map(|event| event.json().to_owned()));
         // The inbox looks for better copies first. What it has no room for is left to repair.
         if !stripped.is_empty() {
-            let (inbox, room) = (self.means.inbox.clone(), self.room.id().to_owned());
+            let (inbox, room) = (self.parts.inbox.clone(), self.room.id().to_owned());
             let neighbour = self.neighbour.clone();
             tokio::spawn(async move { inbox.take(room, stripped, &neighbour).await });
         }
@@ -113,20 +113,20 @@ impl Link {
             .map_err(|flaw| Failure::bad_answer(&self.neighbour, flaw))
     }
 
-    async fn find_keys(&self, mut needs: Vec<Need>) {
-        let retrieval = &self.means.retrieval;
-        needs.retain(|need| !retrieval.keys.meets(need, self.room.id()));
+    async fn find_keys(&self, mut needs: Vec<KeyNeed>) {
+        let peer_clients = &self.parts.peer_clients;
+        needs.retain(|need| !peer_clients.keys.meets(need, self.room.id()));
         if !needs.is_empty() {
             for need in &needs {
                 self.meet(need.server().to_owned());
             }
             // To park an event would only make all that follows it pending.
-            let lateness = retrieval.keys.lateness();
+            let lateness = peer_clients.keys.lateness();
             if lateness.is_some() {
-                retrieval.strain.note(&self.room);
+                peer_clients.overload.note(&self.room);
             }
-            let patience = KEY_PATIENCE + 2 * lateness.unwrap_or_default();
-            retrieval.examiner.find_keys(needs, &KeySearch::new(&self.room, patience)).await;
+            let timeout = KEY_TIMEOUT + 2 * lateness.unwrap_or_default();
+            peer_clients.verifier.find_keys(needs, &KeySearch::new(&self.room, timeout)).await;
         }
     }
 
@@ -140,7 +140,7 @@ impl Link {
     /// Asks an unknown server for its keys, and has our neighbours do so too. Otherwise each hop
     /// would begin to ask only when the last had its answer. Says whether it was unknown.
     fn meet(&self, server: OwnedServerName) -> bool {
-        let is_asked = self.means.retrieval.keys.ask_ahead(&server);
+        let is_asked = self.parts.peer_clients.keys.ask_ahead(&server);
         if is_asked {
             self.driver.try_send(Input::Stranger(server)).ok();
         }

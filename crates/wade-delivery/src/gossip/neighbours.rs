@@ -1,4 +1,4 @@
-//! Who our neighbours are: the relay's logic, without a clock, a socket or a disk.
+//! Who our neighbours are: gossip's logic, without a clock, a socket or a disk.
 //!
 //! We choose a few *hosts* at random, and nobody else has a say in that. Those who choose us are
 //! our *guests*. Events flow both ways with either kind.
@@ -10,10 +10,10 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName};
 
-pub(super) const HOSTS: usize = 3;
+pub(super) const OUTBOUND_NEIGHBOURS: usize = 3;
 
 /// This bounds the uplink. By chance, one server in 260 is chosen by more.
-pub(super) const MAX_GUESTS: usize = 8;
+pub(super) const MAX_INBOUND_NEIGHBOURS: usize = 8;
 
 /// A guest may then be turned out for another, so that a few cannot keep all the places.
 pub(super) const SHORTEST_STAY: Duration = Duration::from_secs(10);
@@ -27,8 +27,8 @@ pub(super) const ROTATION: Duration = Duration::from_secs(15);
 pub(super) const STRANDING: Duration = Duration::from_secs(30);
 
 /// A host that has failed us is not chosen again for this long, which doubles each time.
-const SHORTEST_REST: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_mins(5);
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_mins(5);
 
 /// Between failures and new choices, as a fraction of the time for which we have had no stream.
 const OUTAGE_DIVISOR: u32 = 8;
@@ -81,7 +81,8 @@ impl Neighbours {
 
     /// When to call [`Self::choose`], if we are short of hosts.
     pub(super) fn next_choice(&self) -> Option<Instant> {
-        (self.hosts.len() < HOSTS + usize::from(self.is_rotating)).then_some(self.next_choice)
+        (self.hosts.len() < OUTBOUND_NEIGHBOURS + usize::from(self.is_rotating))
+            .then_some(self.next_choice)
     }
 
     /// Takes the first of `candidates`, which are in random order, that will do as new hosts.
@@ -90,12 +91,13 @@ impl Neighbours {
         now: Instant,
         candidates: Vec<OwnedServerName>,
     ) -> Vec<OwnedServerName> {
-        self.resting.retain(|_, (until, _)| now < *until + LONGEST_REST);
+        self.resting.retain(|_, (until, _)| now < *until + MAX_BACKOFF);
         let is_free = |server: &OwnedServerName| {
             self.all().all(|neighbour| neighbour != server)
                 && self.resting.get(server).is_none_or(|(until, _)| *until <= now)
         };
-        let wanted = (HOSTS + usize::from(self.is_rotating)).saturating_sub(self.hosts.len());
+        let wanted =
+            (OUTBOUND_NEIGHBOURS + usize::from(self.is_rotating)).saturating_sub(self.hosts.len());
         let chosen = Vec::from_iter(candidates.into_iter().filter(is_free).take(wanted));
         self.hosts.extend(chosen.iter().map(|server| Neighbour::new(server, now)));
         self.is_rotating &= chosen.len() == wanted;
@@ -108,7 +110,7 @@ impl Neighbours {
         if self.all().any(|neighbour| neighbour == server) {
             return true;
         }
-        if self.guests.len() == MAX_GUESTS {
+        if self.guests.len() == MAX_INBOUND_NEIGHBOURS {
             if now < self.guests[0].since + SHORTEST_STAY {
                 return false;
             }
@@ -129,7 +131,9 @@ impl Neighbours {
     /// The stream from `server` has begun. A new host then takes the place of the oldest.
     pub(super) fn began(&mut self, now: Instant, server: &ServerName) {
         self.set_up(server, true);
-        if self.hosts.len() > HOSTS && self.hosts[HOSTS].server == server {
+        if self.hosts.len() > OUTBOUND_NEIGHBOURS
+            && self.hosts[OUTBOUND_NEIGHBOURS].server == server
+        {
             self.hosts.remove(0);
             self.is_rotating = false;
         }
@@ -140,7 +144,7 @@ impl Neighbours {
     pub(super) fn ended(&mut self, now: Instant, server: &ServerName) {
         if let Some(host) = self.hosts.extract_if(.., |host| host.server == server).last() {
             let last = self.resting.get(server).filter(|_| now < host.since + SHORTEST_STAY);
-            let rest = last.map_or(SHORTEST_REST, |(_, rest)| LONGEST_REST.min(*rest * 2));
+            let rest = last.map_or(MIN_BACKOFF, |(_, rest)| MAX_BACKOFF.min(*rest * 2));
             self.resting.insert(host.server, (now + rest, rest));
             self.is_rotating = false;
         }
@@ -173,8 +177,8 @@ impl Neighbours {
 
     fn pause(&self, now: Instant, found_nobody: bool) -> Duration {
         match self.alone_since {
-            Some(since) => ((now - since) / OUTAGE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_REST),
-            None if found_nobody => SHORTEST_REST,
+            Some(since) => ((now - since) / OUTAGE_DIVISOR).clamp(SHORTEST_PAUSE, MAX_BACKOFF),
+            None if found_nobody => MIN_BACKOFF,
             None => SHORTEST_PAUSE,
         }
     }

@@ -150,15 +150,15 @@ fn news(
         return Ok(None);
     }
     // A plain server pushes its events to everybody, except that a resident does so for its joins.
-    let is_relayed = |event: &Event| {
+    let is_gossiped = |event: &Event| {
         let origin = event.sender().server_name();
         origin == view.status().us
             || event.membership().is_some()
-            || keys.shares(origin, Extension::Relay)
+            || keys.shares(origin, Extension::Gossip)
             || seen.lock().contains(Print::of(event.json().get()))
     };
     let (mut items, mut from_elsewhere) = (Vec::new(), 0);
-    for (event, is_for_all) in view.to_pass_on(range, is_relayed)? {
+    for (event, is_for_all) in view.to_pass_on(range, is_gossiped)? {
         let print = Print::of(event.json().get());
         let is_ours = event.sender().server_name() == view.status().us;
         from_elsewhere += usize::from(seen.lock().note(print).is_empty() && !is_ours);

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use ruma::OwnedServerName;
 
 use super::{
-    neighbours::{HOSTS, MAX_GUESTS, Neighbours, ROTATION, SHORTEST_STAY, STRANDING},
+    neighbours::{
+        MAX_INBOUND_NEIGHBOURS, Neighbours, OUTBOUND_NEIGHBOURS, ROTATION, SHORTEST_STAY, STRANDING,
+    },
     seen::{Print, Seen},
     strangers::{HELD_AGAINST_THE_ROOM, MAX_UNPROVEN, Strangers},
     wire::{HEARTBEAT, Message, Reader},
@@ -33,18 +35,20 @@ fn no_crowd_of_guests_takes_the_place_of_a_host_or_grows_without_bound() {
     let now = Instant::now();
     let mut neighbours = Neighbours::new(now);
     let admitted = servers("sybil", 100).into_iter().filter(|it| neighbours.admit(now, it));
-    assert_eq!(admitted.count(), MAX_GUESTS);
-    assert_eq!(neighbours.choose(now, servers("host", 10)), servers("host", HOSTS));
+    assert_eq!(admitted.count(), MAX_INBOUND_NEIGHBOURS);
+    assert_eq!(neighbours.choose(now, servers("host", 10)), servers("host", OUTBOUND_NEIGHBOURS));
 }
 
 #[test]
 fn guests_cannot_keep_all_the_places() {
     let now = Instant::now();
     let (mut neighbours, honest) = (settled(now), &servers("honest", 1)[0]);
-    assert!(servers("sybil", MAX_GUESTS).iter().all(|sybil| neighbours.admit(now, sybil)));
+    assert!(
+        servers("sybil", MAX_INBOUND_NEIGHBOURS).iter().all(|sybil| neighbours.admit(now, sybil))
+    );
     assert!(!neighbours.admit(now, honest));
     assert!(neighbours.admit(now + SHORTEST_STAY, honest));
-    assert_eq!(neighbours.all().count(), HOSTS + MAX_GUESTS);
+    assert_eq!(neighbours.all().count(), OUTBOUND_NEIGHBOURS + MAX_INBOUND_NEIGHBOURS);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! The joins that are under way. Events pushed for such a room wait until the join has ended.
 
 use ruma::RoomId;
-use wade_resync::room_locks::Turns;
+use wade_resync::room_locks::RoomLocks;
 
 #[derive(Clone, Default)]
 pub struct Joins {
-    pub turns: Turns,
+    pub turns: RoomLocks,
 }
 
 impl Joins {

@@ -11,13 +11,13 @@ use wade_keys::{
     Unproven,
     verify::{KeySearch, usable},
 };
-use wade_resync::{peer_client::Retrieval, waiting_quota::Places};
+use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
 use wade_rooms::{Arrival, Result, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-const KEY_PATIENCE: Duration = Duration::from_secs(20);
+const KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
@@ -27,27 +27,27 @@ const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 pub(crate) struct Full;
 
 #[derive(Clone)]
-pub(super) struct Parking {
+pub(super) struct KeyQueue {
     store: Store,
     rooms: Rooms,
-    retrieval: Retrieval,
-    places: Arc<Mutex<Places>>,
+    peer_clients: PeerClients,
+    places: Arc<Mutex<WaitingQuota>>,
 }
 
-impl Parking {
+impl KeyQueue {
     pub(super) async fn open(
         store: Store,
         rooms: Rooms,
-        retrieval: Retrieval,
+        peer_clients: PeerClients,
     ) -> wade_store::Result<Self> {
         let tickets = store.read(Store::parked).await?;
-        let parking = Self { store, rooms, retrieval, places: Arc::default() };
-        tickets.into_iter().for_each(|ticket| parking.attend(ticket));
-        Ok(parking)
+        let key_queue = Self { store, rooms, peer_clients, places: Arc::default() };
+        tickets.into_iter().for_each(|ticket| key_queue.attend(ticket));
+        Ok(key_queue)
     }
 
     /// Returns once the event is on disk.
-    pub(super) async fn park(
+    pub(super) async fn queue_for_key(
         &self,
         event: &Unverified,
         origin: &OwnedServerName,
@@ -57,7 +57,7 @@ impl Parking {
         }
         let ticket = Ticket::new(event.hash(), origin, event.room_id());
         let mut batch = Batch::default();
-        batch.park(&ticket, event.json());
+        batch.queue_for_key(&ticket, event.json());
         self.store.commit(batch).await?;
         self.attend(ticket);
         Ok(Ok(()))
@@ -67,19 +67,19 @@ impl Parking {
         if !self.places.lock().take(&ticket) {
             return;
         }
-        let parking = self.clone();
+        let key_queue = self.clone();
         tokio::spawn(async move {
             let mut pause = SHORTEST_PAUSE;
             loop {
                 time::sleep(pause).await;
-                match parking.retry(&ticket).await {
+                match key_queue.retry(&ticket).await {
                     Ok(Stay::Over) => break,
                     Ok(Stay::GoesOn) => {}
                     Err(error) => tracing::warn!(event = ?ticket.event, "it stays parked: {error}"),
                 }
                 pause = LONGEST_PAUSE.min(pause * 2);
             }
-            parking.places.lock().give_up(&ticket);
+            key_queue.places.lock().give_up(&ticket);
         });
     }
 
@@ -88,7 +88,7 @@ impl Parking {
             return Ok(Stay::GoesOn);
         }
         let mut batch = Batch::default();
-        batch.unpark(ticket);
+        batch.dequeue(ticket);
         self.store.commit(batch).await?;
         Ok(Stay::Over)
     }
@@ -103,11 +103,11 @@ impl Parking {
             return Ok(Stay::Over);
         };
 
-        let search = KeySearch::new(&room, KEY_PATIENCE);
-        match self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0) {
+        let search = KeySearch::new(&room, KEY_TIMEOUT);
+        match self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0) {
             Ok(copy) => {
                 let copy =
-                    self.retrieval.source(&room, ticket.origin.clone()).best_copy(copy).await;
+                    self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
                 room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
             }
             Err(Unproven::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),

@@ -1,8 +1,8 @@
 //! Having other Wade servers push our events to a large room's plain peers (journal/191).
 //!
-//! The origin shares its peers among a [`crew`] of carriers, each of which keeps warm connections
-//! to its few. A [`line`] takes commissions to a carrier's [`depot`] and brings back its reports.
-//! A carrier tries once and keeps nothing. The origin goes on answering for its events: it pushes
+//! The origin shares its peers among a [`assignment`] of delegates, each of which keeps warm connections
+//! to its few. A [`line`] takes delegations to a delegate's [`delegate_service`] and brings back its reports.
+//! A delegate tries once and keeps nothing. The origin goes on answering for its events: it pushes
 //! for itself whatever is not reported as taken, and makes an [`inquiry`] into whatever is.
 
 mod assignment;
@@ -34,7 +34,7 @@ use wade_protocol::delegation::Task;
 use wade_rooms::{LogIndex, Room, Status};
 
 use self::{
-    assignment::{Crew, Lane},
+    assignment::{Assignment, Lane},
     fate::fill,
     session::Line,
 };
@@ -44,51 +44,51 @@ pub(super) use self::{
 };
 pub use self::{
     job::{Job, Unfit},
-    service::Depot,
+    service::DelegateService,
 };
 use super::{
-    load::{self, Cargo},
+    load::{self, Payload},
     machine::Input,
-    outbox::{Carriage, Consignment},
+    outbox::{DelegateUse, DelegatedRange},
     stretches::Stretch,
 };
 use crate::roster::{Roster, Rosters, Servers};
 
-/// How many carriers a share is offered to before we push it ourselves.
+/// How many delegates a share is offered to before we push it ourselves.
 const ATTEMPTS: u8 = 2;
 
-/// A carrier that reaches none of so many peers is cut off from them.
+/// A delegate that reaches none of so many peers is cut off from them.
 const TOO_MANY_TO_MISS: usize = 8;
 
 /// Clones share their crews.
 #[derive(Clone)]
-pub(super) struct Carriers {
+pub(super) struct Delegates {
     us: OwnedServerName,
     rosters: Rosters,
     transport: Transport,
     inputs: mpsc::Sender<Input>,
-    rooms: Arc<Mutex<HashMap<OwnedRoomId, Staff>>>,
+    rooms: Arc<Mutex<HashMap<OwnedRoomId, RoomDelegates>>>,
 }
 
 #[derive(Default)]
-struct Staff {
-    crew: Crew,
+struct RoomDelegates {
+    assignment: Assignment,
     lines: HashMap<OwnedServerName, Line>,
-    /// How far along our log we have been each server's agent.
+    /// How far along our log we have been each server's coordinator.
     shared_out: HashMap<OwnedServerName, LogIndex>,
 }
 
 /// Events of one server, and who may carry them.
 #[derive(Clone)]
-struct Errand {
+struct Distribution {
     room: Room,
-    cargo: Cargo,
+    payload: Payload,
     lane: Lane,
     /// The Wade servers that may see them.
     entitled: Servers,
 }
 
-impl Carriers {
+impl Delegates {
     pub(super) fn new(
         us: OwnedServerName,
         rosters: Rosters,
@@ -98,24 +98,32 @@ impl Carriers {
         Self { us, rosters, transport, inputs, rooms: Arc::default() }
     }
 
-    /// Whom carriers are to serve. To be called at each change of the room's audience.
-    pub(super) fn carriage(&self, room: &Room, status: &Status) -> Carriage {
+    /// Whom delegates are to serve. To be called at each change of the room's audience.
+    pub(super) fn carriage(&self, room: &Room, status: &Status) -> DelegateUse {
         let roster = self.rosters.of(room);
         if !roster.has_many_plain || status.local_members == 0 {
             self.rooms.lock().remove(room.id());
-            return Carriage::ForNobody;
+            return DelegateUse::ForNobody;
         }
-        self.staff(room, |staff| staff.crew.watch(Instant::now(), &status.destinations));
-        if roster.wade.is_empty() { Carriage::ForNobody } else { Carriage::ForAllBut(roster.wade) }
+        self.room_delegates(room, |room_delegates| {
+            room_delegates.assignment.watch(Instant::now(), &status.destinations)
+        });
+        if roster.wade.is_empty() {
+            DelegateUse::ForNobody
+        } else {
+            DelegateUse::ForAllBut(roster.wade)
+        }
     }
 
     pub(super) fn plain(&self, room: &Room) -> Servers {
         self.rosters.of(room).plain
     }
 
-    pub(super) fn dismiss(&self, room: &Room, carrier: &ServerName) {
-        tracing::warn!(room = %room.id(), %carrier, "peers lack what a carrier says they took");
-        self.staff(room, |staff| staff.crew.dismiss(Instant::now(), carrier));
+    pub(super) fn dismiss(&self, room: &Room, delegate: &ServerName) {
+        tracing::warn!(room = %room.id(), %delegate, "peers lack what a carrier says they took");
+        self.room_delegates(room, |room_delegates| {
+            room_delegates.assignment.dismiss(Instant::now(), delegate)
+        });
     }
 
     /// Starts a stretch of our outbox on its way, behind whatever was started before.
@@ -123,7 +131,7 @@ impl Carriers {
         &self,
         room: &Room,
         stretch: &Stretch,
-        Consignment { range, peers }: &Consignment,
+        DelegatedRange { range, peers }: &DelegatedRange,
     ) -> BoxFuture<'static, Vec<Fate>> {
         let (roster, status) = (self.rosters.of(room), room.status());
         let is_entitled = |server: &ServerName| {
@@ -131,7 +139,7 @@ impl Carriers {
                 && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
         let entitled = only(&roster.wade, is_entitled);
-        let agent = self.agent(room, &roster, &entitled, peers.len());
+        let coordinator = self.coordinator(room, &roster, &entitled, peers.len());
 
         let mut runs = Vec::new();
         for run in
@@ -139,11 +147,13 @@ impl Carriers {
         {
             let sender = run[0].sender().server_name();
             if sender != self.us && run.iter().any(|it| it.membership() == Some(Membership::Join)) {
-                self.staff(room, |staff| staff.crew.make_way_for(Instant::now(), sender));
+                self.room_delegates(room, |room_delegates| {
+                    room_delegates.assignment.make_way_for(Instant::now(), sender)
+                });
             }
-            let errand = Errand {
+            let job = Distribution {
                 room: room.clone(),
-                cargo: run.iter().map(|event| (event.hash(), event.json().to_owned())).collect(),
+                payload: run.iter().map(|event| (event.hash(), event.json().to_owned())).collect(),
                 lane: self.lane(room, sender),
                 entitled: entitled.clone(),
             };
@@ -155,17 +165,17 @@ impl Carriers {
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
             let rest = Vec::from_iter(rest.map(|(peer, _)| peer.clone()));
-            // A carrier could strip it, and a plain peer would keep that in its state (journal/251).
+            // A delegate could strip it, and a plain peer would keep that in its state (journal/251).
             let has_a_setting = run.iter().any(|it| it.slot().is_some_and(|it| !it.is_member()));
-            let fates = match agent.as_ref().filter(|_| sender == self.us) {
-                _ if has_a_setting => self.push(errand.cargo, rest).await,
-                Some(agent) => {
+            let fates = match coordinator.as_ref().filter(|_| sender == self.us) {
+                _ if has_a_setting => self.push(job.payload, rest).await,
+                Some(coordinator) => {
                     let included = HashSet::<_>::from_iter(&rest);
                     let others = status.destinations.servers().filter(|it| !included.contains(it));
                     let task = Task::ShareOutAllBut(others.cloned().collect());
-                    self.commission(errand, agent, task, rest, ATTEMPTS)
+                    self.delegation(job, coordinator, task, rest, ATTEMPTS)
                 }
-                None => self.share_out(errand, rest, ATTEMPTS).await,
+                None => self.share_out(job, rest, ATTEMPTS).await,
             };
             runs.push(fates.map(|fates| fill(known, fates)));
         }
@@ -175,7 +185,7 @@ impl Carriers {
     }
 
     /// While we hardly know the room, a server that we joined through shares out our broadcasts.
-    fn agent(
+    fn coordinator(
         &self,
         room: &Room,
         roster: &Roster,
@@ -185,34 +195,38 @@ impl Carriers {
         let (status, known) = (room.status(), roster.wade.len() + roster.plain.len());
         let is_new_here = status.state.is_partial() || roster.unknown.len() > known;
         let is_broadcast = 4 * peers >= known + roster.unknown.len();
-        let may_serve = |agent| self.staff(room, |it| it.crew.may_serve(Instant::now(), agent));
+        let may_serve = |coordinator| {
+            self.room_delegates(room, |it| it.assignment.may_serve(Instant::now(), coordinator))
+        };
         let mut residents = status.via.iter().filter(|_| is_new_here && is_broadcast);
         residents.find(|&it| entitled.contains(it) && may_serve(it)).cloned()
     }
 
     fn lane(&self, room: &Room, sender: &ServerName) -> Lane {
-        self.staff(room, |staff| staff.crew.lane(Instant::now(), sender))
+        self.room_delegates(room, |room_delegates| {
+            room_delegates.assignment.lane(Instant::now(), sender)
+        })
     }
 
     /// Returns once every share is queued. The future gives a fate for each of `peers`.
     async fn share_out(
         &self,
-        errand: Errand,
+        job: Distribution,
         peers: Vec<OwnedServerName>,
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let others = errand.entitled.iter().filter(|_| attempts > 0);
-        let shares = self.staff(&errand.room, |Staff { crew, .. }| {
-            crew.share(Instant::now(), &self.us, others, errand.lane, &peers)
+        let others = job.entitled.iter().filter(|_| attempts > 0);
+        let shares = self.room_delegates(&job.room, |RoomDelegates { assignment, .. }| {
+            assignment.share(Instant::now(), &self.us, others, job.lane, &peers)
         });
         let mut parts = Vec::new();
-        for (carrier, places) in shares {
+        for (delegate, places) in shares {
             let share = Vec::from_iter(places.iter().map(|&place| peers[place].clone()));
-            let fates = match *carrier == self.us {
-                true => self.push(errand.cargo.clone(), share).await,
+            let fates = match *delegate == self.us {
+                true => self.push(job.payload.clone(), share).await,
                 false => {
                     let task = Task::PushTo(share.clone());
-                    self.commission(errand.clone(), carrier, task, share, attempts - 1)
+                    self.delegation(job.clone(), delegate, task, share, attempts - 1)
                 }
             };
             parts.push(fates.map(|fates| places.into_iter().zip(fates)));
@@ -225,59 +239,62 @@ impl Carriers {
         gather.boxed()
     }
 
-    /// Asks one carrier. If it fails, it rests, and the share gets `attempts` more.
-    fn commission(
+    /// Asks one delegate. If it fails, it rests, and the share gets `attempts` more.
+    fn delegation(
         &self,
-        errand: Errand,
-        carrier: &OwnedServerName,
+        job: Distribution,
+        delegate: &OwnedServerName,
         task: Task,
         peers: Vec<OwnedServerName>,
         attempts: u8,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let open = || Line::open(self.transport.clone(), errand.room.id(), carrier);
-        let for_next_agent = matches!(task, Task::ShareOutAllBut(_)).then(|| task.clone());
-        let report = self.staff(&errand.room, |Staff { lines, .. }| {
+        let open = || Line::open(self.transport.clone(), job.room.id(), delegate);
+        let for_next_coordinator = matches!(task, Task::ShareOutAllBut(_)).then(|| task.clone());
+        let report = self.room_delegates(&job.room, |RoomDelegates { lines, .. }| {
             lines.retain(|_, line| line.is_open());
-            lines.entry(carrier.clone()).or_insert_with(open).send(&errand.cargo, task)
+            lines.entry(delegate.clone()).or_insert_with(open).send(&job.payload, task)
         });
-        let (this, carrier) = (self.clone(), Arc::new(carrier.clone()));
+        let (this, delegate) = (self.clone(), Arc::new(delegate.clone()));
         let outcome = async move {
             let taken = report.await.ok().map(|taken_by| {
                 let taken_by = HashSet::<_>::from_iter(taken_by);
                 Vec::from_iter(peers.iter().map(|peer| taken_by.contains(peer)))
             });
             let taken = taken.filter(|it| it.len() < TOO_MANY_TO_MISS || it.contains(&true));
-            this.staff(&errand.room, |Staff { crew, .. }| match taken {
-                Some(_) => crew.served(Instant::now(), &carrier),
-                None => crew.failed(Instant::now(), &carrier),
+            this.room_delegates(&job.room, |RoomDelegates { assignment, .. }| match taken {
+                Some(_) => assignment.served(Instant::now(), &delegate),
+                None => assignment.failed(Instant::now(), &delegate),
             });
             if let Some(taken) = taken {
-                return Fate::where_taken(taken, &Fate::Reported(carrier));
+                return Fate::where_taken(taken, &Fate::Reported(delegate));
             }
-            let (room, roster) = (&errand.room, this.rosters.of(&errand.room));
-            let agent = || this.agent(room, &roster, &errand.entitled, peers.len());
-            match for_next_agent.filter(|_| attempts > 1).and_then(|task| Some((task, agent()?))) {
-                Some((task, agent)) => {
-                    this.commission(errand, &agent, task, peers, attempts - 1).await
+            let (room, roster) = (&job.room, this.rosters.of(&job.room));
+            let coordinator = || this.coordinator(room, &roster, &job.entitled, peers.len());
+            match for_next_coordinator
+                .filter(|_| attempts > 1)
+                .and_then(|task| Some((task, coordinator()?)))
+            {
+                Some((task, coordinator)) => {
+                    this.delegation(job, &coordinator, task, peers, attempts - 1).await
                 }
-                None => this.share_out(errand, peers, attempts).await.await,
+                None => this.share_out(job, peers, attempts).await.await,
             }
         };
         outcome.boxed()
     }
 
-    /// Pushes `cargo` ourselves, once.
+    /// Pushes `payload` ourselves, once.
     async fn push(
         &self,
-        cargo: Cargo,
+        payload: Payload,
         peers: Vec<OwnedServerName>,
     ) -> BoxFuture<'static, Vec<Fate>> {
-        let (shares, taken) = load::divide(cargo, peers, Instant::now());
+        let (shares, taken) = load::divide(payload, peers, Instant::now());
         self.inputs.send(Input::Carry(shares)).await.ok();
         taken.map(|taken| Fate::where_taken(taken, &Fate::Taken)).boxed()
     }
 
-    fn staff<T>(&self, room: &Room, work: impl FnOnce(&mut Staff) -> T) -> T {
+    fn room_delegates<T>(&self, room: &Room, work: impl FnOnce(&mut RoomDelegates) -> T) -> T {
         work(self.rooms.lock().entry(room.id().to_owned()).or_default())
     }
 }

@@ -1,4 +1,4 @@
-//! When to ask which peer whether it really has what a carrier says it took.
+//! When to ask which peer whether it really has what a delegate says it took.
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -13,7 +13,7 @@ use super::delegates::samples;
 
 /// For each event that is asked for, in all rooms together. Each is a TLS handshake.
 const PACE: Duration = Duration::from_millis(100);
-/// Among the other peers of a carrier that has been contradicted.
+/// Among the other peers of a delegate that has been contradicted.
 const HASTY_PACE: Duration = Duration::from_millis(5);
 
 /// A room, and a peer in it.
@@ -28,7 +28,7 @@ pub(super) struct Doubts {
 
 struct Doubt {
     /// The latest to report on the peer. A restart forgets it.
-    carrier: Option<OwnedServerName>,
+    delegate: Option<OwnedServerName>,
     /// `None` while it is being looked into.
     due: Option<Instant>,
     is_urgent: bool,
@@ -40,13 +40,13 @@ impl Doubts {
         Self { open, order, urgent, paid_until: now }
     }
 
-    pub(super) fn raise(&mut self, due: Instant, subject: Subject, carrier: Option<&ServerName>) {
+    pub(super) fn raise(&mut self, due: Instant, subject: Subject, delegate: Option<&ServerName>) {
         let doubt = self.open.entry(subject).or_insert_with_key(|subject| {
             self.order.insert((due, subject.clone()));
-            Doubt { carrier: None, due: Some(due), is_urgent: false }
+            Doubt { delegate: None, due: Some(due), is_urgent: false }
         });
-        if doubt.carrier.as_deref() != carrier {
-            doubt.carrier = carrier.map(ToOwned::to_owned);
+        if doubt.delegate.as_deref() != delegate {
+            doubt.delegate = delegate.map(ToOwned::to_owned);
         }
     }
 
@@ -78,19 +78,19 @@ impl Doubts {
 
     /// Ends an inquiry. Whatever is left in doubt comes up again, no sooner than `due`.
     pub(super) fn put_off(&mut self, subject: Subject, due: Instant) {
-        let carrier = self.open.remove(&subject).and_then(|doubt| doubt.carrier);
-        self.raise(due, subject, carrier.as_deref());
+        let delegate = self.open.remove(&subject).and_then(|doubt| doubt.delegate);
+        self.raise(due, subject, delegate.as_deref());
     }
 
     /// Ends an inquiry in which the peer lacked an event. One peer may be slow or lying, so the
-    /// carrier's other peers are asked next, and it is given out once one of those lacks some too.
+    /// delegate's other peers are asked next, and it is given out once one of those lacks some too.
     pub(super) fn contradict(&mut self, subject: &Subject) -> Option<OwnedServerName> {
-        let Doubt { carrier, is_urgent, .. } = self.open.remove(subject)?;
+        let Doubt { delegate, is_urgent, .. } = self.open.remove(subject)?;
         if is_urgent {
-            return carrier;
+            return delegate;
         }
         let is_alike = |(other, doubt): &(&Subject, &mut Doubt)| {
-            other.0 == subject.0 && doubt.carrier == carrier
+            other.0 == subject.0 && doubt.delegate == delegate
         };
         for (other, doubt) in self.open.iter_mut().filter(is_alike) {
             doubt.is_urgent = true;

@@ -14,20 +14,20 @@ use crate::transaction::MAX_PDUS;
 /// Until a peer has answered, so that the many that never will hold little of our memory.
 const FIRST_PDUS: u32 = 8;
 
-const SHORTEST_REST: Duration = Duration::from_millis(500);
-const LONGEST_REST: Duration = Duration::from_hours(1);
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_hours(1);
 
 /// A peer rests for this fraction of the time for which it has been failing, so an outage is
 /// prolonged by that fraction at most.
-const REST_DIVISOR: u32 = 8;
+const BACKOFF_DIVISOR: u32 = 8;
 /// For one that has not answered since we started. Nearly all of those are dead for good.
-const STRANGERS_REST_DIVISOR: u32 = 2;
+const STRANGERS_BACKOFF_DIVISOR: u32 = 2;
 
 /// For this long after an answer, the connection is likely to be open still.
 const STAYS_WARM: Duration = Duration::from_mins(1);
 
 /// The stretches of rooms' outboxes that make up one transaction.
-pub(super) type Parcel = Vec<(OwnedRoomId, Range<OutboxIndex>)>;
+pub(super) type Batch = Vec<(OwnedRoomId, Range<OutboxIndex>)>;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Outcome {
@@ -54,8 +54,8 @@ pub(super) enum Queue {
 pub(super) struct Link {
     phase: Phase,
     /// In flight, or failed and to be repeated unchanged.
-    parcel: Parcel,
-    /// How many PDUs the next parcel may have, if we have learned anything of that.
+    batch: Batch,
+    /// How many PDUs the next batch may have, if we have learned anything of that.
     capacity: Option<u32>,
     answered: Option<Instant>,
     failing_since: Option<Instant>,
@@ -72,18 +72,18 @@ enum Phase {
     Queued,
     Sending,
     /// A sign of life ends the rest at `at_least`.
-    Resting {
+    BackingOff {
         until: Instant,
         at_least: Instant,
     },
 }
 
-/// What became of a parcel that is not to be repeated, or when to repeat it.
+/// What became of a batch that is not to be repeated, or when to repeat it.
 #[derive(Default)]
 pub(super) struct Ending {
-    pub(super) done: Parcel,
-    pub(super) returned: Parcel,
-    pub(super) rests_until: Option<Instant>,
+    pub(super) done: Batch,
+    pub(super) returned: Batch,
+    pub(super) backoff_until: Option<Instant>,
 }
 
 impl Link {
@@ -105,7 +105,7 @@ impl Link {
     pub(super) fn is_free(&self, now: Instant) -> bool {
         match self.phase {
             Phase::Idle => true,
-            Phase::Resting { until, .. } => until <= now,
+            Phase::BackingOff { until, .. } => until <= now,
             Phase::Queued | Phase::Sending => false,
         }
     }
@@ -118,42 +118,45 @@ impl Link {
         self.conversed = Some(now);
     }
 
-    /// The parcel to send: the one that failed, or what `pack` makes of up to so many PDUs.
-    pub(super) fn start(&mut self, pack: impl FnOnce(u32) -> Parcel) -> Option<Parcel> {
-        if self.parcel.is_empty() {
-            self.parcel = pack(self.capacity.unwrap_or(FIRST_PDUS));
+    /// The batch to send: the one that failed, or what `pack` makes of up to so many PDUs.
+    pub(super) fn start(&mut self, pack: impl FnOnce(u32) -> Batch) -> Option<Batch> {
+        if self.batch.is_empty() {
+            self.batch = pack(self.capacity.unwrap_or(FIRST_PDUS));
         }
         self.is_alive = false;
-        self.phase = if self.parcel.is_empty() { Phase::Idle } else { Phase::Sending };
-        Some(self.parcel.clone()).filter(|parcel| !parcel.is_empty())
+        self.phase = if self.batch.is_empty() { Phase::Idle } else { Phase::Sending };
+        Some(self.batch.clone()).filter(|batch| !batch.is_empty())
     }
 
     /// For a transaction that is not to be repeated, when [`Self::start`] has found nothing.
-    pub(super) fn start_without_a_parcel(&mut self) {
+    pub(super) fn start_without_a_batch(&mut self) {
         self.phase = Phase::Sending;
     }
 
     pub(super) fn end(&mut self, now: Instant, outcome: Outcome) -> Ending {
         if let Outcome::Failed { retry_after } = outcome {
-            return Ending { rests_until: Some(self.rest(now, retry_after)), ..Ending::default() };
+            return Ending {
+                backoff_until: Some(self.rest(now, retry_after)),
+                ..Ending::default()
+            };
         }
         (self.phase, self.answered, self.failing_since) = (Phase::Idle, Some(now), None);
-        let parcel = mem::take(&mut self.parcel);
-        let size: u32 = parcel.iter().map(|(_, range)| range.end.0 - range.start.0).sum();
+        let batch = mem::take(&mut self.batch);
+        let size: u32 = batch.iter().map(|(_, range)| range.end.0 - range.start.0).sum();
         if matches!(outcome, Outcome::Indigestible) && size > 1 {
             self.capacity = Some(size / 2);
-            return Ending { returned: parcel, ..Ending::default() };
+            return Ending { returned: batch, ..Ending::default() };
         }
         // An event that is indigestible even alone is passed over, lest it block all the others.
         self.capacity = Some(self.capacity.map_or(MAX_PDUS, |pdus| (pdus * 2).min(MAX_PDUS)));
-        Ending { done: parcel, ..Ending::default() }
+        Ending { done: batch, ..Ending::default() }
     }
 
     /// The new end of the peer's rest, if this brings it forward.
     pub(super) fn showed_life(&mut self) -> Option<Instant> {
         self.is_alive = true;
         match &mut self.phase {
-            Phase::Resting { until, at_least } if *at_least < *until => {
+            Phase::BackingOff { until, at_least } if *at_least < *until => {
                 *until = *at_least;
                 Some(*until)
             }
@@ -163,11 +166,12 @@ impl Link {
 
     fn rest(&mut self, now: Instant, retry_after: Option<Duration>) -> Instant {
         let failing_for = now - *self.failing_since.get_or_insert(now);
-        let at_least = now + retry_after.unwrap_or_default().clamp(SHORTEST_REST, LONGEST_REST);
-        let divisor = if self.answered.is_some() { REST_DIVISOR } else { STRANGERS_REST_DIVISOR };
+        let at_least = now + retry_after.unwrap_or_default().clamp(MIN_BACKOFF, MAX_BACKOFF);
+        let divisor =
+            if self.answered.is_some() { BACKOFF_DIVISOR } else { STRANGERS_BACKOFF_DIVISOR };
         let earned = if self.is_alive { Duration::ZERO } else { failing_for / divisor };
-        let until = at_least.max(now + earned.min(LONGEST_REST));
-        self.phase = Phase::Resting { until, at_least };
+        let until = at_least.max(now + earned.min(MAX_BACKOFF));
+        self.phase = Phase::BackingOff { until, at_least };
         until
     }
 }

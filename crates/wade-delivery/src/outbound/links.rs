@@ -11,7 +11,7 @@ use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use wade_rooms::OutboxIndex;
 
 use super::{
-    link::{Ending, Link, Outcome, Parcel, Queue},
+    link::{Batch, Ending, Link, Outcome, Queue},
     load::Share,
     pace::Paced,
 };
@@ -34,7 +34,7 @@ pub(super) struct Intervals {
 /// The two are never mixed, lest a peer's distaste for another's event cost it one of ours.
 #[derive(Debug)]
 pub(super) enum Contents {
-    Own(Parcel),
+    Own(Batch),
     Carried(Vec<Share>),
 }
 
@@ -62,7 +62,7 @@ impl Links {
         Self { peers: HashMap::new(), queues, resting: BTreeSet::new() }
     }
 
-    /// Whether a peer is failing, or has lately lacked what a carrier said it had.
+    /// Whether a peer is failing, or has lately lacked what a delegate said it had.
     pub(super) fn is_delicate(&self, now: Instant, name: &ServerName) -> bool {
         self.peers.get(name).is_some_and(|Peer { link, wronged, .. }| {
             link.is_failing() || wronged.is_some_and(|at| now < at + WRONG_REMEMBERED)
@@ -122,14 +122,14 @@ impl Links {
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
-        let rest_ends = self.resting.first().map(|(until, _)| *until);
-        self.queues.iter().filter_map(Paced::wake_at).chain(rest_ends).min()
+        let backoff_ends = self.resting.first().map(|(until, _)| *until);
+        self.queues.iter().filter_map(Paced::wake_at).chain(backoff_ends).min()
     }
 
     pub(super) fn end(&mut self, now: Instant, name: &OwnedServerName, outcome: Outcome) -> Ending {
         let Some(peer) = self.peers.get_mut(name) else { return Ending::default() };
         let ending = peer.link.end(now, outcome);
-        if let Some(until) = ending.rests_until {
+        if let Some(until) = ending.backoff_until {
             peer.shares.clear();
             self.resting.insert((until, name.clone()));
         } else if !peer.due.is_empty() || !peer.shares.is_empty() {
@@ -155,7 +155,7 @@ impl Peer {
         self.shares.retain(|share| !share.has_expired(now));
         let gives_way = mem::take(&mut self.was_sent_our_own) && !self.shares.is_empty();
         let pack = |mut room_left| {
-            let mut parcel = Parcel::new();
+            let mut batch = Batch::new();
             while room_left > 0
                 && !gives_way
                 && let Some(room) = self.due.pop_front()
@@ -163,21 +163,21 @@ impl Peer {
                 let Some(Range { start, end }) = owed(&room) else { continue };
                 let count = (end.0 - start.0).min(room_left);
                 room_left -= count;
-                parcel.push((room, start..OutboxIndex(start.0 + count)));
+                batch.push((room, start..OutboxIndex(start.0 + count)));
             }
-            parcel
+            batch
         };
-        if let Some(parcel) = self.link.start(pack) {
+        if let Some(batch) = self.link.start(pack) {
             self.was_sent_our_own = true;
-            return Some(Contents::Own(parcel));
+            return Some(Contents::Own(batch));
         }
         let mut pdus = 0;
         let fitting = self.shares.iter().take_while(|share| {
-            pdus += share.cargo().len();
+            pdus += share.payload().len();
             pdus <= MAX_PDUS as usize
         });
         let count = Some(fitting.count()).filter(|&count| count > 0)?;
-        self.link.start_without_a_parcel();
+        self.link.start_without_a_batch();
         Some(Contents::Carried(self.shares.drain(..count).collect()))
     }
 }

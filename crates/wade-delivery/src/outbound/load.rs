@@ -14,14 +14,14 @@ use tokio::{sync::oneshot, time};
 use wade_graph::EventHash;
 
 /// Time for a busy peer to fetch a few newcomers' keys. After it the origin pushes for itself.
-pub(super) const PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Events as canonical JSON, parents first.
-pub(super) type Cargo = Arc<[(EventHash, Box<RawValue>)]>;
+pub(super) type Payload = Arc<[(EventHash, Box<RawValue>)]>;
 
 #[derive(Debug)]
 struct Load {
-    cargo: Cargo,
+    payload: Payload,
     expires: Instant,
     taken: Arc<[AtomicBool]>,
     _ends: oneshot::Sender<()>,
@@ -36,13 +36,13 @@ pub(super) struct Share {
 
 /// A share for each of `peers`, and then whether each took it.
 pub(super) fn divide(
-    cargo: Cargo,
+    payload: Payload,
     peers: Vec<OwnedServerName>,
     now: Instant,
 ) -> (Vec<(OwnedServerName, Share)>, impl Future<Output = Vec<bool>> + use<>) {
     let taken: Arc<[_]> = peers.iter().map(|_| AtomicBool::new(false)).collect();
-    let ((_ends, ended), expires) = (oneshot::channel(), now + PATIENCE);
-    let load = Arc::new(Load { cargo, expires, taken: taken.clone(), _ends });
+    let ((_ends, ended), expires) = (oneshot::channel(), now + TIMEOUT);
+    let load = Arc::new(Load { payload, expires, taken: taken.clone(), _ends });
     let share = |(place, peer)| (peer, Share { load: load.clone(), place });
     let outcome = async move {
         time::timeout_at(expires.into(), ended).await.ok();
@@ -52,8 +52,8 @@ pub(super) fn divide(
 }
 
 impl Share {
-    pub(super) fn cargo(&self) -> &Cargo {
-        &self.load.cargo
+    pub(super) fn payload(&self) -> &Payload {
+        &self.load.payload
     }
 
     pub(super) fn has_expired(&self, now: Instant) -> bool {

@@ -17,7 +17,7 @@ use super::{
     link::Outcome,
     links::{Contents, Intervals, Links},
     load::Share,
-    outbox::{Consignment, Need, News, Outbox},
+    outbox::{DelegatedRange, News, Next, Outbox},
 };
 use crate::transaction::MAX_PDUS;
 
@@ -30,7 +30,7 @@ const SAVE_INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
 const CONSIGN_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Before a peer that did not answer is asked again about a stretch too long to push on suspicion.
-const INQUIRY_REST: Duration = Duration::from_mins(10);
+const INQUIRY_BACKOFF: Duration = Duration::from_mins(10);
 
 pub(super) enum Input {
     Room(OwnedRoomId, News),
@@ -39,10 +39,10 @@ pub(super) enum Input {
     /// A peer made an authenticated request of us.
     Alive(OwnedServerName),
     Saved(OwnedRoomId),
-    /// Push a load that we have taken on as a carrier.
+    /// Push a load that we have taken on as a delegate.
     Carry(Vec<(OwnedServerName, Share)>),
     /// The oldest open consignment has ended, with a fate for each of its peers.
-    Consigned(OwnedRoomId, Consignment, Vec<Fate>),
+    Consigned(OwnedRoomId, DelegatedRange, Vec<Fate>),
     Inquired(Subject, Range<OutboxIndex>, Finding),
 }
 
@@ -53,10 +53,10 @@ pub(super) enum Effect {
     /// Save a room's cursors, and report with [`Input::Saved`]. Failing costs only a repeat.
     Save(OwnedRoomId, Cursors),
     /// Report with [`Input::Consigned`].
-    Consign(OwnedRoomId, Consignment),
+    Consign(OwnedRoomId, DelegatedRange),
     /// Ask a peer whether it has a stretch, and report with [`Input::Inquired`].
     Inquire(Subject, Range<OutboxIndex>),
-    /// A carrier has reported deliveries that it did not make.
+    /// A delegate has reported deliveries that it did not make.
     Dismiss(OwnedRoomId, OwnedServerName),
 }
 
@@ -172,15 +172,15 @@ impl Machine {
         let Some(room) = self.rooms.get_mut(id) else { return };
         for peer in peers {
             match room.outbox.review(&peer, self.links.is_delicate(now, &peer)) {
-                Need::Nothing => {}
-                Need::Transaction => {
+                Next::Nothing => {}
+                Next::Transaction => {
                     if room.outbox.is_small() {
                         self.links.converse(now, peer.clone());
                     }
                     self.links.owe(now, peer, id);
                 }
-                Need::Carrier if mem::replace(&mut room.is_consigning, true) => {}
-                Need::Carrier => {
+                Next::Delegate if mem::replace(&mut room.is_consigning, true) => {}
+                Next::Delegate => {
                     let at = room.consigned_at.map_or(now, |last| last + CONSIGN_INTERVAL);
                     self.chores.insert((at, Chore::Consign, id.clone()));
                 }
@@ -210,7 +210,7 @@ impl Machine {
         &mut self,
         now: Instant,
         id: &OwnedRoomId,
-        Consignment { range, mut peers }: Consignment,
+        DelegatedRange { range, mut peers }: DelegatedRange,
         fates: Vec<Fate>,
     ) {
         let Some(Room { outbox, .. }) = self.rooms.get_mut(id) else { return };
@@ -218,9 +218,9 @@ impl Machine {
             match fate {
                 Fate::Missed => {}
                 Fate::Taken => outbox.was_taken(peer, range.clone()),
-                Fate::Reported(carrier) => {
+                Fate::Reported(delegate) => {
                     outbox.is_said_to_be_taken(peer, range.clone());
-                    self.doubts.raise(now, (id.clone(), peer.clone()), Some(&carrier));
+                    self.doubts.raise(now, (id.clone(), peer.clone()), Some(&delegate));
                 }
             }
         }
@@ -244,7 +244,7 @@ impl Machine {
                 None
             }
             Finding::Unanswered if range.end.0 - range.start.0 > MAX_PDUS => {
-                self.doubts.put_off(subject, now + INQUIRY_REST);
+                self.doubts.put_off(subject, now + INQUIRY_BACKOFF);
                 None
             }
             Finding::Unanswered => {
@@ -260,7 +260,7 @@ impl Machine {
                 outbox.confirm(&peer, before);
                 self.links.was_wronged(now, peer.clone());
                 let culprit = self.doubts.contradict(&subject);
-                self.effects.extend(culprit.map(|carrier| Effect::Dismiss(id.clone(), carrier)));
+                self.effects.extend(culprit.map(|delegate| Effect::Dismiss(id.clone(), delegate)));
                 Some(peer)
             }
         };

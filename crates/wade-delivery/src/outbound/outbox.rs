@@ -20,15 +20,15 @@ const SMALL_ROOM: usize = 32;
 #[derive(Default)]
 pub(super) struct News {
     pub(super) end: OutboxIndex,
-    /// Neither the relay nor a carrier would pass this on.
+    /// Neither gossip nor a delegate would pass this on.
     pub(super) repeated: Range<OutboxIndex>,
     pub(super) destinations: Destinations,
     pub(super) route: Route,
-    pub(super) carriage: Carriage,
+    pub(super) carriage: DelegateUse,
 }
 
 #[derive(Clone, Default)]
-pub(super) enum Carriage {
+pub(super) enum DelegateUse {
     #[default]
     ForNobody,
     ForAllBut(Servers),
@@ -36,15 +36,15 @@ pub(super) enum Carriage {
 
 /// What a peer needs now.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Need {
+pub(super) enum Next {
     Nothing,
     Transaction,
-    Carrier,
+    Delegate,
 }
 
-/// A stretch that carriers are to take to some peers.
+/// A stretch that delegates are to take to some peers.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) struct Consignment {
+pub(super) struct DelegatedRange {
     pub(super) range: Range<OutboxIndex>,
     pub(super) peers: Vec<OwnedServerName>,
 }
@@ -53,22 +53,22 @@ pub(super) struct Outbox {
     us: OwnedServerName,
     news: News,
     is_small: bool,
-    /// Under our own name is how far all the entries to the relay have taken the outbox.
+    /// Under our own name is how far all the entries to gossip have taken the outbox.
     cursors: Cursors,
     has_moved: bool,
     /// The members that are owed nothing. A new event concerns only these, since the rest will
     /// find it when their turn comes.
     caught_up: HashSet<OwnedServerName>,
-    awaiting_carriers: Vec<OwnedServerName>,
-    /// From a peer's cursor up to here, the outbox is in carriers' hands.
+    awaiting_delegates: Vec<OwnedServerName>,
+    /// From a peer's cursor up to here, the outbox is in delegates' hands.
     consigned: HashMap<OwnedServerName, OutboxIndex>,
-    /// Up to here carriers have failed a peer, and we push to it ourselves.
+    /// Up to here delegates have failed a peer, and we push to it ourselves.
     recalled: HashMap<OwnedServerName, OutboxIndex>,
 }
 
 impl Outbox {
     pub(super) fn new(us: OwnedServerName, cursors: Cursors) -> Self {
-        let (news, caught_up, awaiting_carriers, consigned, recalled) = Default::default();
+        let (news, caught_up, awaiting_delegates, consigned, recalled) = Default::default();
         let (is_small, has_moved) = (true, false);
         Self {
             us,
@@ -77,7 +77,7 @@ impl Outbox {
             cursors,
             has_moved,
             caught_up,
-            awaiting_carriers,
+            awaiting_delegates,
             consigned,
             recalled,
         }
@@ -99,7 +99,7 @@ impl Outbox {
     /// The doubts that outlasted a restart. Only news makes it possible to look into them.
     pub(super) fn doubted_before_any_news(&self) -> Vec<OwnedServerName> {
         let is_resuming = self.news.end == OutboxIndex::default();
-        self.cursors.hearsay.keys().take_while(|_| is_resuming).cloned().collect()
+        self.cursors.unconfirmed.keys().take_while(|_| is_resuming).cloned().collect()
     }
 
     /// Gives the peers that the news concerns.
@@ -113,10 +113,10 @@ impl Outbox {
         }
         concerned.extend(removed(&old.route.presumed, &route.presumed).cloned());
         if *repeated != old.repeated {
-            concerned.extend(route.relayed.iter().cloned());
+            concerned.extend(route.gossiped.iter().cloned());
         }
-        // Those that the relay no longer serves are sent the rest from where it left off.
-        let dropped = removed(&old.route.relayed, &route.relayed);
+        // Those that gossip no longer serves are sent the rest from where it left off.
+        let dropped = removed(&old.route.gossiped, &route.gossiped);
         let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
         for name in Vec::from_iter(dropped.chain(entries).cloned()) {
             let unsent = self.repeated_for(&name).map_or(self.news.end, |unsent| unsent.start);
@@ -126,20 +126,20 @@ impl Outbox {
         concerned
     }
 
-    /// Files a peer by what it needs. One that `is_delicate` is not left to carriers.
-    pub(super) fn review(&mut self, peer: &OwnedServerName, is_delicate: bool) -> Need {
+    /// Files a peer by what it needs. One that `is_delicate` is not left to delegates.
+    pub(super) fn review(&mut self, peer: &OwnedServerName, is_delicate: bool) -> Next {
         match self.unsent(peer) {
-            Some(unsent) if !is_delicate && self.suits_carriers(peer, &unsent) => {
-                self.awaiting_carriers.push(peer.clone());
-                Need::Carrier
+            Some(unsent) if !is_delicate && self.suits_delegates(peer, &unsent) => {
+                self.awaiting_delegates.push(peer.clone());
+                Next::Delegate
             }
-            Some(_) if self.consigned.contains_key(peer) => Need::Nothing,
-            Some(_) => Need::Transaction,
+            Some(_) if self.consigned.contains_key(peer) => Next::Nothing,
+            Some(_) => Next::Transaction,
             None => {
                 if self.news.destinations.contains(peer) && !self.news.route.reaches(peer) {
                     self.caught_up.insert(peer.clone());
                 }
-                Need::Nothing
+                Next::Nothing
             }
         }
     }
@@ -153,13 +153,13 @@ impl Outbox {
         unsent.filter(|_| !self.consigned.contains_key(peer))
     }
 
-    /// Gives carriers what waits for them. Also gives the peers that waited, to be reviewed.
-    pub(super) fn consign(&mut self) -> (Vec<Consignment>, Vec<OwnedServerName>) {
-        let (waiting, mut by_start) = (mem::take(&mut self.awaiting_carriers), BTreeMap::new());
+    /// Gives delegates what waits for them. Also gives the peers that waited, to be reviewed.
+    pub(super) fn consign(&mut self) -> (Vec<DelegatedRange>, Vec<OwnedServerName>) {
+        let (waiting, mut by_start) = (mem::take(&mut self.awaiting_delegates), BTreeMap::new());
         for peer in &waiting {
-            if let Some(range) = self.unsent(peer).filter(|it| self.suits_carriers(peer, it)) {
+            if let Some(range) = self.unsent(peer).filter(|it| self.suits_delegates(peer, it)) {
                 self.consigned.insert(peer.clone(), range.end);
-                let consignment = Consignment { range: range.clone(), peers: Vec::new() };
+                let consignment = DelegatedRange { range: range.clone(), peers: Vec::new() };
                 by_start.entry(range.start).or_insert(consignment).peers.push(peer.clone());
             }
         }
@@ -168,9 +168,10 @@ impl Outbox {
 
     /// `peer` has told us that it took `range`. That moves nothing if there is a hole before it.
     pub(super) fn was_taken(&mut self, peer: &OwnedServerName, range: Range<OutboxIndex>) {
-        let is_relayed =
-            self.news.route.relayed.contains(peer) && self.news.repeated.contains(&range.start);
-        if is_relayed || self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none()
+        let is_gossiped =
+            self.news.route.gossiped.contains(peer) && self.news.repeated.contains(&range.start);
+        if is_gossiped
+            || self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none()
         {
             self.advance(peer, range.end);
         }
@@ -179,25 +180,25 @@ impl Outbox {
         }
         let entries = &self.news.route.entries;
         if entries.contains(peer)
-            && let Some(relayed) = entries.iter().map(|entry| self.cursor(entry)).min()
+            && let Some(gossiped) = entries.iter().map(|entry| self.cursor(entry)).min()
         {
-            self.advance(&self.us.clone(), relayed);
+            self.advance(&self.us.clone(), gossiped);
         }
     }
 
-    /// A carrier says that `peer` took `range`.
+    /// A delegate says that `peer` took `range`.
     pub(super) fn is_said_to_be_taken(
         &mut self,
         peer: &OwnedServerName,
         range: Range<OutboxIndex>,
     ) {
-        if !self.cursors.hearsay.contains_key(peer) {
-            self.cursors.hearsay.insert(peer.clone(), self.cursor(peer));
+        if !self.cursors.unconfirmed.contains_key(peer) {
+            self.cursors.unconfirmed.insert(peer.clone(), self.cursor(peer));
         }
         self.was_taken(peer, range);
     }
 
-    /// Carriers are done with a stretch, and consignments end in the order in which they began.
+    /// Delegates are done with a stretch, and consignments end in the order in which they began.
     /// Says whether they now hold nothing for `peer`.
     pub(super) fn is_back(&mut self, peer: &OwnedServerName, end: OutboxIndex) -> bool {
         let Some(&until) = self.consigned.get(peer) else { return false };
@@ -208,12 +209,12 @@ impl Outbox {
         (is_short || until <= end) && self.consigned.remove(peer).is_some()
     }
 
-    /// The first stretch that `peer` has only on a carrier's word.
+    /// The first stretch that `peer` has only on a delegate's word.
     pub(super) fn doubt(&mut self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
-        let start = *self.cursors.hearsay.get(peer)?;
+        let start = *self.cursors.unconfirmed.get(peer)?;
         // A Wade server compares heads, and misses nothing for long.
         let doubt = self.news.destinations.owed(peer, start..self.cursor(peer));
-        let doubt = doubt.filter(|_| !self.news.route.relayed.contains(peer));
+        let doubt = doubt.filter(|_| !self.news.route.gossiped.contains(peer));
         if doubt.is_none() {
             self.confirm(peer, self.cursor(peer));
         }
@@ -223,8 +224,8 @@ impl Outbox {
     /// `peer` has shown us that it has everything before `end`.
     pub(super) fn confirm(&mut self, peer: &OwnedServerName, end: OutboxIndex) {
         if end >= self.cursor(peer) {
-            self.cursors.hearsay.remove(peer);
-        } else if let Some(start) = self.cursors.hearsay.get_mut(peer) {
+            self.cursors.unconfirmed.remove(peer);
+        } else if let Some(start) = self.cursors.unconfirmed.get_mut(peer) {
             *start = end;
         }
         self.has_moved = true;
@@ -232,7 +233,7 @@ impl Outbox {
 
     /// Takes back whatever `peer` was only said to have.
     pub(super) fn disbelieve(&mut self, peer: &OwnedServerName) {
-        let Some(start) = self.cursors.hearsay.remove(peer) else { return };
+        let Some(start) = self.cursors.unconfirmed.remove(peer) else { return };
         self.recalled.insert(peer.clone(), self.news.end);
         self.consigned.remove(peer);
         self.cursors.taken.insert(peer.clone(), start);
@@ -241,7 +242,7 @@ impl Outbox {
 
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
-        if self.news.route.relayed.contains(peer) {
+        if self.news.route.gossiped.contains(peer) {
             return self.repeated_for(peer);
         }
         let is_ours_to_send = !self.news.route.reaches(peer);
@@ -253,9 +254,9 @@ impl Outbox {
         self.news.destinations.owed(peer, start.max(self.cursor(peer))..end)
     }
 
-    /// Carriers take only what is new. A backlog, and a farewell, are ours to deliver.
-    fn suits_carriers(&self, peer: &OwnedServerName, unsent: &Range<OutboxIndex>) -> bool {
-        matches!(&self.news.carriage, Carriage::ForAllBut(wade) if !wade.contains(peer))
+    /// Delegates take only what is new. A backlog, and a farewell, are ours to deliver.
+    fn suits_delegates(&self, peer: &OwnedServerName, unsent: &Range<OutboxIndex>) -> bool {
+        matches!(&self.news.carriage, DelegateUse::ForAllBut(wade) if !wade.contains(peer))
             && unsent.start >= self.news.repeated.end
             && unsent.end == self.news.end
             && unsent.end.0 - unsent.start.0 <= MAX_PDUS

@@ -12,7 +12,7 @@ use wade_resync::cross_check::digests::Digests;
 use wade_rooms::Rooms;
 
 use super::{
-    link::{Outcome, Parcel},
+    link::{Batch, Outcome},
     links::Contents,
     load::Share,
     stretches::Stretches,
@@ -21,7 +21,7 @@ use crate::transaction::Transaction;
 
 const MAX_BYTES_IN_FLIGHT: usize = 128 << 20;
 
-pub(super) struct Courier {
+pub(super) struct Sender {
     origin: OwnedServerName,
     rooms: Rooms,
     transport: Transport,
@@ -30,7 +30,7 @@ pub(super) struct Courier {
     bytes: Semaphore,
 }
 
-impl Courier {
+impl Sender {
     pub(super) fn new(
         origin: OwnedServerName,
         rooms: Rooms,
@@ -43,13 +43,14 @@ impl Courier {
 
     pub(super) async fn send(&self, peer: &ServerName, contents: Contents) -> Outcome {
         match contents {
-            Contents::Own(parcel) => self.send_own(peer, parcel).await,
+            Contents::Own(batch) => self.send_own(peer, batch).await,
             Contents::Carried(shares) => self.send_carried(peer, shares).await,
         }
     }
 
     async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
-        let pdus = || shares.iter().flat_map(|share| share.cargo().iter()).map(|(_, json)| &**json);
+        let pdus =
+            || shares.iter().flat_map(|share| share.payload().iter()).map(|(_, json)| &**json);
         let _memory = self.bytes.acquire_many(bytes_of(pdus())).await;
         match Transaction::new(&self.origin, pdus()).send(&self.transport, peer).await {
             Ok(_) => shares.into_iter().for_each(Share::was_taken),
@@ -58,8 +59,8 @@ impl Courier {
         Outcome::Taken
     }
 
-    async fn send_own(&self, peer: &ServerName, parcel: Parcel) -> Outcome {
-        let mut events = match self.load(peer, parcel).await {
+    async fn send_own(&self, peer: &ServerName, batch: Batch) -> Outcome {
+        let mut events = match self.load(peer, batch).await {
             Ok(events) => events,
             Err(error) => {
                 tracing::error!(%error, "cannot read an outbox");
@@ -90,9 +91,9 @@ impl Courier {
         Outcome::Taken
     }
 
-    async fn load(&self, peer: &ServerName, parcel: Parcel) -> wade_rooms::Result<Vec<Arc<Event>>> {
+    async fn load(&self, peer: &ServerName, batch: Batch) -> wade_rooms::Result<Vec<Arc<Event>>> {
         let mut events = Vec::new();
-        for (room, range) in parcel {
+        for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };
             events.extend(self.stretches.allowed(&room, range, peer).await?);
         }

@@ -15,7 +15,7 @@ use super::{
     link::Outcome::{self, Indigestible, Taken},
     links::{Contents, Intervals},
     machine::{Effect, Input, Machine},
-    outbox::{Carriage, News},
+    outbox::{DelegateUse, News},
 };
 use crate::gossip::Route;
 
@@ -32,8 +32,8 @@ struct Story {
     saved: Vec<(OwnedRoomId, Cursors)>,
     repeated: Range<OutboxIndex>,
     route: Route,
-    carriage: Carriage,
-    /// The effects that have to do with carriers.
+    carriage: DelegateUse,
+    /// The effects that have to do with delegates.
     others: Vec<Effect>,
 }
 
@@ -60,7 +60,7 @@ impl Story {
             saved,
             repeated: Range::default(),
             route: Route::default(),
-            carriage: Carriage::ForNobody,
+            carriage: DelegateUse::ForNobody,
             others: Vec::new(),
         }
     }
@@ -100,9 +100,9 @@ impl Story {
                     self.saved.push((room.clone(), cursors));
                     self.machine.handle(self.now, Input::Saved(room));
                 }
-                Some(Effect::Send(peer, Contents::Own(parcel))) => {
+                Some(Effect::Send(peer, Contents::Own(batch))) => {
                     let stretches =
-                        parcel.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
+                        batch.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
                 }
                 Some(other) => self.others.push(other),
@@ -249,13 +249,13 @@ fn a_conversation_in_a_small_room_does_not_wait_for_a_broadcast_in_a_huge_one() 
     assert_eq!(at_once[0].0, "friend");
 }
 
-fn route(entries: &[&str], relayed: &[&str]) -> Route {
+fn route(entries: &[&str], gossiped: &[&str]) -> Route {
     let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| name(it)));
-    Route { entries: names(entries), relayed: names(relayed).into(), ..Route::default() }
+    Route { entries: names(entries), gossiped: names(gossiped).into(), ..Route::default() }
 }
 
 #[test]
-fn a_new_entry_to_the_relay_is_sent_what_any_old_one_has_not_taken() {
+fn a_new_entry_to_the_gossip_is_sent_what_any_old_one_has_not_taken() {
     let (mut story, peers) = (Story::new(), ["a", "b", "c"]);
     story.route = route(&["a", "b"], &["c"]);
     assert_eq!(story.outbox(2, &peers).len(), 2);
@@ -268,7 +268,7 @@ fn a_new_entry_to_the_relay_is_sent_what_any_old_one_has_not_taken() {
 }
 
 #[test]
-fn a_stranger_is_left_to_the_relay_and_loses_nothing_if_it_turns_out_to_be_plain() {
+fn a_stranger_is_left_to_the_gossip_and_loses_nothing_if_it_turns_out_to_be_plain() {
     let (mut story, peers) = (Story::new(), ["entry", "plain", "wade"]);
     story.route = route(&["entry"], &[]);
     story.route.presumed = vec![name("plain"), name("wade")].into();
@@ -280,7 +280,7 @@ fn a_stranger_is_left_to_the_relay_and_loses_nothing_if_it_turns_out_to_be_plain
 }
 
 #[test]
-fn when_the_relay_ends_everybody_is_sent_the_rest_even_after_a_restart() {
+fn when_the_gossip_ends_everybody_is_sent_the_rest_even_after_a_restart() {
     let (mut story, peers) = (Story::new(), ["a", "b"]);
     story.route = route(&["a"], &["b"]);
     story.outbox(2, &peers);
@@ -295,7 +295,7 @@ fn when_the_relay_ends_everybody_is_sent_the_rest_even_after_a_restart() {
 }
 
 #[test]
-fn what_the_relay_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
+fn what_the_gossip_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
     let (mut story, peers) = (Story::new(), ["a", "b"]);
     story.route = route(&["a"], &["b"]);
     story.outbox(2, &peers);

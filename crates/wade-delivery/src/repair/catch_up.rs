@@ -11,7 +11,7 @@ use tokio::{sync::Semaphore, time};
 use wade_resync::failure::Failure;
 use wade_rooms::{Error, Result, Room};
 
-use super::{Means, driver::peers_of, machine::Peers, round::Visit};
+use super::{Shared, driver::peers_of, machine::Peers, round::Round};
 
 /// Our last events may have reached some peers and not others, and some peers are dead.
 const ASKED: usize = 6;
@@ -21,17 +21,17 @@ const ENOUGH: usize = 3;
 const ROOMS_AT_ONCE: usize = 64;
 
 /// Any member could name heads that it never serves, so the wait for them must end.
-const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
-/// Holds back each of `rooms`. Peers have `patience` to name their heads.
-pub(super) fn start(rooms: Vec<Room>, means: &Arc<Means>, patience: Duration) {
+/// Holds back each of `rooms`. Peers have `timeout` to name their heads.
+pub(super) fn start(rooms: Vec<Room>, shared: &Arc<Shared>, timeout: Duration) {
     let turns = Arc::new(Semaphore::new(ROOMS_AT_ONCE));
     for room in rooms {
-        let (doubt, means, turns) = (room.block_sends(), means.clone(), turns.clone());
+        let (doubt, shared, turns) = (room.block_sends(), shared.clone(), turns.clone());
         tokio::spawn(async move {
             doubt.matters().await;
-            if let Err(error) = catch_up(&room, &means, &turns, patience).await {
+            if let Err(error) = catch_up(&room, &shared, &turns, timeout).await {
                 tracing::warn!(room = %room.id(), "it could not catch up: {error}");
             }
         });
@@ -40,12 +40,12 @@ pub(super) fn start(rooms: Vec<Room>, means: &Arc<Means>, patience: Duration) {
 
 async fn catch_up(
     room: &Room,
-    means: &Arc<Means>,
+    shared: &Arc<Shared>,
     turns: &Semaphore,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<()> {
     let turn = turns.acquire().await;
-    let (began, Peers { wade, plain }) = (time::Instant::now(), peers_of(room, means).await?);
+    let (began, Peers { wade, plain }) = (time::Instant::now(), peers_of(room, shared).await?);
     let mut peers = [wade, plain].concat();
     // Those that we joined through are known to have been alive.
     let via = room.status().via;
@@ -53,16 +53,16 @@ async fn catch_up(
     if peers.is_empty() {
         return Ok(());
     }
-    let visits = peers.into_iter().take(ASKED).map(|peer| Visit {
+    let rounds = peers.into_iter().take(ASKED).map(|peer| Round {
         room: room.clone(),
         peer,
-        means: means.clone(),
+        shared: shared.clone(),
     });
-    let answers = ask(visits, patience).await;
+    let answers = ask(rounds, timeout).await;
     drop(turn);
 
-    let fetch = draw_level(&answers, patience);
-    let is_level = time::timeout(FETCH_PATIENCE.max(patience), fetch).await == Ok(true);
+    let fetch = catch_up_with(&answers, timeout);
+    let is_level = time::timeout(FETCH_TIMEOUT.max(timeout), fetch).await == Ok(true);
     let (room, answers, took) = (room.id(), answers.len(), began.elapsed());
     if is_level {
         tracing::info!(%room, answers, ?took, "caught up");
@@ -73,16 +73,16 @@ async fn catch_up(
 }
 
 /// Says whether we have the heads of some peer.
-async fn draw_level(answers: &[(Visit, Vec<OwnedEventId>)], patience: Duration) -> bool {
+async fn catch_up_with(answers: &[(Round, Vec<OwnedEventId>)], timeout: Duration) -> bool {
     let mut is_level = false;
-    for (visit, heads) in answers {
+    for (round, heads) in answers {
         is_level |= loop {
-            match visit.draw_level(heads, patience).await {
+            match round.catch_up_with(heads, timeout).await {
                 Ok(level) => break level,
                 // A disk that is full may be old too, and we would sign as soon as it had room.
                 Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
                 Err(failure) => {
-                    tracing::debug!(room = %visit.room.id(), "catching up: {failure}");
+                    tracing::debug!(room = %round.room.id(), "catching up: {failure}");
                     break false;
                 }
             }
@@ -92,13 +92,13 @@ async fn draw_level(answers: &[(Visit, Vec<OwnedEventId>)], patience: Duration) 
 }
 
 async fn ask(
-    visits: impl Iterator<Item = Visit>,
-    patience: Duration,
-) -> Vec<(Visit, Vec<OwnedEventId>)> {
-    let ask = |visit: Visit| async {
-        let heads = visit.heads().await.ok()?;
-        Some((visit, heads))
+    rounds: impl Iterator<Item = Round>,
+    timeout: Duration,
+) -> Vec<(Round, Vec<OwnedEventId>)> {
+    let ask = |round: Round| async {
+        let heads = round.heads().await.ok()?;
+        Some((round, heads))
     };
-    let answers = FuturesUnordered::from_iter(visits.map(ask)).filter_map(std::future::ready);
-    answers.take(ENOUGH).take_until(time::sleep(patience)).collect().await
+    let answers = FuturesUnordered::from_iter(rounds.map(ask)).filter_map(std::future::ready);
+    answers.take(ENOUGH).take_until(time::sleep(timeout)).collect().await
 }

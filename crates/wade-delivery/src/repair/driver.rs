@@ -11,26 +11,26 @@ use wade_protocol::Extension;
 use wade_rooms::{LogIndex, Result, Room, View};
 
 use super::{
-    Claim, Means,
-    machine::{Errand, Input, MAX_FOLLOWING, Machine, Outcome, Peers},
-    round::Visit,
+    Claim, Shared,
+    machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
+    round::Round,
 };
 
 pub(super) struct Driver {
     room: Room,
-    means: Arc<Means>,
+    shared: Arc<Shared>,
     machine: Machine,
     /// Each ends with the events adrift that it has passed on, if any.
-    visits: JoinSet<(OwnedServerName, Outcome, Option<OrdSet<EventIndex>>)>,
+    rounds: JoinSet<(OwnedServerName, Outcome, Option<OrdSet<EventIndex>>)>,
     passed_on: HashMap<OwnedServerName, OrdSet<EventIndex>>,
 }
 
 impl Driver {
-    pub(super) fn spawn(room: Room, means: Arc<Means>) -> mpsc::Sender<Claim> {
+    pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<Claim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         let driver =
-            Self { room, means, machine, visits: JoinSet::new(), passed_on: HashMap::new() };
+            Self { room, shared, machine, rounds: JoinSet::new(), passed_on: HashMap::new() };
         tokio::spawn(driver.run(claims));
         handle
     }
@@ -49,14 +49,14 @@ impl Driver {
                     if (end, is_partial, adrift) == (before, was_partial, was_adrift) {
                         continue;
                     }
-                    // A new stay owes plain peers the same patience as the first.
+                    // A new stay owes plain peers the same timeout as the first.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
                     }
                     Input::Grew(end)
                 }
                 Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
-                Some(Ok((peer, outcome, passed_on))) = self.visits.join_next() => {
+                Some(Ok((peer, outcome, passed_on))) = self.rounds.join_next() => {
                     self.passed_on.extend(passed_on.map(|events| (peer.clone(), events)));
                     Input::Ended(peer, outcome)
                 }
@@ -65,14 +65,14 @@ impl Driver {
                     continue;
                 }
             };
-            if let Some((peer, errand)) = self.machine.handle(Instant::now(), input) {
-                self.visit(peer, errand);
+            if let Some((peer, job)) = self.machine.handle(Instant::now(), input) {
+                self.round(peer, job);
             }
         }
     }
 
     async fn make_rounds(&mut self) {
-        let mut peers = peers_of(&self.room, &self.means).await.unwrap_or_else(|error| {
+        let mut peers = peers_of(&self.room, &self.shared).await.unwrap_or_else(|error| {
             tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
             Peers::default()
         });
@@ -80,34 +80,34 @@ impl Driver {
         if self.room.status().state.is_partial() {
             peers.plain.clear();
         }
-        for (peer, errand) in self.machine.rounds(Instant::now(), &peers) {
-            self.visit(peer, errand);
+        for (peer, job) in self.machine.rounds(Instant::now(), &peers) {
+            self.round(peer, job);
         }
     }
 
-    fn visit(&mut self, peer: OwnedServerName, errand: Errand) {
-        let (room, means) = (self.room.clone(), self.means.clone());
+    fn round(&mut self, peer: OwnedServerName, job: RoundKind) {
+        let (room, shared) = (self.room.clone(), self.shared.clone());
         let (adrift, passed_on) = (room.watch().borrow().adrift.clone(), self.passed_on.get(&peer));
         let is_due = |event: &EventIndex| {
-            !matches!(errand, Errand::Follow(_)) && passed_on.is_none_or(|it| !it.contains(event))
+            !matches!(job, RoundKind::Follow(_)) && passed_on.is_none_or(|it| !it.contains(event))
         };
         let due = Vec::from_iter(adrift.iter().copied().filter(is_due));
-        self.visits.spawn(async move {
-            let visit = Visit { room, peer, means };
-            let outcome = visit.make(errand).await.unwrap_or_else(|failure| {
-                tracing::debug!(room = %visit.room.id(), "heads were not compared: {failure}");
+        self.rounds.spawn(async move {
+            let round = Round { room, peer, shared };
+            let outcome = round.make(job).await.unwrap_or_else(|failure| {
+                tracing::debug!(room = %round.room.id(), "heads were not compared: {failure}");
                 Outcome::Failed
             });
             let has_passed_on =
-                outcome != Outcome::Failed && !due.is_empty() && visit.pass_on(due).await.is_ok();
-            (visit.peer, outcome, has_passed_on.then_some(adrift))
+                outcome != Outcome::Failed && !due.is_empty() && round.pass_on(due).await.is_ok();
+            (round.peer, outcome, has_passed_on.then_some(adrift))
         });
     }
 }
 
 /// A server whose keys we have never needed counts as plain.
-pub(super) async fn peers_of(room: &Room, means: &Means) -> Result<Peers> {
-    let keys = means.retrieval.keys.clone();
+pub(super) async fn peers_of(room: &Room, shared: &Shared) -> Result<Peers> {
+    let keys = shared.peer_clients.keys.clone();
     let list = move |view: &View| {
         let status = view.status();
         let acl = status.acl.clone();

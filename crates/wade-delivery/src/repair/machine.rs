@@ -9,7 +9,7 @@ use std::{
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_rooms::LogIndex;
 
-use super::schedule::Tempo;
+use super::schedule::Schedule;
 
 pub(super) const SHORTEST_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_mins(5);
@@ -20,12 +20,12 @@ const LONGEST_PLAIN_PAUSE: Duration = Duration::from_hours(1);
 
 /// How many of the room's Wade servers visit one plain peer in a round, on average. Each costs
 /// it a join's template, and may push it the same events.
-pub(super) const TUTORS: f64 = 3.0;
+pub(super) const ASSISTANTS: f64 = 3.0;
 pub(super) const MAX_PLAIN_PER_ROUND: usize = 8;
 
 /// Peers' claims can start only so many visits, which leaves room for those of our own choosing.
 pub(super) const MAX_FOLLOWING: usize = 2;
-const MAX_VISITS: usize = 24;
+const MAX_ROUNDS: usize = 24;
 /// How long the claims of a peer are ignored after one came to nothing.
 pub(super) const DISBELIEF: Duration = Duration::from_mins(1);
 
@@ -43,7 +43,7 @@ pub(super) enum Outcome {
     /// Neither of us needs anything more of the other.
     Level,
     /// It has been pushed what it lacked of the log up to here.
-    Tutored(LogIndex),
+    Assisted(LogIndex),
     /// We still lack something that it named.
     Fruitless,
     Failed,
@@ -51,13 +51,13 @@ pub(super) enum Outcome {
 
 /// A visit to make, and to report with [`Input::Ended`].
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Errand {
+pub(super) enum RoundKind {
     /// Swap heads with a Wade server, and get what we lack.
     Compare,
     /// Get what we lack of the heads that it has named.
     Follow(Vec<OwnedEventId>),
     /// Ask a plain peer for its heads, get what we lack, and push what it lacks of this stretch.
-    Tutor(Range<LogIndex>),
+    PushToPlain(Range<LogIndex>),
 }
 
 /// The servers that are entitled to the room, in random order.
@@ -76,8 +76,8 @@ pub(super) struct Machine {
     ripening: VecDeque<(Instant, LogIndex)>,
     ripe: LogIndex,
     /// What a peer seems to lack even after a push, it has rejected or hidden.
-    tutored: HashMap<OwnedServerName, LogIndex>,
-    visits: HashMap<OwnedServerName, Occasion>,
+    assisted: HashMap<OwnedServerName, LogIndex>,
+    rounds: HashMap<OwnedServerName, Occasion>,
     disbelieved: HashMap<OwnedServerName, Instant>,
 }
 
@@ -90,36 +90,36 @@ enum Occasion {
 
 /// Every peer has a turn before any has a second.
 struct Rota {
-    tempo: Tempo,
+    schedule: Schedule,
     had_turn: HashSet<OwnedServerName>,
 }
 
 impl Machine {
     /// `phase` is drawn from 0 to 1, so that servers with small shares do not all pay at once.
     pub(super) fn new(now: Instant, phase: f64) -> Self {
-        let rota = |pauses| Rota { tempo: Tempo::new(pauses, now), had_turn: HashSet::new() };
+        let rota = |pauses| Rota { schedule: Schedule::new(pauses, now), had_turn: HashSet::new() };
         Self {
             wade: rota(SHORTEST_PAUSE..=LONGEST_PAUSE),
             plain: rota(RIPENING..=LONGEST_PLAIN_PAUSE),
             owed: phase,
             ripening: VecDeque::new(),
             ripe: LogIndex::MIN,
-            tutored: HashMap::new(),
-            visits: HashMap::new(),
+            assisted: HashMap::new(),
+            rounds: HashMap::new(),
             disbelieved: HashMap::new(),
         }
     }
 
     /// When to call [`Self::rounds`].
     pub(super) fn next_due(&self) -> Instant {
-        self.wade.tempo.due().min(self.plain.tempo.due())
+        self.wade.schedule.due().min(self.plain.schedule.due())
     }
 
     pub(super) fn handle(
         &mut self,
         now: Instant,
         input: Input,
-    ) -> Option<(OwnedServerName, Errand)> {
+    ) -> Option<(OwnedServerName, RoundKind)> {
         match input {
             Input::Grew(end) => self.grew(now, end),
             Input::Claimed(peer, heads) => return self.claimed(now, peer, heads),
@@ -129,36 +129,40 @@ impl Machine {
     }
 
     /// The visits of the rounds that are due.
-    pub(super) fn rounds(&mut self, now: Instant, peers: &Peers) -> Vec<(OwnedServerName, Errand)> {
-        let mut visits = Vec::new();
-        if self.wade.tempo.due() <= now {
-            self.wade.tempo.begin_round(now);
-            let peer = self.wade.next(&peers.wade, &mut self.visits, Occasion::WadeRound);
-            visits.extend(peer.map(|peer| (peer, Errand::Compare)));
+    pub(super) fn rounds(
+        &mut self,
+        now: Instant,
+        peers: &Peers,
+    ) -> Vec<(OwnedServerName, RoundKind)> {
+        let mut rounds = Vec::new();
+        if self.wade.schedule.due() <= now {
+            self.wade.schedule.begin_round(now);
+            let peer = self.wade.next(&peers.wade, &mut self.rounds, Occasion::WadeRound);
+            rounds.extend(peer.map(|peer| (peer, RoundKind::Compare)));
         }
-        if self.plain.tempo.due() <= now {
-            self.plain.tempo.begin_round(now);
+        if self.plain.schedule.due() <= now {
+            self.plain.schedule.begin_round(now);
             for _ in 0..self.share(peers) {
-                let peer = self.plain.next(&peers.plain, &mut self.visits, Occasion::PlainRound);
+                let peer = self.plain.next(&peers.plain, &mut self.rounds, Occasion::PlainRound);
                 let Some(peer) = peer else { break };
-                let start = self.tutored.get(&peer).copied().unwrap_or_default();
-                visits.push((peer, Errand::Tutor(start..self.ripe_at(now))));
+                let start = self.assisted.get(&peer).copied().unwrap_or_default();
+                rounds.push((peer, RoundKind::PushToPlain(start..self.ripe_at(now))));
             }
         }
-        visits
+        rounds
     }
 
     /// How many plain peers fall to us in this round.
     fn share(&mut self, peers: &Peers) -> usize {
-        let share = TUTORS * peers.plain.len() as f64 / (peers.wade.len() + 1) as f64;
+        let share = ASSISTANTS * peers.plain.len() as f64 / (peers.wade.len() + 1) as f64;
         let total = self.owed + share;
         self.owed = total.fract();
         (total as usize).min(MAX_PLAIN_PER_ROUND)
     }
 
     fn grew(&mut self, now: Instant, end: LogIndex) {
-        self.wade.tempo.stir(now);
-        self.plain.tempo.stir(now);
+        self.wade.schedule.stir(now);
+        self.plain.schedule.stir(now);
         self.ripe_at(now);
         match self.ripening.back_mut() {
             Some((since, last)) if now < *since + Duration::from_secs(1) => *last = end,
@@ -178,25 +182,25 @@ impl Machine {
         now: Instant,
         peer: OwnedServerName,
         heads: Vec<OwnedEventId>,
-    ) -> Option<(OwnedServerName, Errand)> {
+    ) -> Option<(OwnedServerName, RoundKind)> {
         self.disbelieved.retain(|_, until| now < *until);
         if self.disbelieved.contains_key(&peer) {
             return None;
         }
         // If this peer cannot give us the events, another may.
-        self.wade.tempo.stir(now);
-        let following = self.visits.values().filter(|&&occasion| occasion == Occasion::Claim);
-        if following.count() == MAX_FOLLOWING || self.visits.contains_key(&peer) {
+        self.wade.schedule.stir(now);
+        let following = self.rounds.values().filter(|&&occasion| occasion == Occasion::Claim);
+        if following.count() == MAX_FOLLOWING || self.rounds.contains_key(&peer) {
             return None;
         }
-        self.visits.insert(peer.clone(), Occasion::Claim);
-        Some((peer, Errand::Follow(heads)))
+        self.rounds.insert(peer.clone(), Occasion::Claim);
+        Some((peer, RoundKind::Follow(heads)))
     }
 
     fn ended(&mut self, now: Instant, peer: OwnedServerName, outcome: Outcome) {
-        let tempo = match self.visits.remove(&peer) {
-            Some(Occasion::WadeRound) => &mut self.wade.tempo,
-            Some(Occasion::PlainRound) => &mut self.plain.tempo,
+        let schedule = match self.rounds.remove(&peer) {
+            Some(Occasion::WadeRound) => &mut self.wade.schedule,
+            Some(Occasion::PlainRound) => &mut self.plain.schedule,
             Some(Occasion::Claim) if outcome != Outcome::Level => {
                 self.disbelieved.insert(peer, now + DISBELIEF);
                 return;
@@ -204,11 +208,11 @@ impl Machine {
             Some(Occasion::Claim) | None => return,
         };
         match outcome {
-            Outcome::Failed => tempo.failed(now),
-            Outcome::Level | Outcome::Tutored(_) | Outcome::Fruitless => tempo.answered(),
+            Outcome::Failed => schedule.failed(now),
+            Outcome::Level | Outcome::Assisted(_) | Outcome::Fruitless => schedule.answered(),
         }
-        if let Outcome::Tutored(end) = outcome {
-            self.tutored.insert(peer, end);
+        if let Outcome::Assisted(end) = outcome {
+            self.assisted.insert(peer, end);
         }
     }
 }
@@ -217,20 +221,20 @@ impl Rota {
     fn next(
         &mut self,
         peers: &[OwnedServerName],
-        visits: &mut HashMap<OwnedServerName, Occasion>,
+        rounds: &mut HashMap<OwnedServerName, Occasion>,
         occasion: Occasion,
     ) -> Option<OwnedServerName> {
-        if visits.len() >= MAX_VISITS {
+        if rounds.len() >= MAX_ROUNDS {
             return None;
         }
-        let mut free = peers.iter().filter(|&peer| !visits.contains_key(peer));
+        let mut free = peers.iter().filter(|&peer| !rounds.contains_key(peer));
         let waiting = free.clone().find(|&peer| !self.had_turn.contains(peer));
         if waiting.is_none() {
             self.had_turn.clear();
         }
         let peer = waiting.or_else(|| free.next())?;
         self.had_turn.insert(peer.clone());
-        visits.insert(peer.clone(), occasion);
+        rounds.insert(peer.clone(), occasion);
         Some(peer.clone())
     }
 }

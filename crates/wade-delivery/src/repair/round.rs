@@ -12,13 +12,13 @@ use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_resync::{
     failure::{Failure, Result},
-    peer_client::{Copies, MAX_HEADS, Question, Source},
+    peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
 use wade_rooms::{Arrival, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View};
 
 use super::{
-    Means,
-    machine::{Errand, Outcome},
+    Shared,
+    machine::{Outcome, RoundKind},
 };
 use crate::transaction::{MAX_PDUS, Transaction};
 
@@ -41,10 +41,10 @@ const MAX_REMINDED: usize = 4;
 const PUSH_ATTEMPTS: u32 = 4;
 const PUSH_PAUSE: Duration = Duration::from_millis(500);
 
-pub(super) struct Visit {
+pub(super) struct Round {
     pub(super) room: Room,
     pub(super) peer: OwnedServerName,
-    pub(super) means: Arc<Means>,
+    pub(super) shared: Arc<Shared>,
 }
 
 /// A peer's heads, sorted by what they are to us.
@@ -57,19 +57,19 @@ struct Difference {
     depth_to_reach: u64,
 }
 
-impl Visit {
-    pub(super) async fn make(&self, errand: Errand) -> Result<Outcome> {
-        let heads = match &errand {
-            Errand::Follow(heads) => heads.clone(),
-            Errand::Compare | Errand::Tutor(_) => {
-                let _turn = self.means.asking.acquire().await;
+impl Round {
+    pub(super) async fn make(&self, job: RoundKind) -> Result<Outcome> {
+        let heads = match &job {
+            RoundKind::Follow(heads) => heads.clone(),
+            RoundKind::Compare | RoundKind::PushToPlain(_) => {
+                let _turn = self.shared.asking.acquire().await;
                 self.heads_or_remind().await?
             }
         };
         let mut difference = self.difference(&heads).await?;
         if !difference.lacking.is_empty() {
             self.let_streams_deliver().await;
-            if !matches!(errand, Errand::Tutor(_)) {
+            if !matches!(job, RoundKind::PushToPlain(_)) {
                 self.pull(&heads).await?;
             }
             self.fetch(self.difference(&heads).await?).await?;
@@ -78,20 +78,20 @@ impl Visit {
         for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
             self.verify_head(event).await?;
         }
-        Ok(match errand {
-            Errand::Tutor(stretch) => self.push(&heads, stretch).await?,
+        Ok(match job {
+            RoundKind::PushToPlain(stretch) => self.push(&heads, stretch).await?,
             _ if difference.lacking.is_empty() => Outcome::Level,
             _ => Outcome::Fruitless,
         })
     }
 
     pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {
-        Ok(self.source(&self.peer).heads(&self.means.us).await?.heads)
+        Ok(self.source(&self.peer).heads(&self.shared.us).await?.heads)
     }
 
     /// A peer that does not know that it is in the room is shown its users' joins (journal/241).
     async fn heads_or_remind(&self) -> Result<Vec<OwnedEventId>> {
-        let answer = self.source(&self.peer).heads(&self.means.us).await;
+        let answer = self.source(&self.peer).heads(&self.shared.us).await;
         let is_out = match &answer {
             Ok(answer) => answer.is_out,
             Err(failure) => matches!(failure.status().map(u16::from), Some(403 | 404)),
@@ -107,13 +107,13 @@ impl Visit {
     }
 
     /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
-    /// still for `patience`. Says whether we have them all.
-    pub(super) async fn draw_level(
+    /// still for `timeout`. Says whether we have them all.
+    pub(super) async fn catch_up_with(
         &self,
         heads: &[OwnedEventId],
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<bool> {
-        if self.means.retrieval.keys.shares(&self.peer, Extension::Heads) {
+        if self.shared.peer_clients.keys.shares(&self.peer, Extension::Heads) {
             self.pull(heads).await?;
         }
         self.fetch(self.difference(heads).await?).await?;
@@ -122,7 +122,7 @@ impl Visit {
             let is_awaiting_any = status.borrow_and_update().pending > 0;
             if self.difference(heads).await?.lacking.is_empty() {
                 return Ok(true);
-            } else if !is_awaiting_any || time::timeout(patience, status.changed()).await.is_err() {
+            } else if !is_awaiting_any || time::timeout(timeout, status.changed()).await.is_err() {
                 return Ok(false);
             }
         }
@@ -152,7 +152,7 @@ impl Visit {
 
     async fn let_streams_deliver(&self) {
         time::sleep(IN_FLIGHT).await;
-        self.means.retrieval.strain.eased(self.room.id()).await;
+        self.shared.peer_clients.overload.eased(self.room.id()).await;
     }
 
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
@@ -183,7 +183,7 @@ impl Visit {
     pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
         let (mut last, mut idle_pages) = (Vec::new(), 0);
         for _ in 0..MAX_PAGES {
-            let _turn = self.means.pulling.take(self.room.id()).await;
+            let _turn = self.shared.pulling.take(self.room.id()).await;
             if self.difference(heads).await?.lacking.is_empty() {
                 break;
             }
@@ -192,12 +192,12 @@ impl Visit {
             last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
             let (room, count) = (self.room.id(), page.pdus.len());
             tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
-            self.means.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
+            self.shared.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
             // Live events lengthen the log too, so a few rows prove nothing.
             if self.room.status().log_end.0.saturating_sub(before.0) <= count as u64 / 2 {
                 idle_pages += 1;
             } else if page.has_more {
-                self.means.retrieval.backlogs.expect_more(&self.room);
+                self.shared.peer_clients.backlogs.expect_more(&self.room);
             }
             if !page.has_more || idle_pages == MAX_IDLE_PAGES {
                 break;
@@ -227,7 +227,7 @@ impl Visit {
     /// To make a head of an old event changes the state, so it takes the word of a witness. That of
     /// the event's own server will do only if it is one, or if none answers (ruling 9).
     async fn verify_head(&self, event: &Event) -> Result<()> {
-        let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.means.us);
+        let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.shared.us);
         // The others may all have joined after it, and be waiting for each other's word.
         if witnesses.all().any(|witness| *witness == self.peer) {
             return Ok(self.room.affirm_head(event.index).await?);
@@ -268,17 +268,17 @@ impl Visit {
                 if !view.is_open_to(&server)? {
                     return Ok(Missed::default());
                 }
-                let pupil = LaggingPeer {
+                let lagging_peer = LaggingPeer {
                     server: &server,
                     known: &known,
                     join_boundary: JoinBoundary::default(),
                 };
-                view.missed_by(&pupil, within, MAX_PDUS as usize)
+                view.missed_by(&lagging_peer, within, MAX_PDUS as usize)
             };
             let Missed { events, end, has_more } = self.room.read(find).await?;
             if !events.is_empty() {
                 self.send(&events).await?;
-                outcome = Outcome::Tutored(end);
+                outcome = Outcome::Assisted(end);
             }
             if !has_more {
                 break;
@@ -292,9 +292,9 @@ impl Visit {
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
         tracing::debug!(%room, %peer, count, "pushing events that a peer has missed");
         let pdus = events.iter().map(|event| event.json());
-        let (transaction, mut attempts) = (Transaction::new(&self.means.us, pdus), 1..);
+        let (transaction, mut attempts) = (Transaction::new(&self.shared.us, pdus), 1..);
         loop {
-            match transaction.clone().send(&self.means.retrieval.transport, peer).await {
+            match transaction.clone().send(&self.shared.peer_clients.transport, peer).await {
                 Err(error)
                     if error.refusal().is_some() && attempts.next() < Some(PUSH_ATTEMPTS) =>
                 {
@@ -305,7 +305,7 @@ impl Visit {
         }
     }
 
-    fn source(&self, server: &OwnedServerName) -> Source {
-        self.means.retrieval.source(&self.room, server.clone())
+    fn source(&self, server: &OwnedServerName) -> PeerClient {
+        self.shared.peer_clients.source(&self.room, server.clone())
     }
 }

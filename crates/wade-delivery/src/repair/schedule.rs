@@ -10,14 +10,14 @@ const SILENCE_DIVISOR: u32 = 2;
 /// While no peer answers it is this fraction of the outage, which is prolonged by no more.
 const OUTAGE_DIVISOR: u32 = 8;
 
-pub(super) struct Tempo {
+pub(super) struct Schedule {
     pauses: RangeInclusive<Duration>,
     stirred: Instant,
     failing_since: Option<Instant>,
     due: Instant,
 }
 
-impl Tempo {
+impl Schedule {
     pub(super) fn new(pauses: RangeInclusive<Duration>, now: Instant) -> Self {
         Self { due: now + *pauses.start(), pauses, stirred: now, failing_since: None }
     }

@@ -7,8 +7,8 @@ use ruma::OwnedServerName;
 use wade_rooms::LogIndex;
 
 use super::machine::{
-    DISBELIEF, Errand, Input, MAX_FOLLOWING, MAX_PLAIN_PER_ROUND, Machine, Outcome, Peers,
-    RIPENING, SHORTEST_PAUSE, TUTORS,
+    ASSISTANTS, DISBELIEF, Input, MAX_FOLLOWING, MAX_PLAIN_PER_ROUND, Machine, Outcome, Peers,
+    RIPENING, RoundKind, SHORTEST_PAUSE,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -32,25 +32,29 @@ impl Bench {
         bench
     }
 
-    fn give(&mut self, input: Input) -> Option<(OwnedServerName, Errand)> {
+    fn give(&mut self, input: Input) -> Option<(OwnedServerName, RoundKind)> {
         self.machine.handle(self.now, input)
     }
 
     /// Lets time pass, with every visit ending in `outcome` at once, or never.
-    fn pass(&mut self, time: Duration, outcome: Option<Outcome>) -> Vec<(OwnedServerName, Errand)> {
-        let (end, mut visits) = (self.now + time, Vec::new());
+    fn pass(
+        &mut self,
+        time: Duration,
+        outcome: Option<Outcome>,
+    ) -> Vec<(OwnedServerName, RoundKind)> {
+        let (end, mut rounds) = (self.now + time, Vec::new());
         while self.machine.next_due() <= end {
             self.now = self.machine.next_due();
-            for (peer, errand) in self.machine.rounds(self.now, &self.peers) {
+            for (peer, job) in self.machine.rounds(self.now, &self.peers) {
                 outcome.and_then(|outcome| self.give(Input::Ended(peer.clone(), outcome)));
-                visits.push((peer, errand));
+                rounds.push((peer, job));
             }
         }
         self.now = end;
-        visits
+        rounds
     }
 
-    fn busy_for(&mut self, seconds: u64) -> Vec<(OwnedServerName, Errand)> {
+    fn busy_for(&mut self, seconds: u64) -> Vec<(OwnedServerName, RoundKind)> {
         let second = |n| {
             self.give(Input::Grew(LogIndex(n + 1)));
             self.pass(SECOND, Some(Outcome::Level))
@@ -78,8 +82,8 @@ fn a_silent_room_costs_next_to_nothing_and_news_wakes_it() {
 
 #[test]
 fn every_peer_has_a_turn_before_any_has_a_second() {
-    let visits = Bench::new(7, 0, 0.0).busy_for(60);
-    assert_eq!(HashSet::<_>::from_iter(visits[..7].iter().map(|(peer, _)| peer)).len(), 7);
+    let rounds = Bench::new(7, 0, 0.0).busy_for(60);
+    assert_eq!(HashSet::<_>::from_iter(rounds[..7].iter().map(|(peer, _)| peer)).len(), 7);
 }
 
 #[test]
@@ -91,8 +95,8 @@ fn an_outage_is_prolonged_by_an_eighth_at_most() {
 
 #[test]
 fn a_peer_that_hangs_delays_no_other_and_is_not_visited_twice() {
-    let visits = Bench::new(3, 0, 0.0).pass(Duration::from_hours(1), None);
-    assert_eq!(Vec::from_iter(visits.into_iter().map(|(peer, _)| peer)), servers("wade", 3));
+    let rounds = Bench::new(3, 0, 0.0).pass(Duration::from_hours(1), None);
+    assert_eq!(Vec::from_iter(rounds.into_iter().map(|(peer, _)| peer)), servers("wade", 3));
 }
 
 #[test]
@@ -102,19 +106,23 @@ fn a_plain_peer_is_asked_nothing_at_first_and_pushed_only_what_is_ripe() {
     bench.give(Input::Grew(LogIndex(5)));
     assert_eq!(bench.pass(RIPENING - 11 * SECOND, None), []);
 
-    let stretches = bench.pass(SECOND, Some(Outcome::Tutored(LogIndex(1))));
-    assert_eq!(stretches[0].1, Errand::Tutor(LogIndex(0)..LogIndex(1)));
+    let stretches = bench.pass(SECOND, Some(Outcome::Assisted(LogIndex(1))));
+    assert_eq!(stretches[0].1, RoundKind::PushToPlain(LogIndex(0)..LogIndex(1)));
     let stretches = bench.pass(10 * SECOND, Some(Outcome::Level));
-    assert_eq!(stretches[0].1, Errand::Tutor(LogIndex(1)..LogIndex(5)), "and nothing twice");
+    assert_eq!(
+        stretches[0].1,
+        RoundKind::PushToPlain(LogIndex(1)..LogIndex(5)),
+        "and nothing twice"
+    );
 }
 
 #[test]
 fn a_lone_plain_peer_is_visited_by_a_few_of_many_wade_servers() {
     let visits_by = |server: u32| {
-        let visits = Bench::new(599, 1, f64::from(server) / 600.0 + 1e-4).pass(RIPENING, None);
-        visits.iter().filter(|(_, errand)| *errand != Errand::Compare).count()
+        let rounds = Bench::new(599, 1, f64::from(server) / 600.0 + 1e-4).pass(RIPENING, None);
+        rounds.iter().filter(|(_, job)| *job != RoundKind::Compare).count()
     };
-    assert_eq!((0..600).map(visits_by).sum::<usize>(), TUTORS as usize);
+    assert_eq!((0..600).map(visits_by).sum::<usize>(), ASSISTANTS as usize);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use wade_rooms::{Room, Rooms};
 use super::{Roster, Rosters};
 
 /// For all rooms together.
-struct Pace {
+struct SurveyRate {
     interval: Duration,
     /// Nobody is asked while so many answers are awaited, whoever wanted them. So the survey gives
     /// way to keys that are needed now, and slows down when we or the others are busy.
@@ -21,9 +21,9 @@ struct Pace {
 }
 
 /// Each request is a TLS handshake, so this is about 3% of a core.
-const LEISURE: Pace = Pace { interval: Duration::from_millis(40), at_once: 7 };
+const LEISURE: SurveyRate = SurveyRate { interval: Duration::from_millis(40), at_once: 7 };
 /// While plain servers are likely to be among those that wait for our events.
-const HASTE: Pace = Pace { interval: Duration::from_millis(5), at_once: 128 };
+const HASTE: SurveyRate = SurveyRate { interval: Duration::from_millis(5), at_once: 128 };
 
 /// A newcomer has better uses for its first seconds, and hears of the busiest servers anyway.
 const NEWCOMERS_PAUSE: Duration = Duration::from_secs(3);

@@ -1,4 +1,4 @@
-//! The chunks of a [checkpoint](wade_resync::snapshot), our own or another server's.
+//! The chunks of a [snapshot](wade_resync::snapshot), our own or another server's.
 
 use std::time::Duration;
 
@@ -6,9 +6,9 @@ use tokio::time;
 use wade_http::{MatrixError, Result};
 use wade_protocol::{
     chunk::{Request, Response},
-    digest::Encoded,
+    digest::EncodedDigest,
 };
-use wade_resync::snapshot::Checkpoints;
+use wade_resync::snapshot::Snapshots;
 use wade_rooms::Rooms;
 
 use super::{Streams, gate::read_as_member, peer::Peer};
@@ -16,18 +16,19 @@ use super::{Streams, gate::read_as_member, peer::Peer};
 /// Whoever would have to wait longer for the uplink is told to try elsewhere.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
-/// It is served during partial state too: a chunk is its teller's word, and not ours.
+/// It is served during partial state too: a chunk is its state source's word, and not ours.
 pub(crate) async fn chunk(
-    (rooms, checkpoints, streams): (Rooms, Checkpoints, Streams),
+    (rooms, snapshots, streams): (Rooms, Snapshots, Streams),
     Peer(origin): Peer,
     request: Request,
 ) -> Result<Response> {
     read_as_member(&rooms, &request.room_id, &origin, |_, _| Ok(())).await?;
     let missing = || MatrixError::not_found("No such chunk is held here");
-    let name = request.checkpoint.parse().ok().zip(Encoded::parse(&request.digest).map(Into::into));
+    let name =
+        request.snapshot.parse().ok().zip(EncodedDigest::parse(&request.digest).map(Into::into));
     let (room, (id, digest)) = rooms.get(&request.room_id).zip(name).ok_or_else(missing)?;
     let _turn = streams.turn_of(&origin).await?;
-    let sealed = checkpoints.chunk(&room, id, digest).await.map_err(MatrixError::internal)?;
+    let sealed = snapshots.chunk(&room, id, digest).await.map_err(MatrixError::internal)?;
     let sealed = sealed.ok_or_else(missing)?;
     if streams.pace.backlog() > LONGEST_WAIT {
         return Err(MatrixError::limit_exceeded(LONGEST_WAIT));

@@ -10,7 +10,7 @@ use ruma::{
     api::federation::event::{get_event::v1 as event, get_missing_events::v1 as missing},
 };
 use serde_json::value::RawValue;
-use wade_delivery::outbound::Depot;
+use wade_delivery::outbound::DelegateService;
 use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_keys::KeyRing;
@@ -20,7 +20,7 @@ use wade_rooms::{Rooms, View};
 use super::{
     gate::{Result, read_as_member},
     peer::Peer,
-    read_limiter::{Favour, Favours},
+    read_limiter::{ReadKind, ReadLimiter},
     state::held,
 };
 
@@ -50,13 +50,13 @@ pub(crate) async fn event(
 }
 
 pub(crate) async fn missing_events(
-    (rooms, depot, favours): (Rooms, Depot, Favours),
+    (rooms, delegate_service, read_limiter): (Rooms, DelegateService, ReadLimiter),
     Peer(origin): Peer,
     request: missing::Request,
 ) -> wade_http::Result<missing::Response> {
     let missing::Request { room_id, limit, min_depth, earliest_events, latest_events, .. } =
         request;
-    depot.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
+    delegate_service.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
     let read = move |view: &View, server: &_| {
         let mut parents = Vec::new();
         for id in latest_events.iter().take(MAX_EVENTS) {
@@ -68,7 +68,7 @@ pub(crate) async fn missing_events(
         events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
     let read = read_as_member(&rooms, &room_id, &origin, read);
-    Ok(missing::Response::new(favours.in_turn(Favour::Small, read).await?))
+    Ok(missing::Response::new(read_limiter.in_turn(ReadKind::Small, read).await?))
 }
 
 pub(crate) async fn backfill(

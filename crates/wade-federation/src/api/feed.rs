@@ -22,7 +22,7 @@ use super::{
 };
 
 /// The first request sets out together with `send_join`.
-const JOIN_PATIENCE: Duration = Duration::from_secs(5);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// About ten seconds of the busiest room. By then the join is no news.
 const MAX_ROWS: usize = 3000;
@@ -45,7 +45,7 @@ pub(crate) async fn feed(
 ) -> wade_http::Result<JsonStream> {
     if let Some(room) = rooms.get(&room_id).filter(|_| from == 0) {
         let is_in = room.until(|status| status.destinations.contains(&origin));
-        time::timeout(JOIN_PATIENCE, is_in).await.ok();
+        time::timeout(JOIN_TIMEOUT, is_in).await.ok();
     }
     let read = move |view: &View, server: &_| page(view, server, &join, from);
     let page = read_as_member(&rooms, &room_id, &origin, read).await?;

@@ -12,7 +12,7 @@ use wade_rooms::{Farewell, HeadStatus, LaggingPeer, LogIndex, Missed, Rooms, Vie
 use super::{
     gate::{Result, read_up_to_farewell},
     peer::Peer,
-    read_limiter::{Favour, Favours},
+    read_limiter::{ReadKind, ReadLimiter},
 };
 
 /// Enough for the heads, the milestones and the end of the last page.
@@ -55,15 +55,16 @@ fn news(
 }
 
 pub(crate) async fn missed(
-    (rooms, favours): (Rooms, Favours),
+    (rooms, read_limiter): (Rooms, ReadLimiter),
     Peer(origin): Peer,
     missed::Request { room_id, mut known, horizon, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
     let read = move |view: &View, server: &_, farewell: Option<Farewell>| {
-        let pupil = LaggingPeer { server, known: &known, join_boundary: horizon };
+        let lagging_peer = LaggingPeer { server, known: &known, join_boundary: horizon };
         let log = LogIndex::MIN..farewell.map_or(view.status().log_end, |last| last.log_end);
-        let Missed { events, has_more, .. } = view.missed_by(&pupil, log, missed::MAX_EVENTS)?;
+        let Missed { events, has_more, .. } =
+            view.missed_by(&lagging_peer, log, missed::MAX_EVENTS)?;
         let mut size = 0;
         let fitting = events.iter().map(|event| event.json()).take_while(|json| {
             size += json.get().len();
@@ -72,5 +73,7 @@ pub(crate) async fn missed(
         let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
         Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
     };
-    Ok(favours.in_turn(Favour::Large, read_up_to_farewell(&rooms, &room_id, &origin, read)).await?)
+    Ok(read_limiter
+        .in_turn(ReadKind::Large, read_up_to_farewell(&rooms, &room_id, &origin, read))
+        .await?)
 }

@@ -23,14 +23,14 @@ use wade_keys::{
 };
 use wade_net::XMatrix;
 use wade_protocol::{
-    Dialect, PREFER,
-    fast_join::{MAX_LISTED, Outlook, PREFERENCE},
+    ExtensionMode, PREFER,
+    fast_join::{KeyHints, MAX_LISTED, PREFERENCE},
 };
 use wade_rooms::{Display, LogIndex, Result, Room, View};
 
 use super::{Api, peer::Peer};
 
-/// A clump of joiners shares one outlook, and no stranger can make us work them out any faster.
+/// A clump of joiners shares one key hints, and no stranger can make us work them out any faster.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const MAX_ROOMS: usize = 64;
 
@@ -40,7 +40,7 @@ const RECENT_EVENTS: usize = 128;
 /// A server that asks for a template, and whose key we may still be fetching.
 pub(crate) struct Applicant {
     pub(super) claims_to_be: OwnedServerName,
-    pub(super) is_express: bool,
+    pub(super) is_fast_join: bool,
     proof: Option<JoinHandle<wade_http::Result<Peer>>>,
 }
 
@@ -48,18 +48,18 @@ impl Satisfies<ServerSignatures> for Applicant {}
 
 impl Caller<Api> for Applicant {
     async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
-        let is_express = api.dialect == Dialect::Extended
+        let is_fast_join = api.extension_mode == ExtensionMode::Extended
             && request.http().headers().get(PREFER).is_some_and(|value| value == PREFERENCE);
         let is_stranger = |claim: &XMatrix| {
-            is_express && api.keys.request_key(&claim.origin, &claim.key_id).is_none()
+            is_fast_join && api.keys.request_key(&claim.origin, &claim.key_id).is_none()
         };
         let Some(claim) = XMatrix::of(request.http()).filter(is_stranger) else {
             let Peer(claims_to_be) = Peer::authenticate(request, api).await?;
-            return Ok(Self { claims_to_be, is_express, proof: None });
+            return Ok(Self { claims_to_be, is_fast_join, proof: None });
         };
         let (request, api) = (request.clone(), api.clone());
         let proof = tokio::spawn(async move { Peer::authenticate(&request, &api).await });
-        Ok(Self { claims_to_be: claim.origin, is_express, proof: Some(proof) })
+        Ok(Self { claims_to_be: claim.origin, is_fast_join, proof: Some(proof) })
     }
 }
 
@@ -84,18 +84,18 @@ pub(super) fn is_open_to_all(view: &View) -> Result<bool> {
         && ServerAcl::in_state(view, state)?.allows_strangers())
 }
 
-type Shared = Arc<OnceCell<Outlook>>;
+type Shared = Arc<OnceCell<KeyHints>>;
 
 /// Clones share what they have worked out.
 #[derive(Clone)]
-pub(crate) struct Outlooks(Arc<Mutex<Cache<OwnedRoomId, (Instant, Shared)>>>);
+pub(crate) struct KeyHintCache(Arc<Mutex<Cache<OwnedRoomId, (Instant, Shared)>>>);
 
-impl Outlooks {
+impl KeyHintCache {
     pub(crate) fn new() -> Self {
         Self(Mutex::new(Cache::new(MAX_ROOMS)).into())
     }
 
-    pub(super) async fn of(&self, room: &Room) -> Result<Outlook> {
+    pub(super) async fn of(&self, room: &Room) -> Result<KeyHints> {
         let shared = {
             let mut rooms = self.0.lock();
             let fresh = rooms.get(room.id()).filter(|(made, _)| made.elapsed() < FRESH_FOR);
@@ -107,7 +107,7 @@ impl Outlooks {
     }
 }
 
-fn survey(view: &View) -> Result<Outlook> {
+fn survey(view: &View) -> Result<KeyHints> {
     let status = view.status();
     let state = status.state.known().entries(view, Prefix::NOT_MEMBERS);
     let state = state.map(|entry| Ok(entry?.event)).collect::<Result<Vec<_>>>()?;
@@ -136,5 +136,5 @@ fn survey(view: &View) -> Result<Outlook> {
     speakers.sort();
     speakers.dedup();
     let moderators = view.moderators_servers(MAX_MODERATORS)?;
-    Ok(Outlook { signers: signers.take(MAX_LISTED).collect(), moderators, speakers })
+    Ok(KeyHints { signers: signers.take(MAX_LISTED).collect(), moderators, speakers })
 }

@@ -13,7 +13,7 @@ use wade_graph::EventIndex;
 use wade_http::{JsonStream, MatrixError};
 use wade_rooms::View;
 
-use super::pace::Pace;
+use super::pace::UploadRate;
 
 /// Of each [`Length`]. Every stream takes a thread, and whole states share the uplink, so more of
 /// them would only make all of them late.
@@ -33,7 +33,7 @@ pub(super) enum Length {
 pub(crate) struct Streams {
     turns: [Arc<Semaphore>; 2],
     by_server: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
-    pub(super) pace: Pace,
+    pub(super) pace: UploadRate,
 }
 
 /// Either the room could not be read or the peer stopped reading.
@@ -44,7 +44,7 @@ impl Streams {
         Self {
             turns: MAX_STREAMS.map(|n| Semaphore::new(n).into()),
             by_server: Arc::default(),
-            pace: Pace::new(),
+            pace: UploadRate::new(),
         }
     }
 

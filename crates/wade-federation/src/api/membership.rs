@@ -28,7 +28,7 @@ use wade_rooms::{Room, Rooms};
 use super::{
     Streams,
     gate::{Denial, Result, as_resident},
-    key_hints::{Applicant, Outlooks, is_open_to_all},
+    key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
     welcome::{self, Welcome},
@@ -44,11 +44,11 @@ pub(crate) struct Resident {
 }
 
 pub(crate) async fn make_join(
-    (resident, outlooks): (Resident, Outlooks),
+    (resident, key_hint_cache): (Resident, KeyHintCache),
     mut applicant: Applicant,
     request: make_join::Request,
 ) -> wade_http::Result<Json<fast_join::Offer>> {
-    let room = resident.rooms.get(&request.room_id).filter(|_| applicant.is_express);
+    let room = resident.rooms.get(&request.room_id).filter(|_| applicant.is_fast_join);
     let is_open = OptionFuture::from(room.as_ref().map(|room| room.read(is_open_to_all))).await;
     // A template changes nothing, and `send_join` will wait for the proof.
     if is_open.transpose().map_err(Denial::from)? != Some(true) {
@@ -56,9 +56,10 @@ pub(crate) async fn make_join(
     }
     match resident.join_template(&applicant.claims_to_be, &request).await {
         Ok(offer) => {
-            let outlook = OptionFuture::from(room.as_ref().map(|room| outlooks.of(room))).await;
+            let key_hints =
+                OptionFuture::from(room.as_ref().map(|room| key_hint_cache.of(room))).await;
             Ok(Json(fast_join::Offer {
-                outlook: outlook.transpose().map_err(Denial::from)?,
+                key_hints: key_hints.transpose().map_err(Denial::from)?,
                 ..offer
             }))
         }
@@ -166,7 +167,7 @@ impl Resident {
         check_version(&room, &request.ver)?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;
-        Ok(fast_join::Offer { room_version: Some(room.version().id()), event, outlook: None })
+        Ok(fast_join::Offer { room_version: Some(room.version().id()), event, key_hints: None })
     }
 
     async fn template(

@@ -23,9 +23,9 @@ const LONGEST_WAY_MADE: Duration = Duration::from_secs(1);
 
 /// When the bytes booked so far will have gone. Clones share it.
 #[derive(Clone)]
-pub(super) struct Pace(Arc<Mutex<Instant>>);
+pub(super) struct UploadRate(Arc<Mutex<Instant>>);
 
-impl Pace {
+impl UploadRate {
     pub(super) fn new() -> Self {
         Self(Arc::new(Instant::now().into()))
     }
@@ -57,7 +57,7 @@ impl Pace {
 
 struct Paced<'a> {
     out: &'a mut dyn Write,
-    pace: Pace,
+    pace: UploadRate,
     unbooked: usize,
 }
 

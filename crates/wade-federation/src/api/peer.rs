@@ -5,7 +5,7 @@ use tokio::task;
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_net::XMatrix;
-use wade_protocol::{Dialect, digest::Landmark, manifest};
+use wade_protocol::{ExtensionMode, digest::Landmark, manifest};
 
 use super::Api;
 
@@ -68,7 +68,8 @@ impl Satisfies<ServerSignatures> for PeerAt {}
 
 impl Caller<Api> for PeerAt {
     async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
-        let query = request.http().uri().query().filter(|_| api.dialect == Dialect::Extended);
+        let query =
+            request.http().uri().query().filter(|_| api.extension_mode == ExtensionMode::Extended);
         Ok(Self(Peer::authenticate(request, api).await?, query.and_then(Landmark::in_query)))
     }
 }
@@ -83,7 +84,8 @@ impl Satisfies<ServerSignatures> for Asker {}
 
 impl Caller<Api> for Asker {
     async fn authenticate(request: &Incoming, api: &Api) -> wade_http::Result<Self> {
-        let query = request.http().uri().query().filter(|_| api.dialect == Dialect::Extended);
+        let query =
+            request.http().uri().query().filter(|_| api.extension_mode == ExtensionMode::Extended);
         let wants_manifest =
             query.unwrap_or_default().split('&').any(|pair| pair == manifest::PARAMETER);
         Ok(Self { peer: PeerAt::authenticate(request, api).await?, wants_manifest })

@@ -9,7 +9,7 @@ use tokio::sync::Semaphore;
 
 /// The two never wait for each other.
 #[derive(Clone, Copy)]
-pub(super) enum Favour {
+pub(super) enum ReadKind {
     /// A short gap, or the states at some edges. Live events may be waiting for it.
     Small,
     /// A page of a backlog.
@@ -18,16 +18,16 @@ pub(super) enum Favour {
 
 /// Clones share their turns.
 #[derive(Clone)]
-pub(crate) struct Favours(Arc<[Semaphore; 2]>);
+pub(crate) struct ReadLimiter(Arc<[Semaphore; 2]>);
 
-impl Favours {
+impl ReadLimiter {
     pub(crate) fn new() -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZero::get).min(8);
         Self(Arc::new([cores, cores.div_ceil(2)].map(Semaphore::new)))
     }
 
     /// `read` must not wait for the network.
-    pub(super) async fn in_turn<T>(&self, favour: Favour, read: impl Future<Output = T>) -> T {
+    pub(super) async fn in_turn<T>(&self, favour: ReadKind, read: impl Future<Output = T>) -> T {
         let _turn = self.0[favour as usize].acquire().await;
         read.await
     }

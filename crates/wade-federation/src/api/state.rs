@@ -16,7 +16,7 @@ use wade_protocol::{
     digest::{Difference, MAX_CHANGES},
     states::{self, SharedState},
 };
-use wade_resync::{snapshot::Checkpoints, state_digest::difference_since};
+use wade_resync::{snapshot::Snapshots, state_digest::difference_since};
 use wade_rooms::{Error, Rooms, View};
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     gate::{Result, read_as_member},
     large_answer::{Interrupted, Length, write_events},
     peer::{Asker, Peer, PeerAt},
-    read_limiter::{Favour, Favours},
+    read_limiter::{ReadKind, ReadLimiter},
 };
 
 pub(crate) async fn state(
@@ -45,7 +45,7 @@ pub(crate) async fn state(
 }
 
 pub(crate) async fn state_ids(
-    (rooms, streams, checkpoints): (Rooms, Streams, Checkpoints),
+    (rooms, streams, snapshots): (Rooms, Streams, Snapshots),
     Asker { peer: PeerAt(Peer(origin), landmark), wants_manifest }: Asker,
     request: state_ids::Request,
 ) -> wade_http::Result<JsonStream> {
@@ -59,7 +59,7 @@ pub(crate) async fn state_ids(
         }
     }
     if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
-        let manifest = checkpoints.manifest(&room, state, origin.clone()).await;
+        let manifest = snapshots.manifest(&room, state, origin.clone()).await;
         if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
             let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
             let answer = streams.answer(&origin, Length::Modest, write).await?;
@@ -79,7 +79,7 @@ pub(crate) async fn state_ids(
 }
 
 pub(crate) async fn states(
-    (rooms, favours): (Rooms, Favours),
+    (rooms, read_limiter): (Rooms, ReadLimiter),
     Peer(origin): Peer,
     states::Request { room_id, landmark, events, .. }: states::Request,
 ) -> wade_http::Result<states::Response> {
@@ -104,7 +104,9 @@ pub(crate) async fn states(
         }
         Ok(states::Response { states })
     };
-    Ok(favours.in_turn(Favour::Small, read_as_member(&rooms, &room_id, &origin, read)).await?)
+    Ok(read_limiter
+        .in_turn(ReadKind::Small, read_as_member(&rooms, &room_id, &origin, read))
+        .await?)
 }
 
 pub(crate) async fn event_auth(

@@ -20,8 +20,8 @@ use super::Remote;
 
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
-const KEY_PATIENCE: Duration = Duration::from_secs(3);
-const STATE_PATIENCE: Duration = Duration::from_secs(90);
+const KEY_TIMEOUT: Duration = Duration::from_secs(3);
+const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
 
 /// As many as Synapse serves.
@@ -102,7 +102,7 @@ impl Remote {
         frontier: Vec<OwnedEventId>,
         server: &OwnedServerName,
     ) -> Result<usize> {
-        let (transport, examiner) = (&self.retrieval.transport, &self.retrieval.examiner);
+        let (transport, verifier) = (&self.peer_clients.transport, &self.peer_clients.verifier);
         let request = backfill::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
         let answer = transport.send_within(server, request, LIMITS).await;
         let answer = answer.inspect_err(|error| self.silent.note(server, error));
@@ -113,11 +113,11 @@ impl Remote {
 
         let (version, id) = (room.version(), room.id().to_owned());
         let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
-        let ids = Vec::from_iter(examiner.map(events.clone(), name).await.into_iter().flatten());
+        let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
         let mut history = History { events: ids, disowned };
-        let search = KeySearch::new(room, KEY_PATIENCE);
-        let source = self.retrieval.source(room, server.clone());
-        source.hold(examiner.sift(room, events, &search).await?).await?;
+        let search = KeySearch::new(room, KEY_TIMEOUT);
+        let source = self.peer_clients.source(room, server.clone());
+        source.hold(verifier.sift(room, events, &search).await?).await?;
 
         let (mut added, mut asked) = (0, None);
         loop {
@@ -127,7 +127,7 @@ impl Remote {
             if asked.replace((event.clone(), stop)) == Some((event.clone(), stop)) {
                 return Ok(added);
             }
-            let state = source.learn_state(&event, &Precedent::default(), STATE_PATIENCE).await;
+            let state = source.learn_state(&event, &Precedent::default(), STATE_TIMEOUT).await;
             match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
                 Ok(state) => room.supply_state(&event, state, server.clone()).await?,
                 // Synapse tells no state at an event that it has rejected.

@@ -15,7 +15,7 @@ use wade_delivery::outside::outside_event;
 use wade_graph::{Citations, Draft, Membership, RoomVersion, Unverified, Verified};
 use wade_protocol::{
     Extension,
-    fast_join::{Offer, Outlook},
+    fast_join::{KeyHints, Offer},
 };
 use wade_resync::failure::{Failure, Result};
 
@@ -38,7 +38,7 @@ const AUTHORIZER: &str = "join_authorised_via_users_server";
 
 /// A user's wish to change their own membership of a room that we cannot change it in.
 #[derive(Clone)]
-pub(super) struct Wish {
+pub(super) struct MembershipRequest {
     pub(super) room: OwnedRoomId,
     pub(super) user: OwnedUserId,
     pub(super) membership: Membership,
@@ -51,7 +51,7 @@ pub(super) struct Signed {
     pub(super) server: OwnedServerName,
     pub(super) version: RoomVersion,
     pub(super) event: Verified,
-    pub(super) outlook: Option<Outlook>,
+    pub(super) key_hints: Option<KeyHints>,
 }
 
 #[derive(Deserialize)]
@@ -73,7 +73,7 @@ struct TemplateContent {
     join_authorised_via_users_server: Option<OwnedUserId>,
 }
 
-impl Wish {
+impl MembershipRequest {
     pub(super) fn new(
         room: &RoomId,
         user: &UserId,
@@ -116,7 +116,7 @@ impl Remote {
     /// `via`, and then the servers that we have our own reasons to think are in the room.
     pub(super) async fn servers_for(
         &self,
-        wish: &Wish,
+        wish: &MembershipRequest,
         via: &[OwnedServerName],
     ) -> Result<Vec<OwnedServerName>> {
         let mut servers = via.to_vec();
@@ -139,7 +139,7 @@ impl Remote {
     /// has been brought to `conclude`. Two sends may be under way at once, but only one conclusion.
     pub(super) async fn handshake<Make, Send, Answer, Conclude>(
         &self,
-        wish: &Wish,
+        wish: &MembershipRequest,
         servers: &[OwnedServerName],
         make: impl Fn(OwnedServerName) -> Make,
         send: impl Fn(Signed) -> Send,
@@ -201,20 +201,25 @@ impl Remote {
 
     async fn head_start(&self, asked: Option<&OwnedServerName>, next: Option<&OwnedServerName>) {
         time::sleep(SHORT_HEAD_START).await;
-        let keys = &self.retrieval.keys;
+        let keys = &self.peer_clients.keys;
         let is_silent = asked.is_some_and(|asked| !keys.has_met(asked));
-        if !(is_silent && next.is_some_and(|next| keys.shares(next, Extension::Express))) {
+        if !(is_silent && next.is_some_and(|next| keys.shares(next, Extension::FastJoin))) {
             time::sleep(HEAD_START - SHORT_HEAD_START).await;
         }
     }
 
-    fn sign(&self, wish: &Wish, server: OwnedServerName, offer: Offer) -> Result<Signed> {
+    fn sign(
+        &self,
+        wish: &MembershipRequest,
+        server: OwnedServerName,
+        offer: Offer,
+    ) -> Result<Signed> {
         let version = RoomVersion::try_from(&offer.room_version.unwrap_or(RoomVersionId::V1))?;
         let filled = wish.fill_in(&offer.event);
         let (draft, citations) = filled.map_err(|why| Failure::bad_answer(&server, why))?;
         let event = draft.sign(version, Some(&wish.room), &citations, &self.identity);
         let event = event.map_err(|why| Failure::bad_answer(&server, why))?;
-        Ok(Signed { server, version, event, outlook: offer.outlook })
+        Ok(Signed { server, version, event, key_hints: offer.key_hints })
     }
 }
 
@@ -269,7 +274,7 @@ mod tests {
         });
         change(&mut template);
         let (room, user) = (room_id!("!room:hub"), user_id!("@ada:home"));
-        let wish = Wish::new(room, user, Membership::Join, CanonicalJsonObject::new());
+        let wish = MembershipRequest::new(room, user, Membership::Join, CanonicalJsonObject::new());
         wish.fill_in(&to_raw_value(&template).unwrap()).map(|(draft, _)| draft)
     }
 

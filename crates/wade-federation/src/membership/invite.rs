@@ -23,7 +23,7 @@ impl Remote {
         let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
         let request =
             create_invite::v2::Request::new(room.id().into(), id, room.version().id(), pdu, shown);
-        let answer = self.retrieval.transport.send(server, request).await;
+        let answer = self.peer_clients.transport.send(server, request).await;
         let copy = answer.map_err(Failure::at(server))?.event;
         let signed = countersigned(room.version(), &event, &copy, server);
         // No verdict depends on the invitee's signature, and ours is still on it.

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use tokio::time;
 use wade_graph::{AuthEvents, Listed, Membership, RoomVersion, Slot, Verified};
 use wade_keys::{
-    Pace, Witnesses,
+    Urgency, Witnesses,
     verify::{Awaited, KeySearch, joined},
 };
 use wade_net::Begun;
@@ -30,22 +30,22 @@ use wade_resync::{
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
 
-use self::{fast_join::Headway, resume::may_have_been_taken};
+use self::{fast_join::Prefetch, resume::may_have_been_taken};
 use super::{
     Remote,
-    handshake::{Signed, Wish, countersigned},
+    handshake::{MembershipRequest, Signed, countersigned},
 };
 
 /// A resident that will not omit the members of a huge room needs minutes to gather them.
 const FIRST_BYTE: Duration = Duration::from_secs(300);
 
 /// Enough for an owner's grace and then a witness. A larger answer has more owners to ask.
-const KEY_PATIENCE: Duration = Duration::from_millis(1200);
+const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
 /// For the few owners that a resident did not foresee.
-const KEY_PATIENCE_AFTER_HEADWAY: Duration = Duration::from_millis(400);
-const KEY_PATIENCE_PER_EVENT: Duration = Duration::from_micros(200);
+const KEY_TIMEOUT_AFTER_PREFETCH: Duration = Duration::from_millis(400);
+const KEY_TIMEOUT_PER_EVENT: Duration = Duration::from_micros(200);
 /// For the keys without which there is no join.
-const LAST_KEY_PATIENCE: Duration = Duration::from_secs(30);
+const LAST_KEY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Without these a room seems more open than it is: a client would send its secrets in the clear.
 const VITAL: [StateEventType; 3] = [
@@ -59,7 +59,7 @@ const WAIT_TO_SHOW: Duration = Duration::from_secs(30);
 struct Sent {
     signed: Signed,
     answer: Answer,
-    headway: Option<Headway>,
+    prefetch: Option<Prefetch>,
 }
 
 /// Until this much is here, another resident may be tried.
@@ -114,7 +114,8 @@ impl Remote {
 
     /// The caller holds the room's turn.
     pub(super) async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
-        let wish = Wish::new(&join.room, &join.user, Membership::Join, join.content.clone());
+        let wish =
+            MembershipRequest::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;
         // The others are in the room by the word of an earlier resident.
         let via =
@@ -132,8 +133,8 @@ impl Remote {
 
     async fn send_join(&self, mut signed: Signed, via: &[OwnedServerName]) -> Result<Sent> {
         tracing::debug!(resident = %signed.server, "sending the join");
-        let (is_brief, headway) = (signed.outlook.is_some(), self.look_ahead(&mut signed, via));
-        let (join, bulk) = (&signed.event, &self.retrieval.bulk);
+        let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed, via));
+        let (join, bulk) = (&signed.event, &self.peer_clients.bulk);
         let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
         let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
         request.omit_members = true;
@@ -144,12 +145,15 @@ impl Remote {
         } else {
             Answer::Begun(begun)
         };
-        Ok(Sent { signed, answer, headway })
+        Ok(Sent { signed, answer, prefetch })
     }
 
     async fn enter(&self, sent: Sent, via: &[OwnedServerName]) -> Result<()> {
-        let Sent { signed: Signed { server: resident, version, event: join, .. }, answer, headway } =
-            sent;
+        let Sent {
+            signed: Signed { server: resident, version, event: join, .. },
+            answer,
+            prefetch,
+        } = sent;
         let blame = |failure| match failure {
             Failure::Room(Error::Store(_)) => failure,
             Failure::Room(error) => Failure::bad_answer(&resident, error),
@@ -158,7 +162,7 @@ impl Remote {
         let answer = async {
             match answer {
                 Answer::Begun(rest) => {
-                    self.retrieval.bulk.finish(&resident, rest, Spooled::read).await
+                    self.peer_clients.bulk.finish(&resident, rest, Spooled::read).await
                 }
                 Answer::Whole(answer) => Ok(answer),
             }
@@ -176,8 +180,8 @@ impl Remote {
             }
             _ => Witnesses::of(&room).await?,
         };
-        let search = |patience| KeySearch::among(witnesses.clone(), patience);
-        let last_search = || search(LAST_KEY_PATIENCE).insisting(Pace::Hasty);
+        let search = |timeout| KeySearch::among(witnesses.clone(), timeout);
+        let last_search = || search(LAST_KEY_TIMEOUT).insisting(Urgency::Hasty);
         let join = self.authorized(version, join, &answer, &resident, last_search()).await?;
 
         let enter = async |search| {
@@ -193,24 +197,24 @@ impl Remote {
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
             Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
         };
-        let (patience, feed) = match headway {
-            Some(Headway { keys, feed }) => {
+        let (timeout, feed) = match prefetch {
+            Some(Prefetch { keys, feed }) => {
                 joined(keys).await;
-                (KEY_PATIENCE_AFTER_HEADWAY, Some(feed))
+                (KEY_TIMEOUT_AFTER_PREFETCH, Some(feed))
             }
-            None => (KEY_PATIENCE, None),
+            None => (KEY_TIMEOUT, None),
         };
-        match enter(search(patience + KEY_PATIENCE_PER_EVENT * answer.index.count() as u32)).await {
+        match enter(search(timeout + KEY_TIMEOUT_PER_EVENT * answer.index.count() as u32)).await {
             Err(Failure::Room(Error::Lacks(_))) => enter(last_search()).await,
             entered => entered,
         }
         .map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        tokio::spawn(self.retrieval.source(&room, resident.clone()).mend_settings());
+        tokio::spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
         } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {
-            tokio::spawn(sweep::sweep(self.retrieval.clone(), room.clone(), resident.clone()));
+            tokio::spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
 
         // If another of our users is in the room, the join waits for its parents like any event.
@@ -236,7 +240,7 @@ impl Remote {
         let copy = answer.index.event.as_deref().unwrap_or(join.json());
         let event = countersigned(version, &join, copy, signer);
         let event = event.map_err(|why| Failure::bad_answer(resident, why))?;
-        let verified = self.retrieval.examiner.verify(vec![event], &search).await.swap_remove(0);
+        let verified = self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0);
         verified.map_err(|why| Failure::bad_answer(resident, why))
     }
 
@@ -248,7 +252,8 @@ impl Remote {
         answer: &Spooled,
         search: KeySearch,
     ) -> Result<(Vec<Listed>, Members)> {
-        let mut listed = self.retrieval.bulk.load(room, answer, &search, Awaited::ByAUser).await?;
+        let mut listed =
+            self.peer_clients.bulk.load(room, answer, &search, Awaited::ByAUser).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {
@@ -285,7 +290,7 @@ impl Remote {
         let moderators = room.read(find).await?.moderators(room.version());
         let moderators = moderators.iter().map(|user| user.server_name().to_owned());
         let witnesses = Witnesses::new(room.id(), via.iter().cloned(), moderators);
-        Ok(!witnesses.with_digests(&self.retrieval.keys, resident).is_empty())
+        Ok(!witnesses.with_digests(&self.peer_clients.keys, resident).is_empty())
     }
 }
 

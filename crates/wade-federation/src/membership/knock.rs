@@ -10,7 +10,7 @@ use wade_resync::failure::{Failure, RemoteError};
 
 use super::{
     Remote,
-    handshake::{Signed, Wish, sent_singly},
+    handshake::{MembershipRequest, Signed, sent_singly},
 };
 use crate::api::invite::stripped_state;
 
@@ -23,8 +23,10 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
-        let (wish, transport) =
-            (Wish::new(room, user, Membership::Knock, content), &self.retrieval.transport);
+        let (wish, transport) = (
+            MembershipRequest::new(room, user, Membership::Knock, content),
+            &self.peer_clients.transport,
+        );
         let make = |server: OwnedServerName| async move {
             let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
             request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
@@ -32,7 +34,7 @@ impl Remote {
             Ok(Offer {
                 room_version: Some(answer.room_version),
                 event: answer.event,
-                outlook: None,
+                key_hints: None,
             })
         };
         let send = |Signed { server, event, .. }| async move {

@@ -13,7 +13,7 @@ use wade_resync::failure::{Failure, RemoteError, Result};
 
 use super::{
     Remote,
-    handshake::{Signed, Wish, sent_singly},
+    handshake::{MembershipRequest, Signed, sent_singly},
 };
 
 /// The user gets their way whatever the answer, so it is not worth a long wait.
@@ -30,12 +30,14 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
-        let (wish, transport) =
-            (Wish::new(room, user, Membership::Leave, content), &self.retrieval.transport);
+        let (wish, transport) = (
+            MembershipRequest::new(room, user, Membership::Leave, content),
+            &self.peer_clients.transport,
+        );
         let make = |server: OwnedServerName| async move {
             let request = prepare_leave_event::v1::Request::new(room.into(), user.into());
             let answer = transport.send_within(&server, request, LIMITS).await?;
-            Ok(Offer { room_version: answer.room_version, event: answer.event, outlook: None })
+            Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
         };
         let send = |Signed { server, event, .. }| async move {
             let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
@@ -54,7 +56,7 @@ impl Remote {
     }
 
     /// Only the user's own clients see this event, so it needs no place in the room's graph.
-    async fn leave_unheard(&self, wish: &Wish) -> Result<()> {
+    async fn leave_unheard(&self, wish: &MembershipRequest) -> Result<()> {
         let origin_server_ts = MilliSecondsSinceUnixEpoch::now();
         let nowhere =
             Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts };

@@ -21,13 +21,13 @@ use wade_keys::{
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
-    room_locks::Turns,
+    room_locks::RoomLocks,
 };
 use wade_rooms::{MembershipRecord, View};
 
-use super::{Remote, content_of, regard::Regard};
+use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
 
-const KEY_PATIENCE: Duration = Duration::from_secs(10);
+const KEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many changes of a user's membership are looked through for their own leave.
 const MAX_CHANGES: usize = 64;
 
@@ -41,7 +41,7 @@ enum Finding {
 
 impl Remote {
     pub(crate) async fn heed(self, mut reminders: mpsc::Receiver<Reminder>) {
-        let turns = Turns::default();
+        let turns = RoomLocks::default();
         while let Some(reminder) = reminders.recv().await {
             let (remote, turns) = (self.clone(), turns.clone());
             tokio::spawn(async move {
@@ -54,7 +54,7 @@ impl Remote {
         }
     }
 
-    async fn look_into(&self, reminder: &Reminder, turns: &Turns) -> Result<(), RemoteError> {
+    async fn look_into(&self, reminder: &Reminder, turns: &RoomLocks) -> Result<(), RemoteError> {
         let Reminder { room, user, origin, .. } = reminder;
         let Some((version, join)) = self.counted_join(reminder).await else { return Ok(()) };
         let witnesses = self.witnesses_to(&join, version, origin).await?;
@@ -96,10 +96,12 @@ impl Remote {
         if self.is_in(room) {
             return None;
         }
-        let Regard::Welcome(terms) = self.regard(origin, room, user).await else { return None };
+        let MembershipAtPeer::Welcome(terms) = self.regard(origin, room, user).await else {
+            return None;
+        };
         let join = usable(parse(terms.version, room, join))?;
-        let search = KeySearch::among(Witnesses::none(room), KEY_PATIENCE);
-        let join = usable(self.retrieval.examiner.verify(vec![join], &search).await.pop()?)?;
+        let search = KeySearch::among(Witnesses::none(room), KEY_TIMEOUT);
+        let join = usable(self.peer_clients.verifier.verify(vec![join], &search).await.pop()?)?;
         let is_it = join.membership() == Some(Membership::Join)
             && join.sender() == user
             && terms.auth_events.iter().any(|id| id == join.id());
@@ -116,7 +118,7 @@ impl Remote {
     ) -> Result<Vec<OwnedServerName>> {
         let author = async |id: OwnedEventId| {
             let (transport, request) =
-                (&self.retrieval.transport, get_event::Request::new(id.clone()));
+                (&self.peer_clients.transport, get_event::Request::new(id.clone()));
             let answer = transport.send_within(origin, request, TEMPLATE_LIMITS).await.ok()?;
             let event = usable(parse(version, join.room_id(), &answer.pdu))?;
             (event.id() == id).then(|| event.claimed_sender().server_name().to_owned())
@@ -141,15 +143,17 @@ impl Remote {
         let (mut is_counted, mut is_whole) = (false, true);
         for (witness, regard) in iter::zip(witnesses, join_all(witnesses.iter().map(ask)).await) {
             match regard {
-                Regard::Welcome(terms) if terms.auth_events.iter().any(|id| id == join.id()) => {
+                MembershipAtPeer::Welcome(terms)
+                    if terms.auth_events.iter().any(|id| id == join.id()) =>
+                {
                     is_counted = true;
                 }
-                Regard::Welcome(_) | Regard::Barred => {
+                MembershipAtPeer::Welcome(_) | MembershipAtPeer::Barred => {
                     tracing::debug!(%witness, join = %join.id(), "it does not count that join");
                     return Finding::NotCounted;
                 }
-                Regard::Silent => is_whole = false,
-                Regard::Ignorant => {}
+                MembershipAtPeer::Silent => is_whole = false,
+                MembershipAtPeer::Ignorant => {}
             }
         }
         match (is_counted, is_whole) {

@@ -18,7 +18,7 @@ use super::{
     fetch::{Answers, FIRST_WITNESSES, SERVERS_PER_QUERY},
     testimony::Testimony,
 };
-use crate::{KeyRing, Need, Pace, Witnesses};
+use crate::{KeyNeed, KeyRing, Urgency, Witnesses};
 
 /// The others are asked for what is left once two have answered, or after this long.
 const FIRST_TURN: Duration = Duration::from_secs(2);
@@ -28,16 +28,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// A search that is under way. It ends when its last clone is dropped.
 #[derive(Clone)]
-pub struct Wholesale {
+pub struct BulkQuery {
     keys: KeyRing,
     room: OwnedRoomId,
     /// Changes when keys may have come, and closes when no more will.
     news: watch::Receiver<()>,
 }
 
-impl Wholesale {
+impl BulkQuery {
     /// Waits until `needs` are met or the search is over, and gives those that are left.
-    pub async fn meet(mut self, mut needs: Vec<Need>) -> Vec<Need> {
+    pub async fn meet(mut self, mut needs: Vec<KeyNeed>) -> Vec<KeyNeed> {
         let mut is_over = false;
         loop {
             needs.retain(|need| !self.keys.meets(need, &self.room));
@@ -51,19 +51,19 @@ impl Wholesale {
 
 impl KeyRing {
     /// Starts looking for those of `servers` of which we have no key at all.
-    pub fn fetch_wholesale(
+    pub fn fetch_bulk_query(
         &self,
         servers: impl Iterator<Item = OwnedServerName>,
         witnesses: Witnesses,
-    ) -> Wholesale {
+    ) -> BulkQuery {
         let (keys, room) = (self.clone(), witnesses.room.clone());
-        let needs = servers.map(Need::for_any_key_of).filter(|need| !self.meets(need, &room));
+        let needs = servers.map(KeyNeed::for_any_key_of).filter(|need| !self.meets(need, &room));
         let (needs, (tell, news)) = (Vec::from_iter(needs), watch::channel(()));
         tokio::spawn(async move {
             let shares = needs.chunks(SERVERS_PER_QUERY);
             let search = async {
                 let began = Instant::now();
-                let canvass = |share: &[Need]| keys.canvass(share.to_vec(), &witnesses);
+                let canvass = |share: &[KeyNeed]| keys.canvass(share.to_vec(), &witnesses);
                 let rest = join_all(shares.map(canvass)).await.concat();
                 let (room, servers, left, took) =
                     (&witnesses.room, needs.len(), rest.len(), began.elapsed());
@@ -81,11 +81,11 @@ impl KeyRing {
                 () = keep_telling => {}
             }
         });
-        Wholesale { keys: self.clone(), room, news }
+        BulkQuery { keys: self.clone(), room, news }
     }
 
     /// Takes the keys on which two witnesses agree, and gives the needs that are left.
-    async fn canvass(&self, mut needs: Vec<Need>, witnesses: &Witnesses) -> Vec<Need> {
+    async fn canvass(&self, mut needs: Vec<KeyNeed>, witnesses: &Witnesses) -> Vec<KeyNeed> {
         // Any two will do, and those that a room is joined through have enough to send.
         let mut sources = Vec::from_iter(witnesses.all().cloned());
         sources.shuffle(&mut rand::rng());
@@ -95,7 +95,7 @@ impl KeyRing {
 
         let (mut answers, mut testimony) = (Answers::new(), Testimony::default());
         for (sources, turn, enough) in [(sources, FIRST_TURN, 2), (rest, LAST_TURN, usize::MAX)] {
-            self.query_more(&mut answers, &needs, &sources, Pace::Thrifty);
+            self.query_more(&mut answers, &needs, &sources, Urgency::Thrifty);
             let (until, mut heard) = (Instant::now() + turn, 0);
             while !needs.is_empty()
                 && heard < enough

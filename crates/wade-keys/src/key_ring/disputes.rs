@@ -39,8 +39,10 @@ impl KeyRing {
 
     /// Gives the owners that we know only second-hand a chance to contradict what we heard.
     pub async fn ask_absent_owners(&self) {
-        let absent =
-            self.0.ring.gather(|server, held| held.is_only_hearsay().then(|| server.to_owned()));
+        let absent = self
+            .0
+            .ring
+            .gather(|server, held| held.is_only_second_hand().then(|| server.to_owned()));
         self.ask_owners(absent.into_iter().collect()).await;
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Owners are asked first, and each has a moment of grace in which nobody else's word counts. After
 //! that its request runs on, while notaries and witnesses are asked about all that is still missing.
-//! A whole room's keys are got [the other way round](super::wholesale).
+//! A whole room's keys are got [the other way round](super::bulk_query).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,10 +26,10 @@ use wade_net::{Limits, Transport};
 
 use super::{
     document::{Document, MAX_DOCUMENT_BYTES},
-    owners::{LONGEST_REST, Question, SHORTEST_REST},
+    owners::{MAX_BACKOFF, MIN_BACKOFF, Question},
     queries::Busy,
 };
-use crate::{KeyRing, Need, Witnesses};
+use crate::{KeyNeed, KeyRing, Witnesses};
 
 /// Three round trips of 80 ms for a cold HTTPS request, and a little over.
 pub(super) const GRACE: Duration = Duration::from_millis(300);
@@ -56,7 +56,7 @@ pub(super) const FIRST_WITNESSES: usize = 3;
 pub(super) const SERVERS_PER_QUERY: usize = 1280;
 
 /// For this long, a search that failed is not repeated with the same witnesses.
-const FRUITLESS_REST: Duration = Duration::from_secs(2);
+const FRUITLESS_BACKOFF: Duration = Duration::from_secs(2);
 
 const OWNER_LIMITS: Limits =
     Limits { timeout: Duration::from_secs(15), max_bytes: MAX_DOCUMENT_BYTES as u64 };
@@ -65,7 +65,7 @@ const OWNER_LIMITS: Limits =
 pub(super) type Answers = JoinSet<(OwnedServerName, Result<Vec<Document>, Busy>)>;
 
 #[derive(Clone, Copy)]
-pub enum Pace {
+pub enum Urgency {
     Thrifty,
     /// Every witness is asked at once, and ahead of other searches.
     Hasty,
@@ -74,49 +74,50 @@ pub enum Pace {
 impl KeyRing {
     /// Looks for keys until every need is met or every source has answered or timed out. A need
     /// that is still unmet afterwards may be met by a later call.
-    pub async fn fetch(&self, needs: Vec<Need>, witnesses: &Witnesses) {
-        self.search(needs, witnesses, Pace::Thrifty).await.ok();
+    pub async fn fetch(&self, needs: Vec<KeyNeed>, witnesses: &Witnesses) {
+        self.search(needs, witnesses, Urgency::Thrifty).await.ok();
     }
 
     /// As [`Self::fetch`], for keys that a user is waiting for.
-    pub async fn fetch_in_haste(&self, needs: Vec<Need>, witnesses: &Witnesses) {
-        self.search(needs, witnesses, Pace::Hasty).await.ok();
+    pub async fn fetch_in_haste(&self, needs: Vec<KeyNeed>, witnesses: &Witnesses) {
+        self.search(needs, witnesses, Urgency::Hasty).await.ok();
     }
 
     /// As [`Self::fetch`], and again for as long as a key may be lacking only because somebody who
     /// has it was busy. No new search begins after `until`.
     pub(crate) async fn insist(
         &self,
-        needs: Vec<Need>,
+        needs: Vec<KeyNeed>,
         witnesses: &Witnesses,
-        pace: Pace,
+        pace: Urgency,
         until: Instant,
     ) {
         while self.search(needs.clone(), witnesses, pace).await.is_err()
-            && Instant::now() + FRUITLESS_REST < until
+            && Instant::now() + FRUITLESS_BACKOFF < until
         {
-            time::sleep(FRUITLESS_REST).await;
+            time::sleep(FRUITLESS_BACKOFF).await;
         }
     }
 
     async fn search(
         &self,
-        mut needs: Vec<Need>,
+        mut needs: Vec<KeyNeed>,
         witnesses: &Witnesses,
-        pace: Pace,
+        pace: Urgency,
     ) -> Result<(), Busy> {
-        let is_unmet = |need: &Need| !self.meets(need, &witnesses.room);
+        let is_unmet = |need: &KeyNeed| !self.meets(need, &witnesses.room);
         needs.retain(is_unmet);
         let owners: BTreeSet<_> = needs.iter().map(|need| need.server.clone()).collect();
         let (at_first, fewest_owners) = match pace {
-            Pace::Thrifty => (FIRST_WITNESSES, LIKELY_TO_NEED_OTHERS),
-            Pace::Hasty => (usize::MAX, MAY_NEED_OTHERS),
+            Urgency::Thrifty => (FIRST_WITNESSES, LIKELY_TO_NEED_OTHERS),
+            Urgency::Hasty => (usize::MAX, MAY_NEED_OTHERS),
         };
         let first = self.0.notaries.iter().chain(witnesses.all().take(at_first));
         let first = Vec::from_iter(first.cloned());
-        let query = |needs: &[Need]| self.query(&self.worth_asking(needs, witnesses), &first, pace);
+        let query =
+            |needs: &[KeyNeed]| self.query(&self.worth_asking(needs, witnesses), &first, pace);
 
-        let is_routine = matches!(pace, Pace::Thrifty) && owners.len() < fewest_owners;
+        let is_routine = matches!(pace, Urgency::Thrifty) && owners.len() < fewest_owners;
         let early = (fewest_owners..=ASKED_ABOUT_EARLY).contains(&owners.len());
         let early_answers = early.then(|| query(&needs));
         let questions = self.ask_owners(owners).await;
@@ -133,7 +134,7 @@ impl KeyRing {
         let mut fruitless = self.0.fruitless.lock();
         for need in needs {
             let search = (need.server, need.key_ids, witnesses.clone());
-            if fruitless.get(&search).is_none_or(|at| at.elapsed() >= FRUITLESS_REST) {
+            if fruitless.get(&search).is_none_or(|at| at.elapsed() >= FRUITLESS_BACKOFF) {
                 fruitless.insert(search, Instant::now());
             }
         }
@@ -143,9 +144,9 @@ impl KeyRing {
     /// While all owners answer late, one that is late is not likely to be dead. Somebody is busy,
     /// and to ask the witnesses too would only add to that (journal/260).
     async fn allow_for_lateness(&self, questions: &[Question]) {
-        let Some(patience) = self.lateness() else { return };
+        let Some(timeout) = self.lateness() else { return };
         for question in questions {
-            time::timeout_at(question.asked + patience, question.clone().ended()).await.ok();
+            time::timeout_at(question.asked + timeout, question.clone().ended()).await.ok();
         }
     }
 
@@ -167,15 +168,15 @@ impl KeyRing {
         key_id: &str,
     ) -> Option<VerifyKey> {
         // The request is a sign of life, so a long rest that the server earned while down is over.
-        let (heard, question) = (Instant::now(), self.ask_owner(server, SHORTEST_REST));
+        let (heard, question) = (Instant::now(), self.ask_owner(server, MIN_BACKOFF));
         let is_fresh = question.as_ref().is_some_and(|question| question.asked >= heard);
         let key = self.await_request_key(server, key_id, question).await;
         if key.is_some() || is_fresh || self.has_met(server) {
             return key;
         }
         // It may have been restarting when we last asked, and its join should not fail for that.
-        time::sleep(SHORTEST_REST).await;
-        self.await_request_key(server, key_id, self.ask_owner(server, SHORTEST_REST)).await
+        time::sleep(MIN_BACKOFF).await;
+        self.await_request_key(server, key_id, self.ask_owner(server, MIN_BACKOFF)).await
     }
 
     async fn await_request_key(
@@ -187,8 +188,8 @@ impl KeyRing {
         let Some(question) = question else { return self.request_key(server, key_id) };
         time::timeout_at(question.asked + GRACE, question.clone().ended()).await.ok();
         if self.request_key(server, key_id).is_none() {
-            let need = Need::new(server, [key_id], Timestamp::now());
-            let mut answers = self.query(&[need], &self.0.notaries, Pace::Thrifty);
+            let need = KeyNeed::new(server, [key_id], Timestamp::now());
+            let mut answers = self.query(&[need], &self.0.notaries, Urgency::Thrifty);
             let owner = question.ended();
             let notaries = async {
                 while let Some(Ok((_, documents))) = answers.join_next().await {
@@ -209,7 +210,7 @@ impl KeyRing {
                 ..ACQUAINTANCES => self.0.transport.clone(),
                 _ => self.0.transport.in_passing(),
             };
-            let question = self.ask_owner_over(transport, &owner, LONGEST_REST)?;
+            let question = self.ask_owner_over(transport, &owner, MAX_BACKOFF)?;
             let answered = time::timeout_at(question.asked + GRACE, question.clone().ended());
             answered.await.is_err().then_some(question)
         };
@@ -220,7 +221,7 @@ impl KeyRing {
     /// Starts asking those of `owners` that we have never met, and expect to have business with.
     pub fn meet<'a>(&self, owners: impl Iterator<Item = &'a OwnedServerName>) {
         for owner in owners.filter(|owner| !self.has_met(owner)) {
-            self.ask_owner(owner, LONGEST_REST);
+            self.ask_owner(owner, MAX_BACKOFF);
         }
     }
 
@@ -230,7 +231,7 @@ impl KeyRing {
         let is_current = self.0.ring.read(owner, |held| Some(held.is_current(Timestamp::now())));
         is_current != Some(true)
             && self.0.owners.open_question(owner).is_none()
-            && self.ask_owner_over(self.0.transport.in_passing(), owner, LONGEST_REST).is_some()
+            && self.ask_owner_over(self.0.transport.in_passing(), owner, MAX_BACKOFF).is_some()
     }
 
     /// How many owners have been asked in the last moments, and have yet to answer.
@@ -243,27 +244,27 @@ impl KeyRing {
         OptionFuture::from(self.0.owners.open_question(owner).map(Question::ended)).await;
     }
 
-    fn ask_owner(&self, owner: &ServerName, longest_rest: Duration) -> Option<Question> {
+    fn ask_owner(&self, owner: &ServerName, max_backoff: Duration) -> Option<Question> {
         // Then it is likely one of a large room's thousands, most of which we never call again.
-        let is_known_by_hearsay = self.0.ring.read(owner, |held| Some(held.is_only_hearsay()));
-        let transport = match is_known_by_hearsay {
+        let is_known_second_hand = self.0.ring.read(owner, |held| Some(held.is_only_second_hand()));
+        let transport = match is_known_second_hand {
             Some(true) => self.0.transport.in_passing(),
             _ => self.0.transport.clone(),
         };
-        self.ask_owner_over(transport, owner, longest_rest)
+        self.ask_owner_over(transport, owner, max_backoff)
     }
 
     fn ask_owner_over(
         &self,
         transport: Transport,
         owner: &ServerName,
-        longest_rest: Duration,
+        max_backoff: Duration,
     ) -> Option<Question> {
         if owner == self.0.identity.server_name {
             return None;
         }
         let (ring, server) = (self.clone(), owner.to_owned());
-        self.0.owners.ask(owner, longest_rest, async move {
+        self.0.owners.ask(owner, max_backoff, async move {
             let (request, asked) = (get_server_keys::v2::Request::new(), Instant::now());
             let answer = transport.send_within(&server, request, OWNER_LIMITS).await;
             match answer.map(|answer| Document::check(answer.server_key.json(), Timestamp::now())) {
@@ -278,7 +279,7 @@ impl KeyRing {
     }
 
     /// Starts asking `sources`.
-    fn query(&self, needs: &[Need], sources: &[OwnedServerName], pace: Pace) -> Answers {
+    fn query(&self, needs: &[KeyNeed], sources: &[OwnedServerName], pace: Urgency) -> Answers {
         let mut answers = Answers::new();
         self.query_more(&mut answers, needs, sources, pace);
         answers
@@ -287,9 +288,9 @@ impl KeyRing {
     pub(super) fn query_more(
         &self,
         answers: &mut Answers,
-        needs: &[Need],
+        needs: &[KeyNeed],
         sources: &[OwnedServerName],
-        pace: Pace,
+        pace: Urgency,
     ) {
         let mut wanted = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
         for need in needs {
@@ -313,8 +314,8 @@ impl KeyRing {
                 let query = query::Request::new(batch.collect());
                 answers.spawn(async move {
                     let documents = match pace {
-                        Pace::Thrifty => queries.put_in_turn(source.clone(), query).await,
-                        Pace::Hasty => queries.put(source.clone(), query).await,
+                        Urgency::Thrifty => queries.put_in_turn(source.clone(), query).await,
+                        Urgency::Hasty => queries.put(source.clone(), query).await,
                     };
                     (source, documents)
                 });
@@ -322,10 +323,10 @@ impl KeyRing {
         }
     }
 
-    pub(super) fn worth_asking(&self, needs: &[Need], witnesses: &Witnesses) -> Vec<Need> {
-        let was_just_fruitless = |need: &Need| {
+    pub(super) fn worth_asking(&self, needs: &[KeyNeed], witnesses: &Witnesses) -> Vec<KeyNeed> {
+        let was_just_fruitless = |need: &KeyNeed| {
             let search = (need.server.clone(), need.key_ids.clone(), witnesses.clone());
-            self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_REST)
+            self.0.fruitless.lock().get(&search).is_some_and(|at| at.elapsed() < FRUITLESS_BACKOFF)
         };
         needs.iter().filter(|need| !was_just_fruitless(need)).cloned().collect()
     }

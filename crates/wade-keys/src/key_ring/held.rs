@@ -74,8 +74,8 @@ pub(super) struct HeldKeys {
     /// At most one entry for each key ID. Rooms are kept apart because anyone can make a room, be
     /// all of its witnesses, and invite one of our users.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    hearsay: BTreeMap<OwnedRoomId, Vec<(Provenance, Key)>>,
-    /// The rooms in which hearsay has been contradicted and not yet audited, and how often.
+    second_hand: BTreeMap<OwnedRoomId, Vec<(Provenance, Key)>>,
+    /// The rooms in which a second-hand key has been contradicted and not yet audited, and how often.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) disputed: BTreeMap<OwnedRoomId, u32>,
     /// The owner's last document for each set of keys that it has used, the newest first.
@@ -93,12 +93,13 @@ impl HeldKeys {
         id: &str,
         at: Timestamp,
     ) -> Option<(VerifyKey, Provenance)> {
-        let entries = self.entries.iter().chain(self.hearsay.get(room).into_iter().flatten());
+        let entries = self.entries.iter().chain(self.second_hand.get(room).into_iter().flatten());
         valid_at(entries.filter(|(_, key)| key.id == id), at)
     }
 
     pub(super) fn has_any_for(&self, room: &RoomId) -> bool {
-        !self.entries.is_empty() || self.hearsay.get(room).is_some_and(|heard| !heard.is_empty())
+        !self.entries.is_empty()
+            || self.second_hand.get(room).is_some_and(|heard| !heard.is_empty())
     }
 
     pub(super) fn for_request(&self, id: &str, now: Timestamp) -> Option<VerifyKey> {
@@ -149,15 +150,15 @@ impl HeldKeys {
         let is_listed = |heard: &Key| document.keys.iter().any(|own| own.id == heard.id);
         self.dispute(|provenance, heard| !withstands_owner(provenance) && !is_listed(heard));
         document.keys.into_iter().for_each(|key| self.learn(Provenance::Owner, key));
-        self.hearsay.retain(|_, entries| {
+        self.second_hand.retain(|_, entries| {
             entries.retain(|(provenance, _)| withstands_owner(*provenance));
             !entries.is_empty()
         });
     }
 
-    /// Drops the hearsay that `is_false`, and notes the rooms in which it may have verified events.
+    /// Drops the a second-hand key that `is_false`, and notes the rooms in which it may have verified events.
     fn dispute(&mut self, is_false: impl Fn(Provenance, &Key) -> bool) {
-        for (room, entries) in &mut self.hearsay {
+        for (room, entries) in &mut self.second_hand {
             if entries.extract_if(.., |(provenance, key)| is_false(*provenance, key)).count() > 0 {
                 *self.disputed.entry(room.clone()).or_default() += 1;
             }
@@ -169,8 +170,8 @@ impl HeldKeys {
         self.dispute(|provenance, _| provenance == ON_APPROVAL);
     }
 
-    pub(super) fn is_only_hearsay(&self) -> bool {
-        self.entries.is_empty() && !self.hearsay.is_empty()
+    pub(super) fn is_only_second_hand(&self) -> bool {
+        self.entries.is_empty() && !self.second_hand.is_empty()
     }
 
     /// Takes the word of the owner or of a notary.
@@ -191,7 +192,7 @@ impl HeldKeys {
         {
             return;
         }
-        let entries = self.hearsay.entry(room.to_owned()).or_default();
+        let entries = self.second_hand.entry(room.to_owned()).or_default();
         if let Some(position) = entries.iter().position(|(_, held)| held.id == key.id) {
             let (held_provenance, held) = &entries[position];
             if held.key == key.key {

@@ -23,7 +23,7 @@ use crate::KeyRing;
 const MAX_REFRESHED_PER_QUERY: usize = 256;
 
 /// How long a slow owner may delay the keys that we do hold for the rest of the query.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 const SIGNED_EVERY: Duration = Duration::from_secs(10);
 
@@ -46,7 +46,7 @@ impl KeyRing {
         publish(identity, retired.unwrap_or_default(), &self.0.extensions, Timestamp::now())
     }
 
-    /// Only what we had from the owners themselves: hearsay does not gain by our signature.
+    /// Only what we had from the owners themselves: a second-hand key does not gain by our signature.
     pub async fn notarize(
         &self,
         wanted: Vec<Wanted>,
@@ -54,8 +54,8 @@ impl KeyRing {
         let stale = wanted.iter().filter(|wanted| !self.has_first_hand(wanted));
         let stale: BTreeSet<_> =
             stale.take(MAX_REFRESHED_PER_QUERY).map(|(server, _)| server.clone()).collect();
-        let patience = |q: Question| time::timeout_at(q.asked + PATIENCE, q.ended());
-        join_all(self.ask_owners(stale).await.into_iter().map(patience)).await;
+        let timeout = |q: Question| time::timeout_at(q.asked + TIMEOUT, q.ended());
+        join_all(self.ask_owners(stale).await.into_iter().map(timeout)).await;
 
         let keys = self.clone();
         let sign = move || {

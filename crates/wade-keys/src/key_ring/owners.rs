@@ -13,8 +13,8 @@ use tokio::{
 const MAX_IN_FLIGHT: usize = 2048;
 const MAX_REMEMBERED: usize = 16_384;
 
-pub(super) const SHORTEST_REST: Duration = Duration::from_secs(1);
-pub(super) const LONGEST_REST: Duration = Duration::from_mins(5);
+pub(super) const MIN_BACKOFF: Duration = Duration::from_secs(1);
+pub(super) const MAX_BACKOFF: Duration = Duration::from_mins(5);
 
 /// An owner that takes longer is more likely dead than busy.
 const AWAITED_FOR: Duration = Duration::from_millis(1500);
@@ -67,15 +67,15 @@ impl Owners {
     pub(super) fn ask(
         &self,
         owner: &ServerName,
-        longest_rest: Duration,
+        max_backoff: Duration,
         request: impl Future<Output = ()> + Send + 'static,
     ) -> Option<Question> {
         let mut questions = self.questions.lock();
         let mut repeats = 0;
         if let Some(last) = questions.get(owner) {
             let Some(ended) = *last.ended.borrow() else { return Some(last.clone()) };
-            let rest = SHORTEST_REST * 2u32.pow(last.repeats.min(16));
-            if ended.elapsed() < rest.min(longest_rest) {
+            let rest = MIN_BACKOFF * 2u32.pow(last.repeats.min(16));
+            if ended.elapsed() < rest.min(max_backoff) {
                 return None;
             }
             repeats = if ended.elapsed() < FORGET_AFTER { last.repeats + 1 } else { 0 };

@@ -14,7 +14,7 @@ use super::{
     queries::Busy,
     testimony::Testimony,
 };
-use crate::{KeyRing, Need, Pace, Witnesses};
+use crate::{KeyNeed, KeyRing, Urgency, Witnesses};
 
 /// After this long the rest are asked too.
 const FIRST_WITNESSES_TURN: Duration = Duration::from_secs(1);
@@ -26,19 +26,19 @@ impl KeyRing {
     /// Takes in answers until no need is left, or no answer is still to come.
     pub(super) async fn weigh(
         &self,
-        needs: &mut Vec<Need>,
+        needs: &mut Vec<KeyNeed>,
         witnesses: &Witnesses,
         rest: Vec<OwnedServerName>,
         questions: Vec<Question>,
         mut answers: Answers,
-        pace: Pace,
+        pace: Urgency,
     ) -> Result<(), Busy> {
         let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
         let (mut testimony, mut if_unmet) = (Testimony::default(), Ok(()));
         let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
         // The first witness to speak is not believed until the others have had time to differ.
         let mut verdict_due = None;
-        let hearing_ends = matches!(pace, Pace::Hasty).then(|| Instant::now() + HASTY_HEARING);
+        let hearing_ends = matches!(pace, Urgency::Hasty).then(|| Instant::now() + HASTY_HEARING);
         let mut on_approval = Vec::new();
         while !needs.is_empty() {
             if answers.is_empty() {
@@ -70,7 +70,7 @@ impl KeyRing {
                 Some(()) = OptionFuture::from(rest_due.map(time::sleep_until)) => {
                     rest_due = None;
                     let needs = self.worth_asking(needs, witnesses);
-                    self.query_more(&mut answers, &needs, &rest, Pace::Thrifty);
+                    self.query_more(&mut answers, &needs, &rest, Urgency::Thrifty);
                     verdict_due = verdict_due.or(answers.is_empty().then(Instant::now));
                 }
                 Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
@@ -99,7 +99,7 @@ impl KeyRing {
     pub(super) fn believe(
         &self,
         testimony: &Testimony,
-        needs: &[Need],
+        needs: &[KeyNeed],
         witnesses: &Witnesses,
         suffices: impl Fn(&ServerName) -> bool,
     ) {
@@ -115,9 +115,9 @@ impl KeyRing {
     fn take_on_approval(
         &self,
         testimony: &Testimony,
-        needs: &[Need],
+        needs: &[KeyNeed],
         witnesses: &Witnesses,
-    ) -> Vec<Need> {
+    ) -> Vec<KeyNeed> {
         let mut taken = Vec::new();
         for need in needs {
             let findings = testimony.findings(&need.server, |_| true).into_iter();
@@ -135,7 +135,7 @@ impl KeyRing {
     /// is disputed, so that the [audit](wade_resync::key_revocation) withdraws what it has let in.
     async fn hear_out(
         self,
-        needs: Vec<Need>,
+        needs: Vec<KeyNeed>,
         witnesses: Witnesses,
         mut testimony: Testimony,
         mut answers: Answers,

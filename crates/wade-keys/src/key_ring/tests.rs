@@ -18,7 +18,7 @@ use serde_json::{Value, json, value::RawValue};
 use tempfile::TempDir;
 use wade_graph::{Citations, Draft, Identity, RoomVersion, Unverified};
 use wade_net::{Settings, Transport, testing::Authority};
-use wade_protocol::Dialect;
+use wade_protocol::ExtensionMode;
 use wade_store::Store;
 
 use super::{
@@ -27,7 +27,7 @@ use super::{
     held::{Key, Validity},
     queries,
 };
-use crate::{KeyRing, Need, Unproven, Witnesses};
+use crate::{KeyNeed, KeyRing, Unproven, Witnesses};
 
 const DAY: u32 = 86_400_000;
 
@@ -121,9 +121,15 @@ impl World {
     async fn ring(&self) -> KeyRing {
         let store = Store::open_in(self.folder.path()).unwrap();
         let transport = Transport::new(self.us.clone(), self.settings.clone()).unwrap();
-        KeyRing::open(self.us.clone(), store, transport, self.notaries.clone(), Dialect::Plain)
-            .await
-            .unwrap()
+        KeyRing::open(
+            self.us.clone(),
+            store,
+            transport,
+            self.notaries.clone(),
+            ExtensionMode::Plain,
+        )
+        .await
+        .unwrap()
     }
 }
 
@@ -174,7 +180,7 @@ async fn silent_owners_do_not_keep_a_witness_from_being_heard() {
     let asked = world.witness("resident", &Vec::from_iter(&silent)).await;
 
     let (ring, events) = (world.ring().await, Vec::from_iter(silent.iter().map(event)));
-    ring.fetch(Vec::from_iter(events.iter().flat_map(Need::of)), &via(&["resident"])).await;
+    ring.fetch(Vec::from_iter(events.iter().flat_map(KeyNeed::of)), &via(&["resident"])).await;
     assert!(events.into_iter().all(|event| ring.check(event).is_ok()));
     assert_eq!(asked.load(SeqCst), 1, "one query covers them all");
 }

@@ -22,7 +22,7 @@ use wade_rooms::{Room, StateIds};
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{Retrieval, Source},
+    peer_client::{PeerClient, PeerClients},
 };
 
 /// Every witness is heard, since any may be the honest one. If we were lied to, each of these
@@ -36,17 +36,17 @@ const ALLOWANCE: Duration = Duration::from_secs(60);
 
 /// One room's witnesses, and how much of our time each has had. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct SecondOpinions {
-    retrieval: Retrieval,
+pub(crate) struct CheckBeforeUse {
+    peer_clients: PeerClients,
     room: Room,
     spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
     /// Held while all the edges are being asked about, since once is enough.
     settling: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl SecondOpinions {
-    pub(crate) fn new(retrieval: Retrieval, room: Room) -> Self {
-        Self { retrieval, room, spent: Arc::default(), settling: Arc::default() }
+impl CheckBeforeUse {
+    pub(crate) fn new(peer_clients: PeerClients, room: Room) -> Self {
+        Self { peer_clients, room, spent: Arc::default(), settling: Arc::default() }
     }
 
     /// `teller`'s word on the state before `event`, with whatever the witnesses prove it to lack.
@@ -58,11 +58,11 @@ impl SecondOpinions {
         teller: &ServerName,
     ) -> Result<FullState> {
         let witnesses = Witnesses::of(&self.room).await?;
-        let mut witnesses = witnesses.with_digests(&self.retrieval.keys, teller);
+        let mut witnesses = witnesses.with_digests(&self.peer_clients.keys, teller);
         witnesses.retain(|witness| self.has_time_left(witness));
         for some in witnesses.chunks(AT_ONCE) {
             let (shown, source) =
-                (state, |w: &ServerName| self.retrieval.source(&self.room, w.into()));
+                (state, |w: &ServerName| self.peer_clients.source(&self.room, w.into()));
             let ask = async |witness: &ServerName| {
                 self.within_allowance(witness, opinion(&source(witness), event, shown)).await
             };
@@ -123,7 +123,7 @@ impl SecondOpinions {
 
 /// `None` if the witness does not know the state there.
 async fn opinion(
-    witness: &Source,
+    witness: &PeerClient,
     event: &EventId,
     ours: FullState,
 ) -> Result<Option<Arc<StateIds>>> {

@@ -13,11 +13,11 @@ use wade_rooms::{CommonDescendant, Comparison, Room, StateIds, View};
 
 use crate::{
     failure::{Failure, Result},
-    peer_client::{Heard, Retrieval, Source},
+    peer_client::{Heard, PeerClient, PeerClients},
 };
 
 /// Enough to download a whole state. A server that dawdles must not keep the others waiting longer.
-const PATIENCE: Duration = Duration::from_mins(15);
+const TIMEOUT: Duration = Duration::from_mins(15);
 /// Synapse builds each answer whole before it sends any of it.
 const FIRST_BYTE: Duration = Duration::from_secs(90);
 
@@ -32,7 +32,7 @@ pub(super) struct Findings {
 }
 
 pub(super) struct Hearing {
-    source: Source,
+    source: PeerClient,
     room: Room,
     witness: OwnedServerName,
     trust: Trust,
@@ -43,12 +43,12 @@ pub(super) struct Hearing {
 
 impl Hearing {
     pub(super) fn new(
-        means: &Retrieval,
+        means: &PeerClients,
         room: &Room,
         witness: OwnedServerName,
         trust: Trust,
     ) -> Self {
-        let (source, until) = (means.source(room, witness.clone()), Instant::now() + PATIENCE);
+        let (source, until) = (means.source(room, witness.clone()), Instant::now() + TIMEOUT);
         Self {
             source,
             room: room.clone(),
@@ -161,7 +161,7 @@ impl Hearing {
         if let unresolved @ 1.. = differing - corrected {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
-        // We cannot drop what only our teller had, but the rest of the room can take it up.
+        // We cannot drop what only our state source had, but the rest of the room can take it up.
         if self.trust == Trust::Vouched && self.room.status().destinations.contains(witness) {
             self.source.hand_over(surplus).await?;
         }

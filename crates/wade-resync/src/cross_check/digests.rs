@@ -19,11 +19,11 @@ use wade_graph::Event;
 use wade_keys::KeyRing;
 use wade_protocol::{
     Extension,
-    digest::{Encoded, Landmark},
+    digest::{EncodedDigest, Landmark},
 };
 use wade_rooms::{Result, Room, Rooms, View};
 
-use super::Checks;
+use super::CrossChecks;
 use crate::state_digest::digest_of;
 
 /// For each peer in each room. A wrong state stays wrong, so there is no need to look at every event.
@@ -36,7 +36,7 @@ const REMEMBERED: usize = 16_384;
 pub struct Digests {
     keys: KeyRing,
     rooms: Rooms,
-    checks: Checks,
+    checks: CrossChecks,
     compared: Arc<Throttle>,
     reported: Arc<Throttle>,
 }
@@ -47,11 +47,11 @@ pub struct Receipt {
     #[serde(skip_deserializing)]
     pub pdus: BTreeMap<OwnedEventId, Value>,
     #[serde(rename = "org.riverbendcommons.state", skip_serializing_if = "Option::is_none")]
-    pub digest: Option<Encoded>,
+    pub digest: Option<EncodedDigest>,
 }
 
 impl Digests {
-    pub fn new(keys: KeyRing, rooms: Rooms, checks: Checks) -> Self {
+    pub fn new(keys: KeyRing, rooms: Rooms, checks: CrossChecks) -> Self {
         let (compared, reported) = (Throttle::new(COMPARE_EVERY), Throttle::new(REPORT_EVERY));
         Self { keys, rooms, checks, compared, reported }
     }
@@ -80,7 +80,11 @@ impl Digests {
     }
 
     /// Gives our own digest at `peer`'s landmark, and has any difference looked into.
-    pub async fn compare(&self, peer: &ServerName, theirs: Landmark) -> Result<Option<Encoded>> {
+    pub async fn compare(
+        &self,
+        peer: &ServerName,
+        theirs: Landmark,
+    ) -> Result<Option<EncodedDigest>> {
         // The peer need not be in the room as we know it, since a lie may have left it out.
         let rooms = self.rooms.with_event(&theirs.event).await?;
         let Some(room) = rooms.into_iter().find(|room| room.status().is_comparable()) else {
@@ -96,7 +100,7 @@ impl Digests {
     }
 }
 
-async fn digest_before(room: &Room, event: OwnedEventId) -> Result<Option<Encoded>> {
+async fn digest_before(room: &Room, event: OwnedEventId) -> Result<Option<EncodedDigest>> {
     let read = move |view: &View| {
         let Some(event) = view.find(&event)? else { return Ok(None) };
         view.steady_state_before(event.index)?.map(|state| digest_of(view, state)).transpose()

@@ -21,7 +21,7 @@ use super::{
     comparison::Hearing,
     machine::{Candidate, Effect, Machine, Role},
 };
-use crate::peer_client::Retrieval;
+use crate::peer_client::PeerClients;
 
 const RECENT_EVENTS: usize = 200;
 const LISTED_CANDIDATES: usize = 8;
@@ -47,7 +47,7 @@ impl Handle {
 pub(super) struct Driver {
     us: OwnedServerName,
     room: Room,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     machine: Machine,
     forgeries: usize,
     news: Arc<Notify>,
@@ -55,11 +55,11 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn spawn(us: OwnedServerName, room: Room, retrieval: Retrieval) -> Handle {
+    pub(super) fn spawn(us: OwnedServerName, room: Room, peer_clients: PeerClients) -> Handle {
         let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
         let handle = Handle { news: news.clone(), disputes: sender };
         let (machine, forgeries) = Default::default();
-        let mut driver = Self { us, room, retrieval, machine, forgeries, news, disputes };
+        let mut driver = Self { us, room, peer_clients, machine, forgeries, news, disputes };
         tokio::spawn(async move {
             loop {
                 if let Err(error) = driver.step().await {
@@ -107,7 +107,7 @@ impl Driver {
                 return Ok(());
             }
             Effect::WakeAt(at) => Some(time::sleep_until(at.into())),
-            Effect::Rest => None,
+            Effect::Backoff => None,
         };
         tokio::select! {
             () = self.news.notified() => {}
@@ -117,7 +117,7 @@ impl Driver {
     }
 
     fn hearing(&self, witness: &Candidate) -> Hearing {
-        Hearing::new(&self.retrieval, &self.room, witness.server.clone(), witness.trust())
+        Hearing::new(&self.peer_clients, &self.room, witness.server.clone(), witness.trust())
     }
 
     /// Each once. Senders come in random order, so that sending more does not get one a seat.
@@ -135,7 +135,7 @@ impl Driver {
         for (server, role) in all {
             // Whether it is in the room is not asked, since a lie may have left it out.
             if server != self.us && candidates.iter().all(|other| other.server != server) {
-                let has_digests = self.retrieval.keys.shares(&server, Extension::StateDigests);
+                let has_digests = self.peer_clients.keys.shares(&server, Extension::StateDigests);
                 candidates.push(Candidate { server, role, has_digests });
             }
         }

@@ -60,7 +60,7 @@ pub(super) enum Effect {
     Settle(Candidate),
     MarkChecked(Vec<EventIndex>),
     WakeAt(Instant),
-    Rest,
+    Backoff,
 }
 
 struct Case {
@@ -79,7 +79,7 @@ struct Case {
 #[derive(Default)]
 struct Disputes {
     waiting: VecDeque<Candidate>,
-    rests_until: Option<Instant>,
+    backoff_until: Option<Instant>,
     pause: Duration,
 }
 
@@ -138,10 +138,11 @@ impl Machine {
         let disputes = &mut self.disputes[peer.trust() as usize];
         // A stranger can always mint an event that wins, so that earns it no more of our time.
         let is_forgiven = corrected > 0 && peer.trust() == Trust::Vouched;
-        let has_been_quiet = disputes.rests_until.is_some_and(|until| until + LONGEST_PAUSE < now);
+        let has_been_quiet =
+            disputes.backoff_until.is_some_and(|until| until + LONGEST_PAUSE < now);
         disputes.pause =
             longer(if is_forgiven || has_been_quiet { Duration::ZERO } else { disputes.pause });
-        disputes.rests_until = Some(now + disputes.pause);
+        disputes.backoff_until = Some(now + disputes.pause);
     }
 
     /// What to do next. `candidates` are in the order in which they should be asked.
@@ -165,7 +166,7 @@ impl Machine {
         if !checked.is_empty() {
             return Effect::MarkChecked(checked);
         }
-        let rested = self.disputes.iter_mut().filter(|d| d.rests_until <= Some(now));
+        let rested = self.disputes.iter_mut().filter(|d| d.backoff_until <= Some(now));
         if let Some(peer) = rested.filter_map(|disputes| disputes.waiting.pop_front()).next() {
             return Effect::Settle(peer);
         }
@@ -187,11 +188,11 @@ impl Machine {
             return Effect::Hear(witness.clone(), anchors);
         }
         let resting = self.disputes.iter().filter(|disputes| !disputes.waiting.is_empty());
-        let times = resting.filter_map(|disputes| disputes.rests_until);
+        let times = resting.filter_map(|disputes| disputes.backoff_until);
         times
             .chain(self.cases.values().map(|case| case.due))
             .min()
-            .map_or(Effect::Rest, Effect::WakeAt)
+            .map_or(Effect::Backoff, Effect::WakeAt)
     }
 }
 
@@ -225,7 +226,7 @@ impl Case {
         self.pause < LONGEST_PAUSE && self.failed.iter().any(|failed| failed.role != Role::Listed)
     }
 
-    /// A server that only the teller has named proves nothing while there are better ones to await.
+    /// A server that only the state source has named proves nothing while there are better ones to await.
     fn is_proven(&self, candidates: &[Candidate]) -> bool {
         let is_witness =
             |other: &Candidate| other.role != Role::Listed && other.server != self.teller;

@@ -61,7 +61,7 @@ impl Room {
                 }
                 Effect::MarkChecked(anchors) => self.unchecked.retain(|a, _| !anchors.contains(a)),
                 Effect::WakeAt(at) if at <= end => self.now = at,
-                Effect::WakeAt(_) | Effect::Rest => {
+                Effect::WakeAt(_) | Effect::Backoff => {
                     self.now = end;
                     return asked;
                 }

@@ -24,9 +24,9 @@ use super::{
     state::{self, Edges},
 };
 use crate::{
-    cross_check::before_use::SecondOpinions,
+    cross_check::before_use::CheckBeforeUse,
     failure::Failure,
-    peer_client::{Answer, Precedent, Question, Retrieval, Source},
+    peer_client::{Answer, PeerClient, PeerClients, Precedent, Question},
 };
 
 /// A driver stays for this long without work, since a room that lacked something soon will again.
@@ -45,9 +45,9 @@ pub(super) fn lacks_something(status: &Status) -> bool {
 
 pub(super) struct Driver {
     room: Room,
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     repair: Arc<dyn PullBacklog>,
-    opinions: SecondOpinions,
+    opinions: CheckBeforeUse,
     precedent: Precedent,
 
     gaps: Gaps,
@@ -76,13 +76,13 @@ enum Done {
 }
 
 impl Driver {
-    pub(super) fn new(room: Room, retrieval: Retrieval, repair: Arc<dyn PullBacklog>) -> Self {
+    pub(super) fn new(room: Room, peer_clients: PeerClients, repair: Arc<dyn PullBacklog>) -> Self {
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
-            opinions: SecondOpinions::new(retrieval.clone(), room.clone()),
+            opinions: CheckBeforeUse::new(peer_clients.clone(), room.clone()),
             room,
-            retrieval,
+            peer_clients,
             repair,
             precedent: Precedent::default(),
             gaps: Gaps::new(),
@@ -149,7 +149,7 @@ impl Driver {
             self.resync.clone_from(&status.resync);
             if let Some(resync) = &status.resync {
                 self.sources = Sources::new(&status);
-                self.opinions = SecondOpinions::new(self.retrieval.clone(), self.room.clone());
+                self.opinions = CheckBeforeUse::new(self.peer_clients.clone(), self.room.clone());
                 self.step_gaps(missing_events::Input::Joined(resync.join.clone()));
             }
             self.step_edges(state::Input::Resyncing(status.resync.clone()));
@@ -203,12 +203,12 @@ impl Driver {
     }
 
     fn step_gaps(&mut self, input: missing_events::Input) {
-        let (Retrieval { backlogs, strain, .. }, room) = (&self.retrieval, self.room.id());
-        self.gaps.expect_backlog(backlogs.flows_until(room).max(strain.lasts_until(room)));
+        let (PeerClients { backlogs, overload, .. }, room) = (&self.peer_clients, self.room.id());
+        self.gaps.expect_backlog(backlogs.flows_until(room).max(overload.lasts_until(room)));
         for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 missing_events::Effect::Ask(request) => {
-                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    let source = self.peer_clients.source(&self.room, request.server.clone());
                     self.tasks.spawn(async move {
                         let answer = source.ask(request.question.clone()).await;
                         Done::Asked(request, answer)
@@ -225,7 +225,7 @@ impl Driver {
         for effect in self.edges.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 state::Effect::Ask(request) => {
-                    let source = self.retrieval.source(&self.room, request.server.clone());
+                    let source = self.peer_clients.source(&self.room, request.server.clone());
                     let event = request.event.clone();
                     let (opinions, precedent) = (self.opinions.clone(), self.precedent.clone());
                     let inquiry = inquire(self.room.clone(), source, opinions, precedent, request);
@@ -295,8 +295,8 @@ async fn change(call: impl Future<Output = wade_rooms::Result<()>>) -> Done {
 
 async fn inquire(
     room: Room,
-    source: Source,
-    opinions: SecondOpinions,
+    source: PeerClient,
+    opinions: CheckBeforeUse,
     precedent: Precedent,
     request: state::Request,
 ) -> Done {
@@ -307,7 +307,9 @@ async fn inquire(
         if source.offer_parents(&request.event).await? {
             return Ok(state::Outcome::GaveParents);
         }
-        let hearsay = match source.learn_state(&request.event, &precedent, request.patience).await?
+        let second_hand = match source
+            .learn_state(&request.event, &precedent, request.timeout)
+            .await?
         {
             Ok(state) => state,
             Err(lacking) => {
@@ -316,7 +318,7 @@ async fn inquire(
                 return Ok(state::Outcome::Unusable);
             }
         };
-        let state = opinions.improve(&request.event, hearsay, &request.server).await?;
+        let state = opinions.improve(&request.event, second_hand, &request.server).await?;
         room.supply_state(&request.event, state, request.server.clone()).await?;
         Ok::<_, Failure>(state::Outcome::Told)
     };

@@ -14,7 +14,7 @@ use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_rooms::{MissingEvent, NeededAs};
 
-use self::search::{FIRST_PAGE, Hunt};
+use self::search::{FIRST_PAGE, Search};
 use super::{agenda::Agenda, sources::Sources};
 use crate::peer_client::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 
@@ -94,7 +94,7 @@ struct Trail {
 }
 
 pub(super) struct Gaps {
-    hunts: HashMap<OwnedEventId, Hunt>,
+    searches: HashMap<OwnedEventId, Search>,
     agenda: Agenda,
     /// Hunts that are due, and for which every server was too busy.
     crowded_out: VecDeque<OwnedEventId>,
@@ -126,7 +126,7 @@ impl Smoothed {
 impl Gaps {
     pub(super) fn new() -> Self {
         Self {
-            hunts: HashMap::new(),
+            searches: HashMap::new(),
             agenda: Agenda::default(),
             crowded_out: VecDeque::new(),
             in_flight: HashMap::new(),
@@ -160,7 +160,7 @@ impl Gaps {
         match input {
             Input::Wanted(event, want) => self.begin(now, event, want),
             Input::Met(event) => {
-                self.hunts.remove(&event);
+                self.searches.remove(&event);
                 self.agenda.remove(&event);
             }
             Input::Joined(join) => self.join = Some(join),
@@ -172,11 +172,11 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
-            let may_wait = |hunt: &Hunt| {
-                hunt.want.needed_as == NeededAs::Parent && now < hunt.since + LONGEST_DEFERRAL
+            let may_wait = |search: &Search| {
+                search.want.needed_as == NeededAs::Parent && now < search.since + LONGEST_DEFERRAL
             };
             if let Some(until) = self.backlog_until.filter(|&until| now < until)
-                && self.hunts.get(&event).is_some_and(may_wait)
+                && self.searches.get(&event).is_some_and(may_wait)
             {
                 self.agenda.set(&event, until);
                 continue;
@@ -196,13 +196,13 @@ impl Gaps {
             steps: is_before_join.into(),
             longest_walk: STEPS_BEFORE_ASKING_FOR_ALL,
         });
-        let hunt = Hunt::new(now, want, trail, self.storing.0);
-        self.agenda.set(&event, hunt.since);
-        self.hunts.insert(event, hunt);
+        let search = Search::new(now, want, trail, self.storing.0);
+        self.agenda.set(&event, search.since);
+        self.searches.insert(event, search);
     }
 
     fn strand(&self, now: Instant, parent: &EventId) -> Option<Effect> {
-        let want = &self.hunts.get(parent).filter(|hunt| hunt.is_hopeless(now))?.want;
+        let want = &self.searches.get(parent).filter(|search| search.is_hopeless(now))?.want;
         (want.needed_as == NeededAs::Parent)
             .then(|| Effect::Stranded { event: want.cited_by.clone(), origin: want.origin.clone() })
     }
@@ -213,16 +213,16 @@ impl Gaps {
         wanted: OwnedEventId,
         sources: &mut Sources,
     ) -> Option<Request> {
-        let hunt = self.hunts.get_mut(&wanted)?;
-        let mut question = hunt.question(&wanted);
-        let for_all = (hunt.want.cited_by.clone(), hunt.want.needed_as);
+        let search = self.searches.get_mut(&wanted)?;
+        let mut question = search.question(&wanted);
+        let for_all = (search.want.cited_by.clone(), search.want.needed_as);
         let least = if self.total_in_flight < CROWD { Duration::ZERO } else { HEDGE_IN_A_CROWD };
-        self.agenda.set(&wanted, now + hunt.pause(now).max(2 * self.answering.0).max(least));
+        self.agenda.set(&wanted, now + search.pause(now).max(2 * self.answering.0).max(least));
         match question {
             Question::Gap { .. } | Question::AuthChain(_)
                 if self.asked_for_all.get(&for_all).is_some() =>
             {
-                hunt.attempts += 1;
+                search.attempts += 1;
                 return None;
             }
             Question::Gap { .. } if self.gaps_in_flight == MAX_GAPS_IN_FLIGHT => {
@@ -232,36 +232,36 @@ impl Gaps {
         }
 
         let in_flight = |server: &_| self.in_flight.get(server).copied().unwrap_or(0);
-        let Some(server) = hunt.choose(sources, in_flight) else {
-            if hunt.outstanding.is_empty() {
+        let Some(server) = search.choose(sources, in_flight) else {
+            if search.outstanding.is_empty() {
                 self.agenda.remove(&wanted);
                 self.crowded_out.push_back(wanted);
             }
             return None;
         };
         match question {
-            Question::Event(..) => hunt.tried.push(server.clone()),
+            Question::Event(..) => search.tried.push(server.clone()),
             Question::Gap { .. } | Question::AuthChain(_) => self.asked_for_all.insert(for_all, ()),
         }
         self.gaps_in_flight += usize::from(matches!(question, Question::Gap { .. }));
-        hunt.attempts += 1;
-        hunt.outstanding.push(server.clone());
+        search.attempts += 1;
+        search.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
         self.total_in_flight += 1;
-        Some(Request { server, question, wanted, trail: hunt.trail, sent: now })
+        Some(Request { server, question, wanted, trail: search.trail, sent: now })
     }
 
     fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
         let Request { server, question, wanted, trail, sent } = request;
         self.gaps_in_flight -= usize::from(matches!(question, Question::Gap { .. }));
         self.release(now, &server);
-        if let Some(hunt) = self.hunts.get_mut(&wanted) {
-            hunt.outstanding.retain(|asked| *asked != server);
+        if let Some(search) = self.searches.get_mut(&wanted) {
+            search.outstanding.retain(|asked| *asked != server);
             // Silence denies nothing: when a partition heals, the gap must be filled and not skipped.
             if !matches!(outcome, Outcome::Unreachable) {
-                hunt.first_denied.get_or_insert(now);
+                search.first_denied.get_or_insert(now);
             }
-            if hunt.is_eager() {
+            if search.is_eager() {
                 self.agenda.set(&wanted, now);
             }
         }
@@ -276,8 +276,8 @@ impl Gaps {
                     Question::AuthChain(_) => (1, STEPS_BEFORE_ASKING_FOR_ALL),
                 };
                 for event in brought {
-                    if let Some(hunt) = self.hunts.get_mut(&event) {
-                        hunt.first_denied = None;
+                    if let Some(search) = self.searches.get_mut(&event) {
+                        search.first_denied = None;
                         self.agenda.set(&event, now + STORING + 3 * self.storing.0);
                     }
                     self.trails.insert(event, Trail { steps, longest_walk, ..trail });
@@ -296,7 +296,7 @@ impl Gaps {
             _ => drop(self.in_flight.remove(server)),
         }
         let mut waiting = std::iter::from_fn(|| self.crowded_out.pop_front());
-        if let Some(event) = waiting.find(|event| self.hunts.contains_key(event)) {
+        if let Some(event) = waiting.find(|event| self.searches.contains_key(event)) {
             self.agenda.set(&event, now);
         }
     }

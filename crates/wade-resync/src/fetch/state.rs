@@ -61,7 +61,7 @@ pub(super) struct Request {
     pub(super) event: OwnedEventId,
     pub(super) server: OwnedServerName,
     /// How long the server has to begin its answer.
-    pub(super) patience: Duration,
+    pub(super) timeout: Duration,
 }
 
 #[derive(Default)]
@@ -166,12 +166,12 @@ impl Edges {
     ) -> Option<Request> {
         let inquiry = self.inquiries.get_mut(&event)?;
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
-        let Some((server, patience)) = inquiry.attempt(resident, sources) else {
+        let Some((server, timeout)) = inquiry.attempt(resident, sources) else {
             self.agenda.set(&event, now + inquiry.fail(now));
             return None;
         };
         self.in_flight.insert(event.clone());
-        Some(Request { event, server, patience })
+        Some(Request { event, server, timeout })
     }
 
     fn end(

@@ -14,7 +14,7 @@ use serde::{
     de::{Error as _, IgnoredAny},
 };
 use serde_json::value::RawValue;
-use wade_keys::Need;
+use wade_keys::KeyNeed;
 
 use super::Scanner;
 
@@ -118,10 +118,10 @@ impl Index {
         self.places.len()
     }
 
-    pub(super) fn keys(&self) -> Vec<Need> {
+    pub(super) fn keys(&self) -> Vec<KeyNeed> {
         let keys =
             self.keys.iter().flat_map(|(server, ids)| ids.iter().map(move |id| (server, id)));
-        keys.map(|(server, (id, &at))| Need::new(server, [&**id], at)).collect()
+        keys.map(|(server, (id, &at))| KeyNeed::new(server, [&**id], at)).collect()
     }
 
     /// The servers that the answer shows to have had power in the room, the most recent first.

@@ -23,18 +23,18 @@ impl<R: Read> Scanner<R> {
         Self { reader, window: Vec::new(), at: 0, before: 0, has_ended: false }
     }
 
-    /// Has `visit` take the value of each member of an object, given its name.
-    pub fn object(&mut self, mut visit: impl FnMut(&mut Self, &str) -> Result<()>) -> Result<()> {
+    /// Has `round` take the value of each member of an object, given its name.
+    pub fn object(&mut self, mut round: impl FnMut(&mut Self, &str) -> Result<()>) -> Result<()> {
         self.sequence([b'{', b'}'], |scanner| {
             let name: String = scanner.value()?;
             scanner.expect(b':')?;
-            visit(scanner, &name)
+            round(scanner, &name)
         })
     }
 
-    /// Has `visit` take each element of an array.
-    pub(crate) fn array(&mut self, visit: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
-        self.sequence([b'[', b']'], visit)
+    /// Has `round` take each element of an array.
+    pub(crate) fn array(&mut self, round: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
+        self.sequence([b'[', b']'], round)
     }
 
     pub fn value<'a, T: Deserialize<'a>>(&'a mut self) -> Result<T> {
@@ -59,14 +59,14 @@ impl<R: Read> Scanner<R> {
     fn sequence(
         &mut self,
         [open, close]: [u8; 2],
-        mut visit: impl FnMut(&mut Self) -> Result<()>,
+        mut round: impl FnMut(&mut Self) -> Result<()>,
     ) -> Result<()> {
         self.expect(open)?;
         if self.peek()? != Some(close) {
-            visit(self)?;
+            round(self)?;
             while self.peek()? == Some(b',') {
                 self.at += 1;
-                visit(self)?;
+                round(self)?;
             }
         }
         self.expect(close)

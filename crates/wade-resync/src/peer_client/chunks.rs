@@ -1,4 +1,4 @@
-//! Getting the chunks of a teller's checkpoint into our stock, from its relays where they can help.
+//! Getting the chunks of a state source's snapshot into our stock, from its seeders where they can help.
 
 use std::{mem, pin::pin, sync::Arc, time::Duration};
 
@@ -7,63 +7,71 @@ use parking_lot::Mutex;
 use ruma::ServerName;
 use tokio::time::{self, Instant};
 use wade_graph::{Digest, VerifyKey};
-use wade_keys::Need;
+use wade_keys::KeyNeed;
 use wade_net::Limits;
-use wade_protocol::{chunk::Request, digest::Encoded, manifest::Manifest};
+use wade_protocol::{chunk::Request, digest::EncodedDigest, manifest::Manifest};
 
-use super::Source;
+use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     snapshot::{
-        Relays, Service, Stock,
+        ChunkFile, Seeders, Service,
         chunk::{self, MAX_JSON_BYTES, Name},
     },
 };
 
-/// Enough for a cold connection, the relay's look at our key, and its wait for the chunk.
-const RELAY_PATIENCE: Duration = Duration::from_millis(2500);
-const RELAYS_PER_CHUNK: usize = 2;
+/// Enough for a cold connection, the seeder's look at our key, and its wait for the chunk.
+const SEEDER_TIMEOUT: Duration = Duration::from_millis(2500);
+const SEEDERS_PER_CHUNK: usize = 2;
 
 const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
-/// A teller that is busy for this long is no better than a silent one.
-const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+/// A state source that is busy for this long is no better than a silent one.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Download<'a> {
-    teller: &'a Source,
-    checkpoint: u32,
+    teller: &'a PeerClient,
+    snapshot: u32,
     key: VerifyKey,
-    patience: Duration,
-    /// When the teller last gave us a chunk.
+    timeout: Duration,
+    /// When the state source last gave us a chunk.
     heard: Mutex<Instant>,
-    relays: Mutex<Relays>,
-    pub(super) stock: Arc<Stock>,
+    seeders: Mutex<Seeders>,
+    pub(super) chunk_file: Arc<ChunkFile>,
 }
 
 impl<'a> Download<'a> {
-    /// The teller may be silent for `patience`.
+    /// The state source may be silent for `timeout`.
     pub(super) async fn new(
-        teller: &'a Source,
+        teller: &'a PeerClient,
         manifest: &Manifest,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self> {
-        let Source { means, room, server } = teller;
-        let key = match means.keys.request_key(server, &manifest.key_id) {
-            None => means.keys.refresh_request_key(server, &manifest.key_id).await,
+        let PeerClient { clients, room, server } = teller;
+        let key = match clients.keys.request_key(server, &manifest.key_id) {
+            None => clients.keys.refresh_request_key(server, &manifest.key_id).await,
             held => held,
         };
         let key = key.ok_or_else(|| Failure::bad_answer(server, "its key is unavailable"))?;
-        let (checkpoints, id, checkpoint) =
-            (means.checkpoints.clone(), room.id().to_owned(), manifest.id);
-        let stock = room.read(move |_| checkpoints.stock_for(&id, checkpoint)).await?;
-        let relays = Relays::new(Instant::now(), manifest.relays.clone()).into();
-        Ok(Self { teller, checkpoint, key, patience, heard: Instant::now().into(), relays, stock })
+        let (snapshots, id, snapshot) =
+            (clients.snapshots.clone(), room.id().to_owned(), manifest.id);
+        let chunk_file = room.read(move |_| snapshots.stock_for(&id, snapshot)).await?;
+        let seeders = Seeders::new(Instant::now(), manifest.seeders.clone()).into();
+        Ok(Self {
+            teller,
+            snapshot,
+            key,
+            timeout,
+            heard: Instant::now().into(),
+            seeders,
+            chunk_file,
+        })
     }
 
     /// Puts the chunk in stock, and gives the keys that its events need.
-    pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<Need>> {
-        let deadline = Instant::now() + BUSY_PATIENCE;
+    pub(super) async fn fetch(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
+        let deadline = Instant::now() + BUSY_TIMEOUT;
         loop {
-            if let Some(needs) = self.ask_relays(digest).await? {
+            if let Some(needs) = self.ask_seeders(digest).await? {
                 return Ok(needs);
             }
             match self.ask_teller(digest).await {
@@ -83,11 +91,11 @@ impl<'a> Download<'a> {
     }
 
     /// It packs one chunk at a time, so it is not late with this one while others keep coming.
-    async fn ask_teller(&self, digest: Digest) -> Result<Vec<Need>> {
+    async fn ask_teller(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
         let (teller, mut since) = (&self.teller.server, Instant::now());
-        let mut answer = pin!(self.ask(teller, digest, BUSY_PATIENCE.max(self.patience)));
+        let mut answer = pin!(self.ask(teller, digest, BUSY_TIMEOUT.max(self.timeout)));
         loop {
-            if let Ok(answer) = time::timeout_at(since + self.patience, &mut answer).await {
+            if let Ok(answer) = time::timeout_at(since + self.timeout, &mut answer).await {
                 return answer.inspect(|_| *self.heard.lock() = Instant::now());
             }
             let heard = *self.heard.lock();
@@ -97,23 +105,23 @@ impl<'a> Download<'a> {
         }
     }
 
-    async fn ask_relays(&self, digest: Digest) -> Result<Option<Vec<Need>>> {
+    async fn ask_seeders(&self, digest: Digest) -> Result<Option<Vec<KeyNeed>>> {
         let mut tried = Vec::new();
-        while tried.len() < RELAYS_PER_CHUNK {
+        while tried.len() < SEEDERS_PER_CHUNK {
             let asked = Instant::now();
-            let Some(relay) = self.relays.lock().choose(asked, &tried) else { break };
-            let outcome = self.ask(&relay, digest, RELAY_PATIENCE).await;
+            let Some(seeder) = self.seeders.lock().choose(asked, &tried) else { break };
+            let outcome = self.ask(&seeder, digest, SEEDER_TIMEOUT).await;
             let service = match &outcome {
                 Ok(_) => Service::Gave,
                 Err(Failure::Peer(_, wade_net::Error::BadAnswer(_))) => Service::Lied,
                 Err(_) => Service::Failed,
             };
-            self.relays.lock().ended(Instant::now(), &relay, asked, service);
+            self.seeders.lock().ended(Instant::now(), &seeder, asked, service);
             match outcome {
                 Err(failure @ Failure::Peer(..)) => tracing::debug!("no chunk from {failure}"),
                 outcome => return outcome.map(Some),
             }
-            tried.push(relay);
+            tried.push(seeder);
         }
         Ok(None)
     }
@@ -123,19 +131,19 @@ impl<'a> Download<'a> {
         server: &ServerName,
         digest: Digest,
         timeout: Duration,
-    ) -> Result<Vec<Need>> {
-        let Source { means, room, .. } = self.teller;
-        let (id, checkpoint) = (room.id().to_owned(), self.checkpoint);
-        let request = Request::new(id.clone(), checkpoint, Encoded::from(digest).to_string());
+    ) -> Result<Vec<KeyNeed>> {
+        let PeerClient { clients, room, .. } = self.teller;
+        let (id, snapshot) = (room.id().to_owned(), self.snapshot);
+        let request = Request::new(id.clone(), snapshot, EncodedDigest::from(digest).to_string());
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };
-        let answer = means.transport.send_raw(server, request, limits).await;
+        let answer = clients.transport.send_raw(server, request, limits).await;
         let sealed = answer.map_err(Failure::at(server))?.into_body();
 
-        let (stock, key, server) = (self.stock.clone(), self.key, server.to_owned());
+        let (chunk_file, key, server) = (self.chunk_file.clone(), self.key, server.to_owned());
         room.read(move |_| {
-            let needs = chunk::inspect(Name { room: &id, checkpoint, digest }, &sealed, &key);
+            let needs = chunk::inspect(Name { room: &id, snapshot, digest }, &sealed, &key);
             let needs = needs.ok_or_else(|| Failure::bad_answer(&server, "a chunk is forged"))?;
-            stock.put(digest, &sealed)?;
+            chunk_file.put(digest, &sealed)?;
             Ok(needs)
         })
         .await

@@ -16,10 +16,10 @@ use wade_keys::verify::usable;
 use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 
-use super::{Copies, Question, Retrieval, Source};
+use super::{Copies, PeerClient, PeerClients, Question};
 use crate::{
     failure::{Failure, Result},
-    waiting_quota::Places,
+    waiting_quota::WaitingQuota,
 };
 
 /// Each pause is half as long again as the last.
@@ -29,28 +29,28 @@ const SOUGHT_FOR: Duration = Duration::from_hours(7 * 24);
 
 /// Until an event is this old, its intact copies may still be on their way.
 const FRESH_FOR: Duration = Duration::from_mins(10);
-const AUTHORS_PATIENCE: Duration = Duration::from_secs(4);
+const AUTHORS_TIMEOUT: Duration = Duration::from_secs(4);
 /// An author that has kept us waiting is not waited for again, or it could slow the room at will.
 const SILENCE_REMEMBERED: Duration = Duration::from_mins(30);
 const SILENT_AUTHORS: usize = 1024;
 
 /// Over all rooms.
 #[derive(Clone)]
-pub(super) struct Menders {
+pub(super) struct Recoveries {
     store: Store,
-    places: Arc<Mutex<Places>>,
+    places: Arc<Mutex<WaitingQuota>>,
     silent: Arc<Cache<OwnedServerName, Instant>>,
 }
 
-impl Menders {
+impl Recoveries {
     pub(super) fn new(store: Store) -> Self {
         Self { store, places: Arc::default(), silent: Cache::new(SILENT_AUTHORS).into() }
     }
 }
 
-impl Retrieval {
-    pub async fn resume_mending(&self, rooms: &Rooms) -> wade_store::Result<()> {
-        for ticket in self.menders.store.read(Store::stripped).await? {
+impl PeerClients {
+    pub async fn resume_content_recovery(&self, rooms: &Rooms) -> wade_store::Result<()> {
+        for ticket in self.recoveries.store.read(Store::stripped).await? {
             if let Some(room) = rooms.get(&ticket.room) {
                 self.source(&room, ticket.origin.clone()).attend(ticket);
             }
@@ -59,35 +59,35 @@ impl Retrieval {
     }
 }
 
-impl Source {
+impl PeerClient {
     /// What to give the room for a `copy` that this server has pushed. Clients are shown an event
     /// once, and a stripped ACL shuts everybody out, so news is not left to be mended later.
     pub async fn best_copy(&self, copy: Verified) -> Verified {
         let Some(author) = self.better_source(&copy) else { return copy };
         let age = copy.origin_server_ts().to_system_time().and_then(|made| made.elapsed().ok());
-        let (id, silent) = (copy.id().to_owned(), &self.means.menders.silent);
+        let (id, silent) = (copy.id().to_owned(), &self.clients.recoveries.silent);
         if age < Some(FRESH_FOR)
             && silent.get(&author.server).is_none_or(|since| since.elapsed() > SILENCE_REMEMBERED)
             && let Ok(None) = self.room.read(move |view| view.find(&id)).await
         {
             let (asked, question) =
                 (Instant::now(), Question::Event(copy.id().into(), Copies::Intact));
-            let answer = time::timeout(AUTHORS_PATIENCE, author.ask_only(question)).await;
-            if asked.elapsed() > AUTHORS_PATIENCE / 2 {
+            let answer = time::timeout(AUTHORS_TIMEOUT, author.ask_only(question)).await;
+            if asked.elapsed() > AUTHORS_TIMEOUT / 2 {
                 silent.insert(author.server, asked);
             }
             if let Ok(Ok(mut answer)) = answer {
                 return answer.events.pop().unwrap_or(copy);
             }
         }
-        self.mend_later(&copy).await;
+        self.recover_content_later(&copy).await;
         copy
     }
 
     fn better_source(&self, copy: &Verified) -> Option<Self> {
         let author = copy.sender().server_name();
         (copy.body() == Body::Redacted && self.is_third_party_to(author))
-            .then(|| self.means.source(&self.room, author.into()))
+            .then(|| self.clients.source(&self.room, author.into()))
     }
 
     fn is_third_party_to(&self, author: &ServerName) -> bool {
@@ -95,7 +95,7 @@ impl Source {
     }
 
     /// `copy` is what this server gave us, and the room is yet to take it.
-    pub async fn mend_later(&self, copy: &Verified) {
+    pub async fn recover_content_later(&self, copy: &Verified) {
         if self.better_source(copy).is_some() {
             self.note_stripped(copy.hash()).await;
         }
@@ -121,7 +121,7 @@ impl Source {
     }
 
     async fn note_stripped(&self, event: EventHash) {
-        let Menders { store, places, .. } = &self.means.menders;
+        let Recoveries { store, places, .. } = &self.clients.recoveries;
         if !places.lock().has_room_for(&self.server) {
             return tracing::debug!(giver = %self.server, "it has stripped too many events to mend");
         }
@@ -130,12 +130,12 @@ impl Source {
         batch.note_stripped(&ticket);
         // A disk that fails here will not take the copy either.
         if store.commit(batch).await.is_ok() {
-            self.means.source(&self.room, self.server.clone()).attend(ticket);
+            self.clients.source(&self.room, self.server.clone()).attend(ticket);
         }
     }
 
     fn attend(self, ticket: Ticket) {
-        if !self.means.menders.places.lock().take(&ticket) {
+        if !self.clients.recoveries.places.lock().take(&ticket) {
             return;
         }
         tokio::spawn(async move {
@@ -149,8 +149,8 @@ impl Source {
             }
             let mut batch = Batch::default();
             batch.forget_stripped(&ticket);
-            self.means.menders.store.commit(batch).await.ok();
-            self.means.menders.places.lock().give_up(&ticket);
+            self.clients.recoveries.store.commit(batch).await.ok();
+            self.clients.recoveries.places.lock().give_up(&ticket);
         });
     }
 
@@ -169,7 +169,7 @@ impl Source {
             Err(is_done) => return Ok(is_done),
         };
         let ask =
-            async |server| self.means.source(&self.room, server).ask_only(question.clone()).await;
+            async |server| self.clients.source(&self.room, server).ask_only(question.clone()).await;
         if let Ok(answer) = ask(author.clone()).await {
             self.room.store_outliers(answer.events).await?;
             return Ok(true);

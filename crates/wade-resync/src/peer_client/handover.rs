@@ -7,10 +7,10 @@ use ruma::{
 use wade_graph::{EventIndex, Graph};
 use wade_rooms::View;
 
-use super::Source;
+use super::PeerClient;
 use crate::failure::Result;
 
-impl Source {
+impl PeerClient {
     /// The server judges them like any events that are pushed to it, so this gives whoever made
     /// them nothing that it could not have had by pushing them itself.
     pub async fn hand_over(&self, events: Vec<EventIndex>) -> Result<()> {

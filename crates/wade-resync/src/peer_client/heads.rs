@@ -12,7 +12,7 @@ use wade_net::Limits;
 use wade_protocol::{Extension, heads, missed};
 use wade_rooms::{HeadStatus, View};
 
-use super::Source;
+use super::PeerClient;
 use crate::failure::{Failure, Result};
 
 /// The most heads that are named or believed at once.
@@ -22,11 +22,11 @@ pub const MAX_HEADS: usize = 100;
 pub const TEMPLATE_LIMITS: Limits =
     Limits { timeout: Duration::from_secs(10), max_bytes: 2 * MAX_PDU_BYTES as u64 };
 
-impl Source {
+impl PeerClient {
     /// What the server says its heads are. A Wade server hears ours in exchange. A plain one shows
     /// about ten at most, as the parents that it would give to a join by one of our members.
     pub async fn heads(&self, us: &ServerName) -> Result<heads::Response> {
-        let mut answer = if self.means.keys.shares(&self.server, Extension::Heads) {
+        let mut answer = if self.clients.keys.shares(&self.server, Extension::Heads) {
             let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
             let request = heads::Request::new(self.room.id().to_owned(), ours);
             self.send_within(request, TEMPLATE_LIMITS).await?

@@ -6,12 +6,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::OwnedEventId;
 use wade_graph::Verified;
 
-use super::{Copies, Question, STEPS_BEFORE_ASKING_FOR_ALL, Source};
+use super::{Copies, PeerClient, Question, STEPS_BEFORE_ASKING_FOR_ALL};
 use crate::failure::Result;
 
 const REQUESTS_AT_ONCE: usize = 8;
 
-impl Source {
+impl PeerClient {
     /// Those of `ids` that the server gives us a good copy of.
     pub async fn fetch(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
         self.ask_each(ids.into_iter().map(|id| Question::Event(id, Copies::Any)).collect()).await

@@ -22,9 +22,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
-pub struct Strain(Arc<Mutex<HashMap<OwnedRoomId, Instant>>>);
+pub struct Overload(Arc<Mutex<HashMap<OwnedRoomId, Instant>>>);
 
-impl Strain {
+impl Overload {
     /// Not during partial state, since much of what a newcomer lacks is in no stream.
     pub fn note(&self, room: &Room) {
         if !room.watch().borrow().state.is_partial() {

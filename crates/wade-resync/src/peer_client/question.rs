@@ -15,14 +15,14 @@ use wade_keys::verify::KeySearch;
 use wade_net::{FederationRequest, Limits};
 use wade_rooms::View;
 
-use super::Source;
+use super::PeerClient;
 use crate::failure::{Failure, Result};
 
 /// Most chains and gaps are short. One that goes on for longer than this is asked for whole.
 pub(crate) const STEPS_BEFORE_ASKING_FOR_ALL: u32 = 3;
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
-const KEY_PATIENCE: Duration = Duration::from_secs(10);
+const KEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The edges of a join lie a little below its depth, and we want nothing from further back.
 const BELOW_HORIZON: u64 = 5;
@@ -53,12 +53,12 @@ pub struct Answer {
     pub events: Vec<Verified>,
 }
 
-impl Source {
+impl PeerClient {
     pub async fn ask(&self, question: Question) -> Result<Answer> {
         let makes_do = matches!(question, Question::Event(_, Copies::Any));
         let answer = self.ask_only(question).await?;
         for copy in answer.events.iter().filter(|_| makes_do) {
-            self.mend_later(copy).await;
+            self.recover_content_later(copy).await;
         }
         Ok(answer)
     }
@@ -80,8 +80,8 @@ impl Source {
                 (self.ask_for_gap(before, limit).await?, Copies::Intact)
             }
         };
-        let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_PATIENCE));
-        let mut events = self.means.examiner.sift(&self.room, pdus, &search).await?;
+        let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_TIMEOUT));
+        let mut events = self.clients.verifier.sift(&self.room, pdus, &search).await?;
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
         events.retain(|event| asked_for.as_ref().is_none_or(|id| id == event.id()));
         Ok(Answer { size, events })
@@ -112,7 +112,7 @@ impl Source {
         request: R,
         limits: Limits,
     ) -> Result<R::IncomingResponse> {
-        let answer = self.means.transport.send_within(&self.server, request, limits).await;
+        let answer = self.clients.transport.send_within(&self.server, request, limits).await;
         answer.map_err(Failure::at(&self.server))
     }
 }

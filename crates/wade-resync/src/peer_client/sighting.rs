@@ -5,7 +5,7 @@ use ruma::{EventId, api::federation::event::get_event};
 use wade_graph::Verified;
 use wade_keys::verify::parse;
 
-use super::Source;
+use super::PeerClient;
 
 pub enum Sighting {
     Proven(Box<Verified>),
@@ -15,7 +15,7 @@ pub enum Sighting {
     Silent,
 }
 
-impl Source {
+impl PeerClient {
     pub(crate) async fn sighting(&self, id: &EventId) -> Sighting {
         let pdu = match self.send(get_event::v1::Request::new(id.to_owned())).await {
             Ok(answer) => answer.pdu,
@@ -23,7 +23,7 @@ impl Source {
             Err(_) => return Sighting::Silent,
         };
         let copy = parse(self.room.version(), self.room.id(), &pdu).ok();
-        match copy.filter(|copy| copy.id() == id).map(|copy| self.means.keys.check(copy)) {
+        match copy.filter(|copy| copy.id() == id).map(|copy| self.clients.keys.check(copy)) {
             Some(Ok(copy)) => Sighting::Proven(copy.into()),
             Some(Err(_)) => Sighting::Unproven,
             None => Sighting::Silent,

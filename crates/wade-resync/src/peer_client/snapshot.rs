@@ -14,59 +14,59 @@ use tokio::{
 };
 use wade_graph::{Body, EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
 use wade_keys::{
-    Pace, Wholesale, Witnesses,
+    BulkQuery, Urgency, Witnesses,
     verify::{Awaited, KeySearch},
 };
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{MemberBatch, StateIds, View};
 
 use super::{
-    Source,
+    PeerClient,
     chunks::Download,
     stages::{Stage, Stages},
-    state::KEY_PATIENCE,
+    state::KEY_TIMEOUT,
     window::{self, Window},
 };
 use crate::{
     failure::{Failure, Result},
     large_answer::{BATCH, sort_out},
-    snapshot::{Reader, Stock, chunk},
+    snapshot::{ChunkFile, Reader, chunk},
 };
 
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
 /// spend as long in waiting for commits as in being checked (journal/292).
 const LOADED_AT_ONCE: usize = 6;
-/// Each holds the names of its signers, and a teller may list thousands of chunks.
+/// Each holds the names of its signers, and a state source may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;
 
 /// In the second after a join, a large room's servers all come for our key and are brought our
-/// first message. So many chunks would take our link and the teller's from that, and save little.
+/// first message. So many chunks would take our link and the state source's from that, and save little.
 const MANY_CHUNKS: usize = 32;
 const FIRST_WORDS: Duration = Duration::from_secs(1);
 
-impl Source {
+impl PeerClient {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
-    pub(super) async fn gather(&self, manifest: Manifest, patience: Duration) -> Result<StateIds> {
+    pub(super) async fn gather(&self, manifest: Manifest, timeout: Duration) -> Result<StateIds> {
         let (room, teller) = (self.room.id(), &self.server);
         let subtrees = manifest.subtrees();
         let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(teller, "chunks overlap"))?;
         let earlier = self.room.gathered().await?;
         let (wanted, mut removed) =
             self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;
-        let (chunks, relays) = (wanted.len(), manifest.relays.len());
-        tracing::info!(%room, %teller, chunks, relays, "downloading the state");
+        let (chunks, seeders) = (wanted.len(), manifest.seeders.len());
+        tracing::info!(%room, %teller, chunks, seeders, "downloading the state");
 
         if chunks >= MANY_CHUNKS {
             time::sleep(FIRST_WORDS).await;
         }
         let witnesses = Witnesses::of(&self.room).await?;
-        let search = KeySearch::among(witnesses.clone(), KEY_PATIENCE).insisting(Pace::Thrifty);
+        let search = KeySearch::among(witnesses.clone(), KEY_TIMEOUT).insisting(Urgency::Thrifty);
         let servers = self.room.status().destinations;
-        let wholesale = self.means.keys.fetch_wholesale(servers.servers().cloned(), witnesses);
-        let download = Download::new(self, &manifest, patience).await?;
+        let bulk_query = self.clients.keys.fetch_bulk_query(servers.servers().cloned(), witnesses);
+        let download = Download::new(self, &manifest, timeout).await?;
         let mut added =
-            self.load_all(&download, wanted, &manifest.redacted, wholesale, &search).await?;
-        self.hold(self.means.examiner.sift(&self.room, manifest.pdus, &search).await?).await?;
+            self.load_all(&download, wanted, &manifest.redacted, bulk_query, &search).await?;
+        self.hold(self.clients.verifier.sift(&self.room, manifest.pdus, &search).await?).await?;
         tracing::info!(%room, %teller, "stored the state");
 
         let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
@@ -82,16 +82,16 @@ impl Source {
         download: &Download<'_>,
         wanted: Vec<Subtree>,
         redacted: &BTreeSet<OwnedEventId>,
-        wholesale: Wholesale,
+        bulk_query: BulkQuery,
         search: &KeySearch,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
         let stages = &Stages::new(self.room.id(), wanted.len());
         let fetching = async move {
-            let _expecting = download.stock.expect(wanted.iter().map(|chunk| chunk.digest));
+            let _expecting = download.chunk_file.expect(wanted.iter().map(|chunk| chunk.digest));
             // A place is taken before the request, which would time out unread while it waited.
             let places = &Arc::new(Semaphore::new(AWAITING_KEYS_AT_ONCE));
-            // A busy teller's chunks are slow too, and hundreds must not then come one by one.
+            // A busy state source's chunks are slow too, and hundreds must not then come one by one.
             let window = &(wanted.len() < MANY_CHUNKS).then(Window::new);
             let fetch = |chunk: Subtree| async move {
                 let place = places.clone().acquire_owned().await;
@@ -109,11 +109,11 @@ impl Source {
                     end => break (searches, end.map(drop)),
                 };
                 stages.reach(Stage::Fetched);
-                let (examiner, search, ready) =
-                    (self.means.examiner.clone(), search.clone(), ready.clone());
-                let (wholesale, stages) = (wholesale.clone(), stages.clone());
+                let (verifier, search, ready) =
+                    (self.clients.verifier.clone(), search.clone(), ready.clone());
+                let (bulk_query, stages) = (bulk_query.clone(), stages.clone());
                 searches.spawn(async move {
-                    examiner.find_keys(wholesale.meet(needs).await, &search).await;
+                    verifier.find_keys(bulk_query.meet(needs).await, &search).await;
                     drop(place);
                     stages.reach(Stage::Keyed);
                     ready.send(chunk).await.ok();
@@ -121,11 +121,11 @@ impl Source {
             }
         };
         let loading = stream::poll_fn(|context| readied.poll_recv(context))
-            .map(|chunk| self.load(download.stock.clone(), chunk, redacted, search))
+            .map(|chunk| self.load(download.chunk_file.clone(), chunk, redacted, search))
             .buffer_unordered(LOADED_AT_ONCE)
             .inspect(|_| stages.reach(Stage::Stored))
             .try_concat();
-        // What came before a teller failed is still loaded: the next teller has mostly the same.
+        // What came before a state source failed is still loaded: the next state source has mostly the same.
         let ((_searches, fetched), lacking) = tokio::select! {
             ended = future::try_join(fetching.map(Ok), loading) => ended?,
             never = stages.keep_reporting() => match never {},
@@ -135,13 +135,13 @@ impl Source {
 
     async fn load(
         &self,
-        stock: Arc<Stock>,
+        chunk_file: Arc<ChunkFile>,
         Subtree { prefix, digest }: Subtree,
         redacted: &BTreeSet<OwnedEventId>,
         search: &KeySearch,
     ) -> Result<Vec<EventHash>> {
-        let open = move || stock.get(digest).map(|sealed| chunk::open(&sealed?));
-        let reader = self.means.examiner.run_in_background(open).await?;
+        let open = move || chunk_file.get(digest).map(|sealed| chunk::open(&sealed?));
+        let reader = self.clients.verifier.run_in_background(open).await?;
         let reader = reader.ok_or_else(|| malformed(&self.server))?;
         let (mut haul, mut next) =
             (MemberBatch::default(), self.check_batch(reader, search).await?);
@@ -178,7 +178,7 @@ impl Source {
             Ok::<_, Failure>((new, (members, reader)))
         };
         let (new, (members, rest)) =
-            self.means.examiner.verify_in_bulk(read, search, Awaited::ByAResync).await?;
+            self.clients.verifier.verify_in_bulk(read, search, Awaited::ByAResync).await?;
         Ok(Some(Batch { new, members, rest }))
     }
 }

@@ -8,14 +8,14 @@ use wade_graph::{Event, EventHash, FullState, Trust};
 use wade_keys::verify::{Awaited, KeySearch};
 use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
 
-use super::Source;
+use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     large_answer::Spooled,
 };
 
 /// What has no key by then is left for the next attempt.
-pub(super) const KEY_PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const KEY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
@@ -46,7 +46,7 @@ impl Precedent {
     }
 }
 
-impl Source {
+impl PeerClient {
     /// Gives the room those parents of `event` that it wants and the server has, and says whether
     /// there were any. Being told the state instead would leave them unfetched for good.
     pub(crate) async fn offer_parents(&self, event: &EventId) -> Result<bool> {
@@ -65,17 +65,16 @@ impl Source {
     }
 
     /// The server's word on the state before `event`, all of whose events the room then holds. It
-    /// has `patience` to begin listing the state, and twice that for the events.
+    /// has `timeout` to begin listing the state, and twice that for the events.
     pub async fn learn_state(
         &self,
         event: &EventId,
         precedent: &Precedent,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let ids = self.state_ids(event, patience).await?;
+        let ids = self.state_ids(event, timeout).await?;
         let short = precedent.shorten(&self.room, ids.clone()).await?;
-        let state =
-            self.supply(event, &ids, patience, || self.room.assemble(short.clone())).await?;
+        let state = self.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
         Ok(state.inspect(|&state| *precedent.0.lock() = Some((ids, state))))
     }
 
@@ -84,23 +83,23 @@ impl Source {
         &self,
         event: &EventId,
         state: &Arc<StateIds>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        self.supply(event, state, patience, || self.room.assemble(state.clone())).await
+        self.supply(event, state, timeout, || self.room.assemble(state.clone())).await
     }
 
-    /// `hearsay` on the state before `event`, with what this server's word proves it to lack. The
+    /// `second_hand` on the state before `event`, with what this server's word proves it to lack. The
     /// server must be a [witness](wade_keys::witnesses).
     pub(crate) async fn improve_state(
         &self,
         event: &EventId,
-        hearsay: FullState,
+        second_hand: FullState,
         state: Arc<StateIds>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<FullState> {
-        let improve = |state| self.room.improve(event, hearsay, state);
-        let (improved, _) = self.supply_some(event, state, patience, improve).await?;
-        if improved != hearsay {
+        let improve = |state| self.room.improve(event, second_hand, state);
+        let (improved, _) = self.supply_some(event, state, timeout, improve).await?;
+        if improved != second_hand {
             let (room, witness) = (self.room.id(), &self.server);
             tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
         }
@@ -113,10 +112,10 @@ impl Source {
         anchor: &Event,
         state: Arc<StateIds>,
         trust: Trust,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<(Comparison, Heard)> {
         let compare = |state| self.room.compare(anchor.index, state, trust);
-        self.supply_some(anchor.id(), state, patience, compare).await
+        self.supply_some(anchor.id(), state, timeout, compare).await
     }
 
     /// A witness can only add to our state, so what it proves counts though the rest is unusable.
@@ -124,10 +123,10 @@ impl Source {
         &self,
         event: &EventId,
         state: Arc<StateIds>,
-        patience: Duration,
+        timeout: Duration,
         attempt: impl Fn(Arc<StateIds>) -> F,
     ) -> Result<(T, Heard)> {
-        let outcome = match self.supply(event, &state, patience, || attempt(state.clone())).await? {
+        let outcome = match self.supply(event, &state, timeout, || attempt(state.clone())).await? {
             Ok(outcome) => return Ok((outcome, Heard::InFull)),
             Err(Lacking::Few(unusable)) => attempt(state.without(&unusable).into()).await?,
             Err(many) => Err(many),
@@ -140,7 +139,7 @@ impl Source {
         &self,
         event: &EventId,
         state: &StateIds,
-        patience: Duration,
+        timeout: Duration,
         attempt: impl Fn() -> F,
     ) -> Result<Result<T, Lacking>> {
         let lacks_much = |outcome: &Result<T, Lacking>| match (outcome, state) {
@@ -153,10 +152,10 @@ impl Source {
 
         let mut outcome = attempt().await?;
         if lacks_much(&outcome) {
-            let is_second = self.means.whole_states.is_taken(self.room.id());
-            let _turn = self.means.whole_states.take(self.room.id()).await;
+            let is_second = self.clients.whole_states.is_taken(self.room.id());
+            let _turn = self.clients.whole_states.take(self.room.id()).await;
             if !is_second || lacks_much(&attempt().await?) {
-                self.load_state(event, 2 * patience).await?;
+                self.load_state(event, 2 * timeout).await?;
             }
             outcome = attempt().await?;
         }
@@ -167,14 +166,14 @@ impl Source {
         Ok(outcome)
     }
 
-    async fn load_state(&self, event: &EventId, patience: Duration) -> Result<()> {
-        let (room, source, bulk) = (self.room.id(), &self.server, &self.means.bulk);
+    async fn load_state(&self, event: &EventId, timeout: Duration) -> Result<()> {
+        let (room, source, bulk) = (self.room.id(), &self.server, &self.clients.bulk);
         tracing::info!(%room, %source, "downloading the state");
         let request = get_room_state::v1::Request::new(event.to_owned(), room.to_owned());
-        let answer = bulk.spool(source, request, patience, Spooled::read).await?;
+        let answer = bulk.spool(source, request, timeout, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.count(), "finding the state's keys");
-        let search = KeySearch::new(&self.room, KEY_PATIENCE);
+        let search = KeySearch::new(&self.room, KEY_TIMEOUT);
         bulk.load(&self.room, &answer, &search, Awaited::ByAResync).await?;
         tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
         Ok(())

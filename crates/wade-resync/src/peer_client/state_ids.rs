@@ -22,7 +22,7 @@ use wade_protocol::{
 };
 use wade_rooms::{Error, StateIds, View};
 
-use super::Source;
+use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     large_answer::{MAX_EVENTS, Scanner},
@@ -36,18 +36,18 @@ const BRIEF: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 4 <<
 /// The events whose states a server knows. `None` for a state that it could not put briefly.
 pub type Accounts = HashMap<OwnedEventId, Option<Arc<StateIds>>>;
 
-impl Source {
+impl PeerClient {
     /// The server's word on the state before `event`, which must be held.
-    pub async fn state_ids(&self, event: &EventId, patience: Duration) -> Result<Arc<StateIds>> {
-        self.state_ids_beside(event, None, patience).await
+    pub async fn state_ids(&self, event: &EventId, timeout: Duration) -> Result<Arc<StateIds>> {
+        self.state_ids_beside(event, None, timeout).await
     }
 
-    /// The same, where `hearsay` is another server's word on it, which the room has yet to be told.
+    /// The same, where `second_hand` is another server's word on it, which the room has yet to be told.
     pub(crate) async fn state_ids_beside(
         &self,
         event: &EventId,
-        hearsay: Option<FullState>,
-        patience: Duration,
+        second_hand: Option<FullState>,
+        timeout: Duration,
     ) -> Result<Arc<StateIds>> {
         let (room, source) = (self.room.id(), &self.server);
         let (id, has_digests) = (event.to_owned(), self.has_digests());
@@ -56,33 +56,32 @@ impl Source {
             if !has_digests {
                 return Ok(None);
             }
-            // Hearsay comes last, since a lie in it makes the answer a long one.
+            // A second-hand key comes last, since a lie in it makes the answer a long one.
             let near =
-                full_state_near(view, event.clone())?.or(hearsay.map(|state| (event, state)));
+                full_state_near(view, event.clone())?.or(second_hand.map(|state| (event, state)));
             near.map(|near| landmark(view, near)).transpose()
         };
         let (landmark, base) = self.room.read(near).await?.unzip();
 
         tracing::info!(%room, %source, %event, "asking for the state's event IDs");
-        if landmark.is_none() && self.has_checkpoints() && self.room.status().resync.is_some() {
-            match self.first_state_ids(event, patience / QUICKER_THAN_PLAIN).await {
+        if landmark.is_none() && self.has_snapshots() && self.room.status().resync.is_some() {
+            match self.first_state_ids(event, timeout / QUICKER_THAN_PLAIN).await {
                 Err(Failure::Peer(_, error @ BadAnswer(_))) => {
                     tracing::warn!(%room, %source, %error, "its checkpoint is of no use");
                 }
                 outcome => return outcome.map(Arc::new),
             }
         }
-        let answer = self.ask_for_ids(event, landmark.as_ref().map(Landmark::parameter), patience);
+        let answer = self.ask_for_ids(event, landmark.as_ref().map(Landmark::parameter), timeout);
         self.ids_in(answer.await?, base).map(Arc::new)
     }
 
     /// Fetches a large room's members too, since their IDs alone would cost a third as much.
-    async fn first_state_ids(&self, event: &EventId, patience: Duration) -> Result<StateIds> {
-        let _turn = self.means.whole_states.take(self.room.id()).await;
-        let mut answer =
-            self.ask_for_ids(event, Some(manifest::PARAMETER.into()), patience).await?;
+    async fn first_state_ids(&self, event: &EventId, timeout: Duration) -> Result<StateIds> {
+        let _turn = self.clients.whole_states.take(self.room.id()).await;
+        let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
         match answer.manifest.take() {
-            Some(manifest) => self.gather(manifest, patience).await,
+            Some(manifest) => self.gather(manifest, timeout).await,
             None => self.ids_in(answer, None),
         }
     }
@@ -91,13 +90,13 @@ impl Source {
         &self,
         event: &EventId,
         parameter: Option<String>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Answer> {
         let request = get_room_state_ids::v1::Request::new(event.into(), self.room.id().into());
         let read = Answer::read;
-        self.means
+        self.clients
             .bulk
-            .spool(&self.server, Extended { request, parameter, preference: None }, patience, read)
+            .spool(&self.server, Extended { request, parameter, preference: None }, timeout, read)
             .await
     }
 
@@ -112,8 +111,8 @@ impl Source {
         }
     }
 
-    fn has_checkpoints(&self) -> bool {
-        self.means.keys.shares(&self.server, Extension::Checkpoints)
+    fn has_snapshots(&self) -> bool {
+        self.clients.keys.shares(&self.server, Extension::Snapshots)
     }
 
     /// A Wade server's word on the states before `events`, which must be held. `None` while the
@@ -138,7 +137,7 @@ impl Source {
     }
 
     pub(crate) fn has_digests(&self) -> bool {
-        self.means.keys.shares(&self.server, Extension::StateDigests)
+        self.clients.keys.shares(&self.server, Extension::StateDigests)
     }
 }
 

@@ -1,6 +1,6 @@
-//! One subtree's events and their auth chains, packed and signed by the teller.
+//! One subtree's events and their auth chains, packed and signed by the state source.
 //!
-//! The signature is checked without unpacking anything, so a relay hands a chunk on the moment
+//! The signature is checked without unpacking anything, so a seeder hands a chunk on the moment
 //! that it has come. Event IDs alone would not do: they cover neither signatures nor content.
 
 use std::{collections::BTreeMap, io};
@@ -11,7 +11,7 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 use wade_graph::{Digest, Identity, PackedPdu, VerifyKey};
-use wade_keys::Need;
+use wade_keys::KeyNeed;
 use wade_rooms::PackedEvent;
 
 use super::records::{self, Reader, Records};
@@ -21,7 +21,7 @@ use crate::large_answer::Listing;
 pub(crate) const MAX_JSON_BYTES: usize = 16 << 20;
 /// A chunk seldom has more signers than members.
 const MAX_SIGNERS: usize = 4096;
-/// Needs wait in memory for many chunks at once, and the teller chooses their names.
+/// Needs wait in memory for many chunks at once, and the state source chooses their names.
 const MAX_HEADER_BYTES: usize = 256 << 10;
 const SIGNATURE_BYTES: usize = 64;
 
@@ -31,7 +31,7 @@ pub(super) type Events = Vec<(Listing, PackedEvent)>;
 #[derive(Clone, Copy)]
 pub(crate) struct Name<'a> {
     pub room: &'a RoomId,
-    pub checkpoint: u32,
+    pub snapshot: u32,
     pub digest: Digest,
 }
 
@@ -45,7 +45,7 @@ struct Header {
 impl Name<'_> {
     /// It does not begin with a brace, so it is no JSON that the same key might sign.
     fn statement(self, payload: &[u8]) -> Vec<u8> {
-        let name = format!("org.riverbendcommons.chunk {} {} ", self.room, self.checkpoint);
+        let name = format!("org.riverbendcommons.chunk {} {} ", self.room, self.snapshot);
         [name.as_bytes(), &self.digest.0, &Sha256::digest(payload)].concat()
     }
 }
@@ -62,13 +62,13 @@ pub(super) fn seal(name: Name, events: &Events, identity: &Identity) -> io::Resu
 }
 
 /// The keys that its events need, if the owner of `key` sealed it under that name.
-pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<Need>> {
+pub(crate) fn inspect(name: Name, sealed: &[u8], key: &VerifyKey) -> Option<Vec<KeyNeed>> {
     let (signature, payload) = sealed.split_at_checked(SIGNATURE_BYTES)?;
     key.verifies(&name.statement(payload), signature).then_some(())?;
     let header: Header =
         postcard::from_bytes(&payload[..payload.len().min(MAX_HEADER_BYTES)]).ok()?;
     let need = |((server, id), at): ((OwnedServerName, String), _)| {
-        Need::new(&server, [id.as_str()], Timestamp(UInt::new_saturating(at)))
+        KeyNeed::new(&server, [id.as_str()], Timestamp(UInt::new_saturating(at)))
     };
     Some(header.keys.into_iter().take(MAX_SIGNERS).map(need).collect())
 }
@@ -101,8 +101,7 @@ mod tests {
     #[test]
     fn a_teller_cannot_fill_our_memory_with_the_names_of_keys() {
         let teller = Identity::from_seed(owned_server_name!("teller"), "1".into(), &[1; 32]);
-        let name =
-            Name { room: room_id!("!room:teller"), checkpoint: 1, digest: Digest::default() };
+        let name = Name { room: room_id!("!room:teller"), snapshot: 1, digest: Digest::default() };
         let needs = |key_id: String| {
             let header = Header { keys: [((owned_server_name!("other"), key_id), 0)].into() };
             let payload = postcard::to_stdvec(&header).unwrap();

@@ -1,4 +1,4 @@
-//! The sealed chunks of one checkpoint, in a file that a crash takes with it.
+//! The sealed chunks of one snapshot, in a file that a crash takes with it.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -16,7 +16,7 @@ use wade_graph::Digest;
 /// Ten times the largest room that we know of.
 const MAX_BYTES: u64 = 1 << 30;
 
-pub struct Stock {
+pub struct ChunkFile {
     pub(super) id: u32,
     file: File,
     contents: watch::Sender<Contents>,
@@ -32,7 +32,7 @@ struct Contents {
 }
 
 /// While it lives, a request for one of the expected chunks is worth keeping waiting.
-pub(crate) struct Expecting<'a>(&'a Stock);
+pub(crate) struct Expecting<'a>(&'a ChunkFile);
 
 impl Drop for Expecting<'_> {
     fn drop(&mut self) {
@@ -40,7 +40,7 @@ impl Drop for Expecting<'_> {
     }
 }
 
-impl Stock {
+impl ChunkFile {
     pub(super) fn new(id: u32, folder: &Path) -> io::Result<Self> {
         let (file, last_used) = (tempfile::tempfile_in(folder)?, Instant::now().into());
         Ok(Self { id, file, contents: watch::Sender::default(), end: 0.into(), last_used })

@@ -1,4 +1,4 @@
-//! What the teller knows of its own checkpoint: where it is cut, and who has asked for it.
+//! What the state source knows of its own snapshot: where it is cut, and who has asked for it.
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -15,11 +15,11 @@ use crate::large_answer::Listing;
 /// A chunk is then about 700 kB at most, and a sixteenth of that at least.
 const MEMBERS_PER_CHUNK: u32 = 2048;
 
-/// A checkpoint is replaced once this many members have changed, and serves states within twice
+/// A snapshot is replaced once this many members have changed, and serves states within twice
 /// as many.
 const MAX_DRIFT: usize = 1000;
 
-const RELAYS_NAMED: usize = 5;
+const SEEDERS_NAMED: usize = 5;
 
 pub(super) struct Plan {
     pub(super) id: u32,
@@ -78,7 +78,7 @@ impl Plan {
             id: self.id,
             key_id,
             chunks: self.subtrees.iter().map(Into::into).collect(),
-            relays: self.relays_for(asker),
+            seeders: self.seeders_for(asker),
             removed: old().map(|entry| entry.hash.event_id()).collect(),
             added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
             redacted: view.members_redacted_since(self.cut_after)?,
@@ -133,15 +133,15 @@ impl Plan {
     }
 
     /// Each newcomer draws on the few before it, so none has more than a few drawing on it.
-    fn relays_for(&self, asker: OwnedServerName) -> Vec<OwnedServerName> {
+    fn seeders_for(&self, asker: OwnedServerName) -> Vec<OwnedServerName> {
         let mut askers = self.askers.lock();
         askers.retain(|earlier| *earlier != asker);
-        let relays = askers.iter().cloned().collect();
-        if askers.len() == RELAYS_NAMED {
+        let seeders = askers.iter().cloned().collect();
+        if askers.len() == SEEDERS_NAMED {
             askers.pop_front();
         }
         askers.push_back(asker);
-        relays
+        seeders
     }
 }
 

@@ -77,7 +77,7 @@ impl Reader {
         self.at < self.records.len()
     }
 
-    /// `None` if anything is amiss, since a teller holds nothing but well-formed events.
+    /// `None` if anything is amiss, since a state source holds nothing but well-formed events.
     pub fn next(&mut self, version: RoomVersion, room: &RoomId) -> Option<(Listing, Unverified)> {
         let (Record { listing, auth, parents, rest }, after) =
             postcard::take_from_bytes(&self.records[self.at..]).ok()?;

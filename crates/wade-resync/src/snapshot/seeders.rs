@@ -1,27 +1,27 @@
-//! Which relay to ask for the next chunk. When none is fit, the teller is asked.
+//! Which seeder to ask for the next chunk. When none is fit, the state source is asked.
 
 use std::{collections::HashSet, time::Duration};
 
 use ruma::{OwnedServerName, ServerName};
 use tokio::time::Instant;
 
-const MAX_RELAYS: usize = 8;
+const MAX_SEEDERS: usize = 8;
 
-/// A chunk that took longer is kept, and its relay rests.
+/// A chunk that took longer is kept, and its seeder rests.
 const SLOW: Duration = Duration::from_millis(1500);
-const FIRST_REST: Duration = Duration::from_millis(250);
-const LONGEST_REST: Duration = Duration::from_secs(16);
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(16);
 
-pub struct Relays(Vec<Relay>);
+pub struct Seeders(Vec<Seeder>);
 
-struct Relay {
+struct Seeder {
     server: OwnedServerName,
     in_flight: usize,
-    rests_until: Instant,
-    next_rest: Duration,
+    backoff_until: Instant,
+    next_backoff: Duration,
 }
 
-/// What came of asking a relay.
+/// What came of asking a seeder.
 #[derive(Clone, Copy, Debug)]
 pub enum Service {
     Gave,
@@ -30,40 +30,44 @@ pub enum Service {
     Lied,
 }
 
-impl Relays {
+impl Seeders {
     pub fn new(now: Instant, mut servers: Vec<OwnedServerName>) -> Self {
         let mut named = HashSet::new();
         servers.retain(|server| named.insert(server.clone()));
-        let relay =
-            |server| Relay { server, in_flight: 0, rests_until: now, next_rest: FIRST_REST };
-        Self(servers.into_iter().take(MAX_RELAYS).map(relay).collect())
+        let seeder = |server| Seeder {
+            server,
+            in_flight: 0,
+            backoff_until: now,
+            next_backoff: FIRST_BACKOFF,
+        };
+        Self(servers.into_iter().take(MAX_SEEDERS).map(seeder).collect())
     }
 
     /// The one that owes us least, so that each is asked as often as it answers. One that has
     /// failed gets a single request until it gives again. Follow with [`Self::ended`].
     pub fn choose(&mut self, now: Instant, tried: &[OwnedServerName]) -> Option<OwnedServerName> {
-        let is_fit = |relay: &&mut Relay| {
-            relay.rests_until <= now
-                && (relay.in_flight == 0 || relay.next_rest == FIRST_REST)
-                && !tried.contains(&relay.server)
+        let is_fit = |seeder: &&mut Seeder| {
+            seeder.backoff_until <= now
+                && (seeder.in_flight == 0 || seeder.next_backoff == FIRST_BACKOFF)
+                && !tried.contains(&seeder.server)
         };
-        let relay = self.0.iter_mut().filter(is_fit).min_by_key(|relay| relay.in_flight)?;
-        relay.in_flight += 1;
-        Some(relay.server.clone())
+        let seeder = self.0.iter_mut().filter(is_fit).min_by_key(|seeder| seeder.in_flight)?;
+        seeder.in_flight += 1;
+        Some(seeder.server.clone())
     }
 
     pub fn ended(&mut self, now: Instant, server: &ServerName, asked: Instant, how: Service) {
-        let Some(at) = self.0.iter().position(|relay| relay.server == server) else { return };
-        let relay = &mut self.0[at];
-        relay.in_flight -= 1;
+        let Some(at) = self.0.iter().position(|seeder| seeder.server == server) else { return };
+        let seeder = &mut self.0[at];
+        seeder.in_flight -= 1;
         match how {
             Service::Lied => drop(self.0.remove(at)),
-            Service::Gave if now - asked < SLOW => relay.next_rest = FIRST_REST,
+            Service::Gave if now - asked < SLOW => seeder.next_backoff = FIRST_BACKOFF,
             // Requests that were in flight together fail together, and count once.
-            _ if asked < relay.rests_until => {}
+            _ if asked < seeder.backoff_until => {}
             Service::Gave | Service::Failed => {
-                relay.rests_until = now + relay.next_rest;
-                relay.next_rest = LONGEST_REST.min(2 * relay.next_rest);
+                seeder.backoff_until = now + seeder.next_backoff;
+                seeder.next_backoff = MAX_BACKOFF.min(2 * seeder.next_backoff);
             }
         }
     }
@@ -73,52 +77,52 @@ impl Relays {
 mod tests {
     use super::*;
 
-    fn relays(now: Instant) -> Relays {
-        Relays::new(now, ["quick", "other"].map(|name| name.try_into().unwrap()).into())
+    fn seeders(now: Instant) -> Seeders {
+        Seeders::new(now, ["quick", "other"].map(|name| name.try_into().unwrap()).into())
     }
 
     /// Asks for a chunk, which `quick` gives at once. Gives whoever else was asked.
-    fn ask(relays: &mut Relays, now: Instant) -> Option<OwnedServerName> {
-        let server = relays.choose(now, &[])?;
+    fn ask(seeders: &mut Seeders, now: Instant) -> Option<OwnedServerName> {
+        let server = seeders.choose(now, &[])?;
         if server == "quick" {
-            relays.ended(now, &server, now, Service::Gave);
+            seeders.ended(now, &server, now, Service::Gave);
         }
         Some(server).filter(|server| server != "quick")
     }
 
     #[test]
-    fn a_relay_that_lied_is_never_asked_again() {
+    fn a_seeder_that_lied_is_never_asked_again() {
         let now = Instant::now();
-        let mut relays = relays(now);
-        let liar = relays.choose(now, &["quick".try_into().unwrap()]).unwrap();
-        relays.ended(now, &liar, now, Service::Lied);
+        let mut seeders = seeders(now);
+        let liar = seeders.choose(now, &["quick".try_into().unwrap()]).unwrap();
+        seeders.ended(now, &liar, now, Service::Lied);
 
-        relays.choose(now, &[]);
-        assert_eq!(ask(&mut relays, now + 2 * LONGEST_REST), None);
+        seeders.choose(now, &[]);
+        assert_eq!(ask(&mut seeders, now + 2 * MAX_BACKOFF), None);
     }
 
     #[test]
-    fn a_relay_that_is_named_twice_counts_once() {
+    fn a_seeder_that_is_named_twice_counts_once() {
         let (now, name) = (Instant::now(), OwnedServerName::try_from("twice").unwrap());
-        let mut relays = Relays::new(now, vec![name.clone(); 2]);
-        let asked = [(); 2].map(|()| relays.choose(now, &[]).unwrap());
-        asked.iter().for_each(|relay| relays.ended(now, relay, now, Service::Gave));
+        let mut seeders = Seeders::new(now, vec![name.clone(); 2]);
+        let asked = [(); 2].map(|()| seeders.choose(now, &[]).unwrap());
+        asked.iter().for_each(|seeder| seeders.ended(now, seeder, now, Service::Gave));
 
-        relays.choose(now, &[]);
-        relays.ended(now, &name, now, Service::Lied);
-        assert_eq!(relays.choose(now, &[]), None);
+        seeders.choose(now, &[]);
+        seeders.ended(now, &name, now, Service::Lied);
+        assert_eq!(seeders.choose(now, &[]), None);
     }
 
     #[test]
-    fn a_slow_relay_rests_and_then_holds_up_one_chunk_at_a_time() {
+    fn a_slow_seeder_rests_and_then_holds_up_one_chunk_at_a_time() {
         let (start, not_quick) = (Instant::now(), ["quick".try_into().unwrap()]);
-        let mut relays = relays(start);
-        let slow = relays.choose(start, &not_quick).unwrap();
+        let mut seeders = seeders(start);
+        let slow = seeders.choose(start, &not_quick).unwrap();
         let now = start + SLOW;
-        relays.ended(now, &slow, start, Service::Gave);
+        seeders.ended(now, &slow, start, Service::Gave);
 
-        assert_eq!(relays.choose(now, &not_quick), None);
-        assert_eq!(relays.choose(now + FIRST_REST, &not_quick), Some(slow));
-        assert_eq!(relays.choose(now + FIRST_REST, &not_quick), None);
+        assert_eq!(seeders.choose(now, &not_quick), None);
+        assert_eq!(seeders.choose(now + FIRST_BACKOFF, &not_quick), Some(slow));
+        assert_eq!(seeders.choose(now + FIRST_BACKOFF, &not_quick), None);
     }
 }

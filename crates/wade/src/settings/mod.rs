@@ -138,9 +138,9 @@ impl Federation {
             chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
             rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),
             relay_above: source.take("federation.relay_above")?.unwrap_or(32),
-            dialect: match source.take("federation.extensions")? {
-                Some(false) => wade_federation::Dialect::Plain,
-                Some(true) | None => wade_federation::Dialect::Extended,
+            extension_mode: match source.take("federation.extensions")? {
+                Some(false) => wade_federation::ExtensionMode::Plain,
+                Some(true) | None => wade_federation::ExtensionMode::Extended,
             },
         };
 

@@ -5,14 +5,14 @@
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test, in helpers too")]
 
 mod accounts;
-mod carrying;
+mod delegates;
 mod disks;
+mod gossip;
 mod harness;
 mod importing;
 mod interop;
 mod joining;
 mod operating;
-mod relaying;
 mod repairing;
 mod rooms;
 mod serving;

@@ -1,7 +1,7 @@
 //! Which Wade server carries to which plain peer.
 //!
-//! Peers fall into groups by their names, and each group ranks the carriers by a hash. Origins
-//! that know the same carriers so choose alike, which keeps connections warm and transactions
+//! Peers fall into groups by their names, and each group ranks the delegates by a hash. Origins
+//! that know the same delegates so choose alike, which keeps connections warm and transactions
 //! full. Nothing goes wrong when they differ.
 
 use std::{
@@ -13,15 +13,15 @@ use std::{
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Destinations;
 
-/// The most carriers that one event is handed to.
+/// The most delegates that one event is handed to.
 pub(super) const GROUPS: usize = 64;
 
-/// With more carriers than groups, senders are spread over this many of each group's best.
+/// With more delegates than groups, senders are spread over this many of each group's best.
 const MAX_LANES: usize = 8;
 const DETOURS: usize = 15;
 
-/// A peer takes one transaction at a time from each carrier, and holds it while it fetches a
-/// stranger's key. So strangers that come this close together take detours, by other carriers.
+/// A peer takes one transaction at a time from each delegate, and holds it while it fetches a
+/// stranger's key. So strangers that come this close together take detours, by other delegates.
 const CLUMP: Duration = Duration::from_secs(1);
 /// A stranger's first messages follow its join on the same way, and so cannot overtake it.
 const DETOUR_LASTS: Duration = Duration::from_secs(10);
@@ -30,10 +30,10 @@ const DETOUR_LASTS: Duration = Duration::from_secs(10);
 pub(super) const PROBATION: Duration = Duration::from_mins(5);
 
 /// It doubles with each failure in a row.
-pub(super) const SHORTEST_REST: Duration = Duration::from_secs(10);
-const LONGEST_REST: Duration = Duration::from_hours(1);
+pub(super) const MIN_BACKOFF: Duration = Duration::from_secs(10);
+const MAX_BACKOFF: Duration = Duration::from_hours(1);
 
-/// Which of a group's carriers is meant.
+/// Which of a group's delegates is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
     /// With the hash of the events' server.
@@ -43,60 +43,60 @@ pub(super) enum Lane {
 }
 
 #[derive(Default)]
-pub(super) struct Crew {
+pub(super) struct Assignment {
     destinations: Destinations,
-    rests: HashMap<OwnedServerName, Rest>,
+    backoffs: HashMap<OwnedServerName, Backoff>,
     /// With when each came, and its place in the ranking.
     strangers: HashMap<OwnedServerName, (Instant, usize)>,
     last_stranger: Option<Instant>,
     last_detour: Option<usize>,
 }
 
-struct Rest {
+struct Backoff {
     until: Instant,
     /// How long the next would be.
     next: Duration,
 }
 
-impl Crew {
+impl Assignment {
     /// Whoever is in the first audience that we see counts as having been there for long.
     pub(super) fn watch(&mut self, now: Instant, destinations: &Destinations) {
         if self.destinations.servers().next().is_some() {
             for server in destinations.changed_since(&self.destinations) {
                 if destinations.contains(server) && !self.destinations.contains(server) {
-                    let rest = Rest { until: now + PROBATION, next: SHORTEST_REST };
-                    self.rests.insert(server.clone(), rest);
+                    let rest = Backoff { until: now + PROBATION, next: MIN_BACKOFF };
+                    self.backoffs.insert(server.clone(), rest);
                 } else if !destinations.contains(server) {
-                    self.rests.remove(server);
+                    self.backoffs.remove(server);
                 }
             }
         }
         self.destinations = destinations.clone();
     }
 
-    pub(super) fn may_serve(&self, now: Instant, carrier: &ServerName) -> bool {
-        self.rests.get(carrier).is_none_or(|rest| rest.until <= now)
+    pub(super) fn may_serve(&self, now: Instant, delegate: &ServerName) -> bool {
+        self.backoffs.get(delegate).is_none_or(|rest| rest.until <= now)
     }
 
-    pub(super) fn served(&mut self, now: Instant, carrier: &ServerName) {
-        if self.may_serve(now, carrier) {
-            self.rests.remove(carrier);
+    pub(super) fn served(&mut self, now: Instant, delegate: &ServerName) {
+        if self.may_serve(now, delegate) {
+            self.backoffs.remove(delegate);
         }
     }
 
-    pub(super) fn failed(&mut self, now: Instant, carrier: &ServerName) {
-        if self.may_serve(now, carrier) {
-            self.rest(now, carrier, self.rests.get(carrier).map_or(SHORTEST_REST, |it| it.next));
+    pub(super) fn failed(&mut self, now: Instant, delegate: &ServerName) {
+        if self.may_serve(now, delegate) {
+            self.rest(now, delegate, self.backoffs.get(delegate).map_or(MIN_BACKOFF, |it| it.next));
         }
     }
 
-    pub(super) fn dismiss(&mut self, now: Instant, carrier: &ServerName) {
-        self.rest(now, carrier, LONGEST_REST);
+    pub(super) fn dismiss(&mut self, now: Instant, delegate: &ServerName) {
+        self.rest(now, delegate, MAX_BACKOFF);
     }
 
-    fn rest(&mut self, now: Instant, carrier: &ServerName, length: Duration) {
-        let rest = Rest { until: now + length, next: LONGEST_REST.min(2 * length) };
-        self.rests.insert(carrier.to_owned(), rest);
+    fn rest(&mut self, now: Instant, delegate: &ServerName, length: Duration) {
+        let rest = Backoff { until: now + length, next: MAX_BACKOFF.min(2 * length) };
+        self.backoffs.insert(delegate.to_owned(), rest);
     }
 
     /// Chooses a lane for a server whose key the peers are likely to lack.
@@ -126,7 +126,7 @@ impl Crew {
         }
     }
 
-    /// For each carrier, the places in `peers` of those that fall to it. We are a carrier too.
+    /// For each delegate, the places in `peers` of those that fall to it. We are a delegate too.
     pub(super) fn share<'a>(
         &self,
         now: Instant,
@@ -135,20 +135,20 @@ impl Crew {
         lane: Lane,
         peers: &[OwnedServerName],
     ) -> BTreeMap<&'a OwnedServerName, Vec<usize>> {
-        let carriers = others.filter(|other| self.may_serve(now, other)).chain([us]);
-        let mut carriers = Vec::from_iter(carriers.map(|carrier| (hash(carrier), carrier)));
+        let delegates = others.filter(|other| self.may_serve(now, other)).chain([us]);
+        let mut delegates = Vec::from_iter(delegates.map(|delegate| (hash(delegate), delegate)));
         let rank = match lane {
-            Lane::Usual(sender) => sender as usize % (carriers.len() / GROUPS).clamp(1, MAX_LANES),
-            Lane::Detour(place) => place % carriers.len(),
+            Lane::Usual(sender) => sender as usize % (delegates.len() / GROUPS).clamp(1, MAX_LANES),
+            Lane::Detour(place) => place % delegates.len(),
         };
         let (mut chosen, mut shares) = ([None; GROUPS], BTreeMap::<_, Vec<_>>::new());
         for (place, peer) in peers.iter().enumerate() {
             let group = hash(peer) as usize % GROUPS;
-            let carrier = chosen[group].get_or_insert_with(|| {
-                let merit = |&(carrier, _): &(u64, _)| Reverse(mix(carrier ^ mix(group as u64)));
-                carriers.select_nth_unstable_by_key(rank, merit).1.1
+            let delegate = chosen[group].get_or_insert_with(|| {
+                let merit = |&(delegate, _): &(u64, _)| Reverse(mix(delegate ^ mix(group as u64)));
+                delegates.select_nth_unstable_by_key(rank, merit).1.1
             });
-            shares.entry(*carrier).or_default().push(place);
+            shares.entry(*delegate).or_default().push(place);
         }
         shares
     }

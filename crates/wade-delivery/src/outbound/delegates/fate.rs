@@ -9,7 +9,7 @@ pub(in crate::outbound) enum Fate {
     Missed,
     /// We had the peer's own answer.
     Taken,
-    /// On this carrier's word.
+    /// On this delegate's word.
     Reported(Arc<OwnedServerName>),
 }
 

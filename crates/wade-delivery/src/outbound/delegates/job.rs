@@ -1,4 +1,4 @@
-//! What a carrier can tell of a commission at once, without anybody's key.
+//! What a delegate can tell of a delegation at once, without anybody's key.
 
 use std::collections::BTreeSet;
 
@@ -6,13 +6,13 @@ use ruma::{OwnedServerName, RoomId, ServerName};
 use wade_graph::{Body, Unverified};
 use wade_http::MatrixError;
 use wade_keys::verify::parse;
-use wade_protocol::delegation::{Commission, MAX_COMMISSIONS, Task};
+use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Task};
 use wade_rooms::{Error, Status, View};
 
 use super::assignment::GROUPS;
-use crate::{outbound::load::Cargo, transaction::MAX_PDUS};
+use crate::{outbound::load::Payload, transaction::MAX_PDUS};
 
-/// Why a commission is refused.
+/// Why a delegation is refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Unfit {
     #[error(transparent)]
@@ -26,21 +26,21 @@ type Result<T, E = Unfit> = std::result::Result<T, E>;
 /// What a transaction costs beside its events, and a peer in a report.
 const OVERHEAD_BYTES: usize = 500;
 const NAME_BYTES: usize = 50;
-/// This bounds the commissions that are under way.
+/// This bounds the delegations that are under way.
 const LEAST_BYTES: usize = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Role {
-    Carrier,
-    Agent,
+    Delegate,
+    Coordinator,
 }
 
-/// A commission that is fit to be carried out.
+/// A delegation that is fit to be carried out.
 pub struct Job {
     pub(super) ticket: u32,
     pub(super) role: Role,
     pub(super) sender: OwnedServerName,
-    pub(super) cargo: Cargo,
+    pub(super) payload: Payload,
     /// In the room, and allowed by its ACL.
     pub(super) peers: Vec<OwnedServerName>,
 }
@@ -50,7 +50,7 @@ impl Job {
         view: &View,
         room: &RoomId,
         asker: &ServerName,
-        commissions: Vec<Commission>,
+        delegations: Vec<Delegation>,
     ) -> Result<Vec<Self>> {
         let status = view.status();
         // A peer asks the bearer of an event for whatever it lacks, the state included.
@@ -58,17 +58,17 @@ impl Job {
             return Err(Error::PartialState.into());
         } else if status.local_members == 0 {
             return Err(MatrixError::not_found("This server is not in the room").into());
-        } else if commissions.len() > MAX_COMMISSIONS {
+        } else if delegations.len() > MAX_DELEGATIONS {
             return Err(
-                MatrixError::too_large(format!("Over {MAX_COMMISSIONS} commissions")).into()
+                MatrixError::too_large(format!("Over {MAX_DELEGATIONS} commissions")).into()
             );
         }
-        commissions.into_iter().map(|commission| Self::vet(view, room, asker, commission)).collect()
+        delegations.into_iter().map(|delegation| Self::vet(view, room, asker, delegation)).collect()
     }
 
-    fn vet(view: &View, room: &RoomId, asker: &ServerName, commission: Commission) -> Result<Self> {
+    fn vet(view: &View, room: &RoomId, asker: &ServerName, delegation: Delegation) -> Result<Self> {
         let Status { acl, destinations, .. } = view.status();
-        let Commission { ticket, pdus, task } = commission;
+        let Delegation { ticket, pdus, task } = delegation;
         if pdus.len() > MAX_PDUS as usize {
             return Err(MatrixError::too_large(format!("Over {MAX_PDUS} PDUs")).into());
         }
@@ -83,14 +83,14 @@ impl Job {
         }
 
         let (role, mut peers) = match task {
-            Task::PushTo(peers) => (Role::Carrier, BTreeSet::from_iter(peers)),
+            Task::PushTo(peers) => (Role::Delegate, BTreeSet::from_iter(peers)),
             Task::ShareOutAllBut(_) if senders.iter().any(|&sender| sender != asker) => {
                 return Err(MatrixError::forbidden("An agent is for your own events").into());
             }
             Task::ShareOutAllBut(others) => {
                 let others = BTreeSet::from_iter(others);
                 (
-                    Role::Agent,
+                    Role::Coordinator,
                     destinations.servers().filter(|&it| !others.contains(it)).cloned().collect(),
                 )
             }
@@ -103,17 +103,23 @@ impl Job {
         if events.iter().any(is_spoiled) {
             peers.clear();
         }
-        let cargo = events.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
-        Ok(Self { ticket, role, sender: (*sender).to_owned(), cargo, peers: Vec::from_iter(peers) })
+        let payload = events.iter().map(|event| (event.hash(), event.json().to_owned())).collect();
+        Ok(Self {
+            ticket,
+            role,
+            sender: (*sender).to_owned(),
+            payload,
+            peers: Vec::from_iter(peers),
+        })
     }
 
-    /// About what we will send for it. An agent sends to its carriers, and to a share of its own.
+    /// About what we will send for it. A coordinator sends to its delegates, and to a share of its own.
     pub(super) fn bytes(&self) -> usize {
         let copies = match self.role {
-            Role::Carrier => self.peers.len(),
-            Role::Agent => self.peers.len().min(2 * GROUPS),
+            Role::Delegate => self.peers.len(),
+            Role::Coordinator => self.peers.len().min(2 * GROUPS),
         };
-        let size: usize = self.cargo.iter().map(|(_, json)| json.get().len()).sum();
+        let size: usize = self.payload.iter().map(|(_, json)| json.get().len()).sum();
         LEAST_BYTES.max(size + copies * (size + OVERHEAD_BYTES) + self.peers.len() * NAME_BYTES)
     }
 }

@@ -11,14 +11,14 @@ use wade_protocol::delegation::Report;
 
 /// 40 Mbit/s for everybody, which leaves most of a small server's uplink. One server gets half.
 const BYTES_PER_SECOND: f64 = 5e6;
-/// Unused time that may be made up for at once: enough for a clump of joins among few carriers.
+/// Unused time that may be made up for at once: enough for a clump of joins among few delegates.
 const BURST: Duration = Duration::from_secs(8);
 
 pub(super) const DISTRUST: Duration = Duration::from_mins(1);
 /// How long a report waits to be asked for.
 const KEPT: Duration = Duration::from_secs(10);
 
-pub(super) struct Books {
+pub(super) struct Quotas {
     paid_until: Instant,
     accounts: HashMap<OwnedServerName, Account>,
     swept: Instant,
@@ -31,13 +31,13 @@ struct Account {
     latest: Option<oneshot::Receiver<()>>,
 }
 
-/// One server's commissions are queued in its order. Dropping a turn lets the next come.
-pub(super) struct Turn {
+/// One server's delegations are queued in its order. Dropping a turn lets the next come.
+pub(super) struct QueuePlace {
     earlier: Option<oneshot::Receiver<()>>,
     _ends: oneshot::Sender<()>,
 }
 
-impl Turn {
+impl QueuePlace {
     pub(super) async fn comes(&mut self) {
         if let Some(earlier) = self.earlier.take() {
             earlier.await.ok();
@@ -45,18 +45,18 @@ impl Turn {
     }
 }
 
-impl Books {
+impl Quotas {
     pub(super) fn new(now: Instant) -> Self {
         Self { paid_until: now, accounts: HashMap::new(), swept: now }
     }
 
-    /// A turn for each of some commissions, given what they cost in bytes, or for none.
+    /// A turn for each of some delegations, given what they cost in bytes, or for none.
     pub(super) fn admit(
         &mut self,
         now: Instant,
         origin: &ServerName,
         costs: impl ExactSizeIterator<Item = usize>,
-    ) -> Option<Vec<Turn>> {
+    ) -> Option<Vec<QueuePlace>> {
         self.sweep(now);
         let count = costs.len();
         let time = Duration::from_secs_f64(costs.sum::<usize>() as f64 / BYTES_PER_SECOND);
@@ -69,7 +69,7 @@ impl Books {
         account.paid_until = by_it;
         let turn = |_| {
             let (_ends, latest) = oneshot::channel();
-            Turn { earlier: account.latest.replace(latest), _ends }
+            QueuePlace { earlier: account.latest.replace(latest), _ends }
         };
         let turns = (0..count).map(turn).collect();
         self.paid_until = by_all;

@@ -1,4 +1,4 @@
-//! Being a carrier.
+//! Being a delegate.
 //!
 //! Events are passed on while we take them in, not after, since a newcomer's key is three round
 //! trips away and each peer checks for itself. A server whose events then prove bad is turned away.
@@ -20,29 +20,29 @@ use wade_protocol::delegation::Report;
 use wade_rooms::{Room, View};
 
 use super::{
-    ATTEMPTS, Carriers, Errand, Fate,
+    ATTEMPTS, Delegates, Distribution, Fate,
     job::{Job, Role},
     only,
-    quotas::{Books, DISTRUST, Turn},
+    quotas::{DISTRUST, QueuePlace, Quotas},
 };
 use crate::{
     inbound::Inbox,
-    outbound::load::{Cargo, PATIENCE},
+    outbound::load::{Payload, TIMEOUT},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Clones share their books.
 #[derive(Clone)]
-pub struct Depot {
-    carriers: Carriers,
+pub struct DelegateService {
+    delegates: Delegates,
     inbox: Inbox,
-    books: Arc<Mutex<Books>>,
+    quotas: Arc<Mutex<Quotas>>,
     /// Events that we have passed on and not yet placed.
     unplaced: watch::Sender<Vec<OwnedEventId>>,
 }
 
-/// What our own room has made of some cargo.
+/// What our own room has made of some payload.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reception {
     Accepted,
@@ -51,10 +51,10 @@ enum Reception {
     Undecided,
 }
 
-impl Depot {
-    pub(in crate::outbound) fn new(carriers: Carriers, inbox: Inbox) -> Self {
-        let books = Arc::new(Mutex::new(Books::new(Instant::now())));
-        Self { carriers, inbox, books, unplaced: watch::Sender::default() }
+impl DelegateService {
+    pub(in crate::outbound) fn new(delegates: Delegates, inbox: Inbox) -> Self {
+        let quotas = Arc::new(Mutex::new(Quotas::new(Instant::now())));
+        Self { delegates, inbox, quotas, unplaced: watch::Sender::default() }
     }
 
     /// Starts the jobs, and gives the reports on `origin`'s earlier ones that have ended.
@@ -64,73 +64,75 @@ impl Depot {
         origin: &OwnedServerName,
         jobs: Vec<Job>,
     ) -> wade_http::Result<Vec<Report>> {
-        let mut books = self.books.lock();
-        let turns = books.admit(Instant::now(), origin, jobs.iter().map(Job::bytes));
+        let mut quotas = self.quotas.lock();
+        let turns = quotas.admit(Instant::now(), origin, jobs.iter().map(Job::bytes));
         for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?)
         {
             tokio::spawn(self.clone().work(room.clone(), origin.clone(), job, turn));
         }
-        Ok(books.collect(origin, room.id()))
+        Ok(quotas.collect(origin, room.id()))
     }
 
     /// Waits until we can say what lies behind any of `events` that we have passed on.
     pub async fn has_placed(&self, events: &[OwnedEventId]) {
         let mut unplaced = self.unplaced.subscribe();
         let placed = unplaced.wait_for(|unplaced| !events.iter().any(|it| unplaced.contains(it)));
-        time::timeout(PATIENCE, placed).await.ok();
+        time::timeout(TIMEOUT, placed).await.ok();
     }
 
-    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: Turn) {
-        let Job { ticket, role, sender, cargo, mut peers } = job;
-        if sender != self.carriers.us && !room.status().destinations.contains(&sender) {
-            self.carriers.staff(&room, |staff| staff.crew.saw_a_stranger(Instant::now()));
+    async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: QueuePlace) {
+        let Job { ticket, role, sender, payload, mut peers } = job;
+        if sender != self.delegates.us && !room.status().destinations.contains(&sender) {
+            self.delegates.room_delegates(&room, |room_delegates| {
+                room_delegates.assignment.saw_a_stranger(Instant::now())
+            });
         }
         turn.comes().await;
         let (reception, fates) = match role {
-            Role::Carrier => {
-                let taking = self.take_in(&room, &origin, &cargo);
-                let fates = self.carriers.push(cargo.clone(), peers.clone()).await;
+            Role::Delegate => {
+                let taking = self.take_in(&room, &origin, &payload);
+                let fates = self.delegates.push(payload.clone(), peers.clone()).await;
                 drop(turn);
                 (taking.await, fates)
             }
-            // These are taken in first, since carriers would hold bad events against us.
-            Role::Agent => {
-                let reception = self.take_in(&room, &origin, &cargo).await;
+            // These are taken in first, since delegates would hold bad events against us.
+            Role::Coordinator => {
+                let reception = self.take_in(&room, &origin, &payload).await;
                 let entitled = match reception {
-                    Reception::Accepted => self.owed(&room, &origin, &cargo).await,
+                    Reception::Accepted => self.owed(&room, &origin, &payload).await,
                     Reception::Bad | Reception::Undecided => HashSet::new(),
                 };
                 peers.retain(|peer| entitled.contains(peer));
                 let entitled =
-                    only(&self.carriers.rosters.of(&room).wade, |it| entitled.contains(it));
-                let lane = self.carriers.lane(&room, &sender);
-                let errand = Errand { room: room.clone(), cargo, lane, entitled };
-                let fates = self.carriers.share_out(errand, peers.clone(), ATTEMPTS).await;
+                    only(&self.delegates.rosters.of(&room).wade, |it| entitled.contains(it));
+                let lane = self.delegates.lane(&room, &sender);
+                let job = Distribution { room: room.clone(), payload, lane, entitled };
+                let fates = self.delegates.share_out(job, peers.clone(), ATTEMPTS).await;
                 drop(turn);
                 (reception, fates)
             }
         };
         if reception == Reception::Bad {
-            self.books.lock().distrust(Instant::now(), &origin);
+            self.quotas.lock().distrust(Instant::now(), &origin);
             return tracing::debug!(room = %room.id(), %origin, "events to carry were not accepted here");
         }
         let taken = peers.into_iter().zip(fates.await).filter(|(_, fate)| *fate != Fate::Missed);
         let report = Report { ticket, taken_by: taken.map(|(peer, _)| peer).collect() };
-        self.books.lock().file(Instant::now(), &origin, room.id(), report);
+        self.quotas.lock().file(Instant::now(), &origin, room.id(), report);
     }
 
-    /// Gives `cargo` to the room. It counts as unplaced from this call on.
+    /// Gives `payload` to the room. It counts as unplaced from this call on.
     fn take_in(
         &self,
         room: &Room,
         origin: &OwnedServerName,
-        cargo: &Cargo,
+        payload: &Payload,
     ) -> impl Future<Output = Reception> {
-        let ids = Vec::from_iter(cargo.iter().map(|(hash, _)| hash.event_id()));
+        let ids = Vec::from_iter(payload.iter().map(|(hash, _)| hash.event_id()));
         self.unplaced.send_modify(|unplaced| unplaced.extend_from_slice(&ids));
         async move {
             let taking = async {
-                let pdus = cargo.iter().map(|(_, json)| json.clone()).collect();
+                let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
                 let report = self.inbox.take(room.id().to_owned(), pdus, origin).await?;
                 if report.values().any(Result::is_err) {
                     return Ok(Reception::Bad);
@@ -143,48 +145,53 @@ impl Depot {
                     }
                 }
             };
-            let outcome = time::timeout(PATIENCE, taking).await.ok().and_then(Result::ok);
+            let outcome = time::timeout(TIMEOUT, taking).await.ok().and_then(Result::ok);
             self.unplaced.send_modify(|unplaced| unplaced.retain(|id| !ids.contains(id)));
             outcome.unwrap_or(Reception::Undecided)
         }
     }
 
-    /// The servers to which `origin`'s agent is to bring `cargo`, which is held.
+    /// The servers to which `origin`'s coordinator is to bring `payload`, which is held.
     async fn owed(
         &self,
         room: &Room,
         origin: &OwnedServerName,
-        cargo: &Cargo,
+        payload: &Payload,
     ) -> HashSet<OwnedServerName> {
-        match self.is_news(room, origin, cargo).await {
-            Some(true) => self.entitled(room, cargo.clone()).await.unwrap_or_default(),
+        match self.is_news(room, origin, payload).await {
+            Some(true) => self.entitled(room, payload.clone()).await.unwrap_or_default(),
             Some(false) | None => HashSet::new(),
         }
     }
 
-    /// Whether `cargo`, which is held, came after all that `origin` has had us share out before.
-    async fn is_news(&self, room: &Room, origin: &OwnedServerName, cargo: &Cargo) -> Option<bool> {
-        let id = cargo.last()?.0.event_id();
+    /// Whether `payload`, which is held, came after all that `origin` has had us share out before.
+    async fn is_news(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        payload: &Payload,
+    ) -> Option<bool> {
+        let id = payload.last()?.0.event_id();
         let place = move |view: &View| -> wade_rooms::Result<_> {
             view.find(&id)?.map_or(Ok(None), |last| Ok(view.meta(last.index)?.log_index))
         };
         let place = room.read(place).await.ok()??;
-        Some(self.carriers.staff(room, |staff| {
-            let until = staff.shared_out.entry(origin.clone()).or_default();
+        Some(self.delegates.room_delegates(room, |room_delegates| {
+            let until = room_delegates.shared_out.entry(origin.clone()).or_default();
             mem::replace(until, place.next().max(*until)) <= place
         }))
     }
 
-    /// The servers in the room that may see `cargo`, which is held.
+    /// The servers in the room that may see `payload`, which is held.
     async fn entitled(
         &self,
         room: &Room,
-        cargo: Cargo,
+        payload: Payload,
     ) -> wade_rooms::Result<HashSet<OwnedServerName>> {
         let read = move |view: &View| {
             let (acl, members) = (&view.status().acl, view.status().destinations.servers());
             let mut entitled = HashSet::from_iter(members.filter(|it| acl.allows(it)).cloned());
-            for (hash, _) in cargo.iter() {
+            for (hash, _) in payload.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };
                 let state = view.meta(event.index)?.state_before().unwrap_or(view.status().state);
                 if HistoryVisibility::in_state(view, state)? < HistoryVisibility::Shared {

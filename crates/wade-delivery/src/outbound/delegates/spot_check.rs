@@ -1,4 +1,4 @@
-//! Asking a peer for events that a carrier says it took.
+//! Asking a peer for events that a delegate says it took.
 //!
 //! Its heads would not do: Synapse fetches ten missing ancestors of an event, and then shows no
 //! sign of a longer hole. A short stretch is asked for whole, and a long one at a stride.
@@ -34,7 +34,7 @@ pub(in crate::outbound) enum Finding {
     HasOnly {
         before: OutboxIndex,
     },
-    /// It has only so much, and lacks a later event too that no carrier had a hand in.
+    /// It has only so much, and lacks a later event too that no delegate had a hand in.
     IsBehind {
         before: OutboxIndex,
     },
@@ -99,7 +99,7 @@ fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
     events.find(is_pushed).map(|event| view.shown(event)).transpose()
 }
 
-/// A peer that lacks what no carrier had a hand in says nothing about carriers (journal/283).
+/// A peer that lacks what no delegate had a hand in says nothing about delegates (journal/283).
 async fn is_behind(transport: &Transport, peer: &ServerName, control: Option<&Shown>) -> bool {
     let Some(control) = control else { return false };
     let request = Request::new(control.event.id().to_owned());

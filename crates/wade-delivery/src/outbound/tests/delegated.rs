@@ -1,4 +1,4 @@
-//! The origin answers for what it has carried, and a carrier pushes what it is given.
+//! The origin answers for what it has carried, and a delegate pushes what it is given.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -13,16 +13,16 @@ use crate::outbound::{
     links::Contents,
     load::{self, Share},
     machine::{Effect, Input},
-    outbox::Carriage,
+    outbox::DelegateUse,
 };
 
-fn by(carrier: &str) -> Fate {
-    Fate::Reported(Arc::new(name(carrier)))
+fn by(delegate: &str) -> Fate {
+    Fate::Reported(Arc::new(name(delegate)))
 }
 
 impl Story {
-    fn with_carriers(mut self) -> Self {
-        self.carriage = Carriage::ForAllBut([name("wade")].as_slice().into());
+    fn with_delegates(mut self) -> Self {
+        self.carriage = DelegateUse::ForAllBut([name("wade")].as_slice().into());
         self
     }
 
@@ -52,8 +52,8 @@ impl Story {
     }
 
     fn is_given(&mut self, peer: &str) -> impl Future<Output = Vec<bool>> + use<> {
-        let cargo = [(EventHash([0; 32]), RawValue::NULL.to_owned())].into();
-        let (shares, taken) = load::divide(cargo, vec![name(peer)], self.now);
+        let payload = [(EventHash([0; 32]), RawValue::NULL.to_owned())].into();
+        let (shares, taken) = load::divide(payload, vec![name(peer)], self.now);
         self.machine.handle(self.now, Input::Carry(shares));
         taken
     }
@@ -67,8 +67,8 @@ impl Story {
 const LACKS_ALL: Finding = Finding::HasOnly { before: OutboxIndex(0) };
 
 #[test]
-fn only_what_carriers_miss_is_pushed_by_the_origin_and_in_order() {
-    let (mut story, peers) = (Story::new().with_carriers(), ["a", "b", "wade"]);
+fn only_what_delegates_miss_is_pushed_by_the_origin_and_in_order() {
+    let (mut story, peers) = (Story::new().with_delegates(), ["a", "b", "wade"]);
     assert_eq!(story.outbox(1, &peers), sent("wade", 0..1));
     story.wait(SECOND);
     assert_eq!(story.outbox(2, &peers), [], "the second does not wait for the first's report");
@@ -82,8 +82,8 @@ fn only_what_carriers_miss_is_pushed_by_the_origin_and_in_order() {
 }
 
 #[test]
-fn a_peer_goes_back_to_the_carriers_once_its_backlog_is_delivered() {
-    let mut story = Story::new().with_carriers();
+fn a_peer_goes_back_to_the_delegates_once_its_backlog_is_delivered() {
+    let mut story = Story::new().with_delegates();
     story.outbox(1, &["a"]);
     story.report(0..1, |_| Fate::Missed);
     story.answer("a", FAILED);
@@ -94,8 +94,8 @@ fn a_peer_goes_back_to_the_carriers_once_its_backlog_is_delivered() {
 }
 
 #[test]
-fn a_farewell_is_not_left_to_carriers_and_follows_what_is() {
-    let mut story = Story::new().with_carriers();
+fn a_farewell_is_not_left_to_delegates_and_follows_what_is() {
+    let mut story = Story::new().with_delegates();
     story.outbox(1, &["a"]);
     story.room("!room", 3, &[("a", 0, Some(2))]);
     assert_eq!(story.wait(SECOND), []);
@@ -104,12 +104,12 @@ fn a_farewell_is_not_left_to_carriers_and_follows_what_is() {
 
 #[test]
 fn a_false_report_is_found_out_even_after_a_restart() {
-    let mut story = Story::new().with_carriers();
+    let mut story = Story::new().with_delegates();
     story.outbox(30, &["a"]);
     story.report(0..30, |_| by("wade"));
     story.wait(2 * SECOND);
 
-    let mut story = Story::restarted(story.saved).with_carriers();
+    let mut story = Story::restarted(story.saved).with_delegates();
     assert_eq!(story.outbox(30, &["a"]), []);
     assert_eq!(story.find("a", Finding::HasOnly { before: OutboxIndex(25) }), sent("a", 25..30));
     story.answer("a", Taken);
@@ -122,7 +122,7 @@ fn a_false_report_is_found_out_even_after_a_restart() {
 
 #[test]
 fn a_true_report_is_checked_once_and_our_own_push_never() {
-    let mut story = Story::new().with_carriers();
+    let mut story = Story::new().with_delegates();
     story.outbox(1, &["a", "b"]);
     story.report(0..1, |peer| if peer == "a" { by("wade") } else { Fate::Taken });
     assert_eq!(story.find("a", Finding::HasAll), []);
@@ -131,9 +131,9 @@ fn a_true_report_is_checked_once_and_our_own_push_never() {
 }
 
 #[test]
-fn a_carrier_is_dismissed_on_the_word_of_two_peers_and_all_its_others_are_asked_at_once() {
+fn a_delegate_is_dismissed_on_the_word_of_two_peers_and_all_its_others_are_asked_at_once() {
     let names = Vec::from_iter((0..1000).map(|n| format!("peer{n:03}")));
-    let mut story = Story::new().with_carriers();
+    let mut story = Story::new().with_delegates();
     story.outbox(1, &Vec::from_iter(names.iter().map(String::as_str)));
     story.report(0..1, |peer| if peer.ends_with('0') { by("liar") } else { by("wade") });
     let is_dismissal = |effect: &Effect| matches!(effect, Effect::Dismiss(_, who) if who == "liar");
@@ -146,14 +146,14 @@ fn a_carrier_is_dismissed_on_the_word_of_two_peers_and_all_its_others_are_asked_
 
 #[test]
 fn a_peer_that_cannot_be_asked_is_owed_a_short_stretch_again() {
-    let mut story = Story::new().with_carriers();
+    let mut story = Story::new().with_delegates();
     story.outbox(2, &["a"]);
     story.report(0..2, |_| by("wade"));
     assert_eq!(story.find("a", Finding::Unanswered), sent("a", 0..2));
 }
 
 #[test]
-fn a_carrier_takes_turns_between_its_own_events_and_those_of_others() {
+fn a_delegate_takes_turns_between_its_own_events_and_those_of_others() {
     let mut story = Story::new();
     story.outbox(500, &["a"]);
     drop((story.is_given("a"), story.is_given("a")));
@@ -164,7 +164,7 @@ fn a_carrier_takes_turns_between_its_own_events_and_those_of_others() {
 }
 
 #[tokio::test]
-async fn a_carrier_tries_once_and_does_not_wait_for_a_peer_that_is_failing() {
+async fn a_delegate_tries_once_and_does_not_wait_for_a_peer_that_is_failing() {
     let mut story = Story::new();
     let (first, _) = (story.is_given("a"), story.wait(Duration::ZERO));
     let second = story.is_given("a");

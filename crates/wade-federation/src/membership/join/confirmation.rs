@@ -19,13 +19,13 @@ use wade_store::joins::BegunJoin;
 
 use crate::membership::{
     Remote, content_of,
-    regard::{Regard, Terms},
+    membership_at_peer::{MembershipAtPeer, Terms},
 };
 
 /// How many servers are asked in a round, and how many of them settle the matter at once.
 const PANEL: usize = 5;
 const ENOUGH: usize = 3;
-/// With fewer to confirm it, a join is watched for so many times our patience.
+/// With fewer to confirm it, a join is watched for so many times our timeout.
 const WATCH: u32 = 15;
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
 const FIRST_BYTE: Duration = Duration::from_secs(45);
@@ -50,7 +50,7 @@ enum Test {
 }
 
 impl Remote {
-    pub(crate) async fn watch_receptions(self) {
+    pub(crate) async fn watch_join_confirmations(self) {
         loop {
             for room in self.rooms.awaiting_join_confirmation().await {
                 let Some(event) = room.status().unconfirmed else { continue };
@@ -66,12 +66,12 @@ impl Remote {
     }
 
     async fn watch(&self, room: &Room, event: EventIndex) {
-        let (began, patience) = (Instant::now(), self.rejoin_after);
+        let (began, timeout) = (Instant::now(), self.rejoin_after);
         let (mut pause, mut denied_since) = (self.first_pause(), None);
         loop {
             time::sleep(pause).await;
             let is_partial = room.status().state.is_partial();
-            let is_overdue = is_partial && began.elapsed() >= patience;
+            let is_overdue = is_partial && began.elapsed() >= timeout;
             let test = if is_overdue { Test::KnowsTheState } else { Test::CountsIt };
             let Ok((placed, deniers)) = self.canvass(room, event, test).await else { continue };
 
@@ -79,9 +79,8 @@ impl Remote {
             let is_denied = placed == 0 && !deniers.is_empty();
             denied_since = is_denied.then(|| denied_since.unwrap_or_else(Instant::now));
             let denied_for = denied_since.map(|since| since.elapsed());
-            let is_confirmed =
-                placed >= ENOUGH || placed > 0 && began.elapsed() >= WATCH * patience;
-            let outcome = if denied_for.is_some_and(|time| time >= patience) {
+            let is_confirmed = placed >= ENOUGH || placed > 0 && began.elapsed() >= WATCH * timeout;
+            let outcome = if denied_for.is_some_and(|time| time >= timeout) {
                 self.join_afresh(room, event, deniers.clone()).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
                 room.confirm_join(event).await.map_err(Into::into)
@@ -92,8 +91,8 @@ impl Remote {
                 tracing::warn!(room = %room.id(), "our join stays in doubt: {failure}");
             }
             let is_urgent =
-                (is_partial || !deniers.is_empty()) && began.elapsed() < WATCH * patience;
-            pause = (pause * 2).min(if is_urgent { patience / 4 } else { LONGEST_PAUSE });
+                (is_partial || !deniers.is_empty()) && began.elapsed() < WATCH * timeout;
+            pause = (pause * 2).min(if is_urgent { timeout / 4 } else { LONGEST_PAUSE });
         }
     }
 
@@ -131,18 +130,20 @@ impl Remote {
         test: Test,
     ) -> Result<Testimony> {
         match self.regard(server, room.id(), event.sender()).await {
-            Regard::Ignorant | Regard::Silent => return Ok(Testimony::Abstains),
-            Regard::Welcome(terms) if test == Test::CountsIt => {
+            MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {
+                return Ok(Testimony::Abstains);
+            }
+            MembershipAtPeer::Welcome(terms) if test == Test::CountsIt => {
                 let event = event.clone();
                 if room.read(move |view| rests_on(view, &terms, &event)).await? {
                     return Ok(Testimony::Placed);
                 }
             }
-            Regard::Welcome(_) | Regard::Barred => {}
+            MembershipAtPeer::Welcome(_) | MembershipAtPeer::Barred => {}
         }
         // Only the status is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
-        Ok(match self.retrieval.bulk.begin(server, request, FIRST_BYTE).await {
+        Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
             Ok(_) => Testimony::Placed,
             Err(failure) => match failure.status().map(u16::from) {
                 Some(403 | 404) => Testimony::Unplaced,
@@ -208,7 +209,9 @@ impl Remote {
         member: &Arc<Event>,
     ) -> Result<bool> {
         for server in deniers {
-            if let Regard::Welcome(terms) = self.regard(server, room.id(), member.sender()).await {
+            if let MembershipAtPeer::Welcome(terms) =
+                self.regard(server, room.id(), member.sender()).await
+            {
                 let member = member.clone();
                 return room
                     .read(move |view| is_news_to_us(view, &terms, &member))

@@ -6,27 +6,27 @@ use futures_util::FutureExt;
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
 use tokio::{task::JoinHandle, time};
 use wade_graph::RoomVersion;
-use wade_keys::{Need, Witnesses};
+use wade_keys::{KeyNeed, Witnesses};
 use wade_net::Limits;
 use wade_protocol::{
     Extended, Extension,
-    fast_join::{MAX_LISTED, Offer, Outlook, PREFERENCE},
+    fast_join::{KeyHints, MAX_LISTED, Offer, PREFERENCE},
 };
 
 use super::feed::Feed;
 use crate::membership::{
     Remote,
-    handshake::{Signed, Wish},
+    handshake::{MembershipRequest, Signed},
 };
 
 /// The resident, and those that are first asked for keys or may have to take its place.
 const GREETED: usize = 3;
 
 /// After this long, the join's own search for keys takes over.
-const KEY_PATIENCE: Duration = Duration::from_millis(1200);
+const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// What has been started on a Wade resident's word, before it has taken the join.
-pub(super) struct Headway {
+pub(super) struct Prefetch {
     /// Ends when the keys for the answer are here.
     pub(super) keys: JoinHandle<()>,
     pub(super) feed: Feed,
@@ -35,28 +35,33 @@ pub(super) struct Headway {
 impl Remote {
     /// Their keys are needed anyway. Asking now opens connections, and shows who is up.
     pub(super) fn greet(&self, via: &[OwnedServerName]) {
-        self.retrieval.keys.meet(via.iter().take(GREETED));
+        self.peer_clients.keys.meet(via.iter().take(GREETED));
     }
 
     pub(super) async fn make_join(
         &self,
-        wish: &Wish,
+        wish: &MembershipRequest,
         server: &ServerName,
     ) -> Result<Offer, wade_net::Error> {
         let mut request =
             prepare_join_event::v1::Request::new(wish.room.clone(), wish.user.clone());
         request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-        let is_express = self.retrieval.keys.announces(Extension::Express);
+        let is_fast_join = self.peer_clients.keys.announces(Extension::FastJoin);
         let request =
-            Extended { request, parameter: None, preference: is_express.then_some(PREFERENCE) };
-        let answer = self.retrieval.transport.send_raw(server, request, Limits::default()).await?;
+            Extended { request, parameter: None, preference: is_fast_join.then_some(PREFERENCE) };
+        let answer =
+            self.peer_clients.transport.send_raw(server, request, Limits::default()).await?;
         let offer = serde_json::from_slice::<Offer>(answer.body());
         let offer = offer.map_err(wade_net::Error::bad_answer)?;
-        Ok(Offer { outlook: offer.outlook.filter(|_| is_express), ..offer })
+        Ok(Offer { key_hints: offer.key_hints.filter(|_| is_fast_join), ..offer })
     }
 
-    pub(super) fn look_ahead(&self, join: &mut Signed, via: &[OwnedServerName]) -> Option<Headway> {
-        let Outlook { signers, moderators, speakers } = join.outlook.take()?;
+    pub(super) fn look_ahead(
+        &self,
+        join: &mut Signed,
+        via: &[OwnedServerName],
+    ) -> Option<Prefetch> {
+        let KeyHints { signers, moderators, speakers } = join.key_hints.take()?;
         let room = join.event.room_id();
         // Then the room has its own witnesses, and everybody pushes to us already.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
@@ -66,14 +71,17 @@ impl Remote {
         let witnesses = Witnesses::new(room, chosen, moderators);
         let needs = signers.iter().take(MAX_LISTED);
         let needs =
-            needs.map(|(server, ids, at)| Need::new(server, ids.iter().map(|id| &**id), *at));
+            needs.map(|(server, ids, at)| KeyNeed::new(server, ids.iter().map(|id| &**id), *at));
         let (keys, needs, among) =
-            (self.retrieval.keys.clone(), needs.collect(), witnesses.clone());
+            (self.peer_clients.keys.clone(), needs.collect(), witnesses.clone());
         let search = tokio::spawn(async move {
             let speakers = async { keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; keys.fetch_in_haste(needs, &among), speakers)
         });
-        let keys = tokio::spawn(time::timeout(KEY_PATIENCE, search).map(drop));
-        Some(Headway { keys, feed: Feed::open(self.retrieval.clone(), join.clone(), witnesses) })
+        let keys = tokio::spawn(time::timeout(KEY_TIMEOUT, search).map(drop));
+        Some(Prefetch {
+            keys,
+            feed: Feed::open(self.peer_clients.clone(), join.clone(), witnesses),
+        })
     }
 }

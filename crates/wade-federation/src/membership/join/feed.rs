@@ -18,7 +18,7 @@ use wade_keys::{
 };
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
-use wade_resync::peer_client::Retrieval;
+use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, History, Room};
 
 use crate::membership::handshake::Signed;
@@ -33,7 +33,7 @@ const LONGEST: Duration = Duration::from_secs(15);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
-const KEY_PATIENCE: Duration = Duration::from_secs(2);
+const KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Pages that are being fetched and checked while the join is still under way. Dropping it ends that.
 pub(super) struct Feed(oneshot::Sender<Room>);
@@ -45,14 +45,14 @@ struct Checked {
 }
 
 impl Feed {
-    pub(super) fn open(retrieval: Retrieval, join: Signed, witnesses: Witnesses) -> Self {
+    pub(super) fn open(peer_clients: PeerClients, join: Signed, witnesses: Witnesses) -> Self {
         let (sender, room) = oneshot::channel();
         tokio::spawn(async move {
             let check = |page| {
-                let work = check(retrieval.clone(), join.clone(), witnesses.clone(), page);
+                let work = check(peer_clients.clone(), join.clone(), witnesses.clone(), page);
                 joined(tokio::spawn(work))
             };
-            let mut pages = Box::pin(pages(&retrieval, &join).map(check).buffered(PAGES_AHEAD));
+            let mut pages = Box::pin(pages(&peer_clients, &join).map(check).buffered(PAGES_AHEAD));
             let (mut early, mut room) = (Vec::new(), room);
             let room = loop {
                 tokio::select! {
@@ -63,7 +63,7 @@ impl Feed {
             };
             if let Ok(room) = room
                 && let Err(error) =
-                    pour(stream::iter(early).chain(pages), &retrieval, &room, &join.server).await
+                    pour(stream::iter(early).chain(pages), &peer_clients, &room, &join.server).await
             {
                 tracing::debug!(room = %room.id(), "the feed has broken off: {error}");
             }
@@ -77,13 +77,14 @@ impl Feed {
     }
 }
 
-fn pages<'a>(retrieval: &'a Retrieval, join: &'a Signed) -> impl Stream<Item = Page> + 'a {
+fn pages<'a>(peer_clients: &'a PeerClients, join: &'a Signed) -> impl Stream<Item = Page> + 'a {
     let Signed { server, event, .. } = join;
     let end = Instant::now() + LONGEST;
     let next = move |mut from| async move {
         for empty in (1..=EMPTY_PAGES_IN_DOUBT).take_while(|_| Instant::now() < end) {
             let request = Request::new(event.room_id().to_owned(), event.id().to_owned(), from);
-            let page = usable(retrieval.transport.send_within(server, request, LIMITS).await)?.page;
+            let page =
+                usable(peer_clients.transport.send_within(server, request, LIMITS).await)?.page;
             from = page.next;
             if !page.news.is_empty() || !page.support.is_empty() {
                 return Some((page, from));
@@ -97,12 +98,17 @@ fn pages<'a>(retrieval: &'a Retrieval, join: &'a Signed) -> impl Stream<Item = P
     stream::unfold(0, next)
 }
 
-async fn check(retrieval: Retrieval, join: Signed, witnesses: Witnesses, page: Page) -> Checked {
-    let (examiner, search) = (retrieval.examiner, KeySearch::among(witnesses, KEY_PATIENCE));
+async fn check(
+    peer_clients: PeerClients,
+    join: Signed,
+    witnesses: Witnesses,
+    page: Page,
+) -> Checked {
+    let (verifier, search) = (peer_clients.verifier, KeySearch::among(witnesses, KEY_TIMEOUT));
     let verified = async |events: Vec<Box<RawValue>>| {
         let (version, room) = (join.version, join.event.room_id().to_owned());
-        let events = examiner.map(events, move |json| usable(parse(version, &room, &json))).await;
-        let outcomes = examiner.verify(events.into_iter().flatten().collect(), &search).await;
+        let events = verifier.map(events, move |json| usable(parse(version, &room, &json))).await;
+        let outcomes = verifier.verify(events.into_iter().flatten().collect(), &search).await;
         outcomes.into_iter().filter_map(usable).collect()
     };
     let (news, support) = tokio::join!(verified(page.news), verified(page.support));
@@ -111,17 +117,17 @@ async fn check(retrieval: Retrieval, join: Signed, witnesses: Witnesses, page: P
 
 async fn pour(
     mut pages: impl Stream<Item = Checked> + Unpin,
-    retrieval: &Retrieval,
+    peer_clients: &PeerClients,
     room: &Room,
     resident: &OwnedServerName,
 ) -> wade_rooms::Result<()> {
     let (stay, mut events) = (room.status().log_end.participation(), 0);
-    let source = retrieval.source(room, resident.clone());
+    let source = peer_clients.source(room, resident.clone());
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
         // Where history is not shared they are all stripped, and the join must not wait for authors.
-        join_all(news.iter().map(|copy| source.mend_later(copy))).await;
+        join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
         room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {

@@ -14,7 +14,7 @@ use ruma::{OwnedEventId, OwnedServerName, api::federation::backfill::get_backfil
 use tokio::time;
 use wade_graph::{Body, Unverified};
 use wade_keys::verify::{KeySearch, joined, parse, usable};
-use wade_resync::peer_client::Retrieval;
+use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, NeededAs, Room, Status};
 
 /// In a room with fewer servers the usual search will do, and plain peers expect no other (ruling 10).
@@ -27,15 +27,15 @@ const EVENTS: u32 = 100;
 /// They go in the URL.
 const MAX_STARTING_POINTS: usize = 20;
 const MAX_PAGES: usize = 16;
-const KEY_PATIENCE: Duration = Duration::from_secs(2);
+const KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) async fn sweep(retrieval: Retrieval, room: Room, resident: OwnedServerName) {
+pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: OwnedServerName) {
     let lacks_parents = room.until(|status| wanted_parents(status).next().is_some());
     let Ok(status) = time::timeout(FIRST_PUSHES, lacks_parents).await else { return };
     let unseen =
         wanted_parents(&status).map(|id| (status.join_boundary.depth, id.clone())).collect();
     let walk = Walk {
-        retrieval: retrieval.clone(),
+        peer_clients: peer_clients.clone(),
         room: room.clone(),
         resident: resident.clone(),
         unseen,
@@ -43,8 +43,9 @@ pub(super) async fn sweep(retrieval: Retrieval, room: Room, resident: OwnedServe
     };
 
     let verify = |events| {
-        let (examiner, search) = (retrieval.examiner.clone(), KeySearch::new(&room, KEY_PATIENCE));
-        joined(tokio::spawn(async move { examiner.verify(events, &search).await }))
+        let (verifier, search) =
+            (peer_clients.verifier.clone(), KeySearch::new(&room, KEY_TIMEOUT));
+        joined(tokio::spawn(async move { verifier.verify(events, &search).await }))
     };
     let pages = stream::unfold(walk, Walk::next_page).take(MAX_PAGES);
     let mut pages = Box::pin(pages.map(verify).buffered(MAX_PAGES));
@@ -69,7 +70,7 @@ fn wanted_parents(status: &Status) -> impl Iterator<Item = &OwnedEventId> {
 }
 
 struct Walk {
-    retrieval: Retrieval,
+    peer_clients: PeerClients,
     room: Room,
     resident: OwnedServerName,
     /// Each with about its depth.
@@ -86,10 +87,11 @@ impl Walk {
         let from = Some(Vec::from_iter(from)).filter(|from| !from.is_empty())?;
         let (version, room) = (self.room.version(), self.room.id().to_owned());
         let request = get_backfill::v1::Request::new(room.clone(), from, EVENTS.into());
-        let mut pdus = usable(self.retrieval.transport.send(&self.resident, request).await)?.pdus;
+        let mut pdus =
+            usable(self.peer_clients.transport.send(&self.resident, request).await)?.pdus;
         pdus.truncate(EVENTS as usize);
         let parse = move |json: Box<_>| usable(parse(version, &room, &json));
-        let events = self.retrieval.examiner.map(pdus, parse).await.into_iter().flatten();
+        let events = self.peer_clients.verifier.map(pdus, parse).await.into_iter().flatten();
 
         let horizon = self.room.status().join_boundary;
         let new = Vec::from_iter(events.filter(|event| self.seen.insert(event.id().to_owned())));

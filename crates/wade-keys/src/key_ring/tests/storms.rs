@@ -16,12 +16,12 @@ use tokio::{sync::Notify, time::Instant};
 use wade_graph::Identity;
 
 use super::{World, document, event, identity, is_unavailable, name, via, witnesses};
-use crate::{KeyRing, Need, Pace, Witnesses};
+use crate::{KeyNeed, KeyRing, Urgency, Witnesses};
 
 /// Whether a wholesale search among `witnesses` finds the key of `signer`.
 async fn finds(ring: &KeyRing, signer: &Identity, witnesses: Witnesses) -> bool {
-    let search = ring.fetch_wholesale([signer.server_name.clone()].into_iter(), witnesses);
-    search.meet(Need::of(&event(signer)).collect()).await.is_empty()
+    let search = ring.fetch_bulk_query([signer.server_name.clone()].into_iter(), witnesses);
+    search.meet(KeyNeed::of(&event(signer)).collect()).await.is_empty()
 }
 
 #[tokio::test]
@@ -63,7 +63,8 @@ async fn a_resident_that_was_too_busy_to_give_a_key_is_asked_again() {
     world.host("resident", Router::new().fallback(at_last)).await;
 
     let (ring, until) = (world.ring().await, Instant::now() + Duration::from_hours(1));
-    ring.insist(Need::of(&event(&dead)).collect(), &via(&["resident"]), Pace::Hasty, until).await;
+    ring.insist(KeyNeed::of(&event(&dead)).collect(), &via(&["resident"]), Urgency::Hasty, until)
+        .await;
     assert!(ring.check(event(&dead)).is_ok());
 }
 
@@ -76,7 +77,7 @@ async fn a_join_does_not_wait_out_a_silent_moderator_nor_take_more_than_it_needs
     world.host("silent", Router::new().fallback(pending::<()>)).await;
 
     let (ring, all) = (world.ring().await, witnesses(&["resident"], &["silent", "old"]));
-    ring.fetch_in_haste(Need::of(&event(&dead)).collect(), &all).await;
+    ring.fetch_in_haste(KeyNeed::of(&event(&dead)).collect(), &all).await;
     assert!(ring.check(event(&dead)).is_ok());
     assert!(is_unavailable(ring.check(event(&invented))), "the silent one was waited out");
 }
@@ -101,7 +102,7 @@ async fn hasty_join(
     world.host("honest", Router::new().fallback(slowly)).await;
 
     let (ring, events) = (world.ring().await, [forged, gone].map(event));
-    let needs = events.iter().flat_map(Need::of).collect();
+    let needs = events.iter().flat_map(KeyNeed::of).collect();
     ring.fetch_in_haste(needs, &witnesses(&["resident"], &["liar", "honest"])).await;
     assert!(events.into_iter().all(|event| ring.check(event).is_ok()));
     (ring, at_last)

@@ -9,10 +9,10 @@ use wade_keys::Witnesses;
 use wade_protocol::states;
 use wade_rooms::{Error, StateIds, SuppliedState};
 
-use super::{CATCHING_UP, FIRST_BYTE, SecondOpinions};
+use super::{CATCHING_UP, CheckBeforeUse, FIRST_BYTE};
 use crate::{failure::Result, peer_client::Accounts};
 
-impl SecondOpinions {
+impl CheckBeforeUse {
     /// Puts the room's edges to all the witnesses, and tells it the states that none disputes.
     /// Says whether `edge` has been dealt with. The rest need an inquiry each.
     pub(crate) async fn settle_undisputed(&self, edge: &OwnedEventId) -> Result<bool> {
@@ -66,7 +66,7 @@ impl SecondOpinions {
         edges: &[OwnedEventId],
     ) -> Result<Vec<(OwnedServerName, Accounts)>> {
         let hear = async |witness: &OwnedServerName| -> Result<_> {
-            let source = self.retrieval.source(&self.room, witness.clone());
+            let source = self.peer_clients.source(&self.room, witness.clone());
             let ask = async {
                 match source.states_before(edges).await? {
                     Some(some) if some.len() < edges.len() => time::sleep(CATCHING_UP).await,
@@ -78,7 +78,7 @@ impl SecondOpinions {
             Ok(accounts.map(|accounts| (witness.clone(), accounts)))
         };
         let us = self.room.status().us;
-        let mut witnesses = witnesses.with_digests(&self.retrieval.keys, &us);
+        let mut witnesses = witnesses.with_digests(&self.peer_clients.keys, &us);
         witnesses.retain(|witness| self.has_time_left(witness));
         let heard = future::try_join_all(witnesses.into_iter().map(hear)).await?;
         Ok(heard.into_iter().flatten().collect())
@@ -90,7 +90,7 @@ impl SecondOpinions {
         state: &Arc<StateIds>,
         before: Vec<OwnedEventId>,
     ) -> Result<Option<SuppliedState>> {
-        let source = self.retrieval.source(&self.room, teller.clone());
+        let source = self.peer_clients.source(&self.room, teller.clone());
         let state = self.within_allowance(teller, source.assemble(&before[0], state, FIRST_BYTE));
         let state = state.await?.and_then(|state| state.ok());
         Ok(state.map(|state| SuppliedState { before, state, source: teller.clone() }))

@@ -34,7 +34,7 @@ pub(crate) const BUSY: usize = 6;
 pub(crate) const FIRST_PAGE: usize = 10;
 const LATER_PAGES: usize = 100;
 
-pub(super) struct Hunt {
+pub(super) struct Search {
     pub(super) want: MissingEvent,
     pub(super) trail: Trail,
     pub(super) since: Instant,
@@ -44,7 +44,7 @@ pub(super) struct Hunt {
     pub(super) first_denied: Option<Instant>,
 }
 
-impl Hunt {
+impl Search {
     /// `storing` is how long our own room has been taking over events.
     pub(super) fn new(now: Instant, want: MissingEvent, trail: Trail, storing: Duration) -> Self {
         let may_be_coming = want.needed_as == NeededAs::Parent && trail.steps == 0;

@@ -11,8 +11,8 @@ use crate::fetch::Sources;
 
 /// Synapse builds an answer whole before it sends any of it, which in a huge room takes minutes.
 /// Only once servers have run out of time do we assume that, since a silent one looks the same.
-pub(crate) const FIRST_PATIENCE: Duration = Duration::from_secs(45);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(300);
+pub(crate) const FIRST_TIMEOUT: Duration = Duration::from_secs(45);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(300);
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
@@ -56,7 +56,7 @@ impl Inquiry {
     ) -> Option<(OwnedServerName, Duration)> {
         let server = self.choose(resident, sources)?;
         self.tried.push(server.clone());
-        Some((server, (FIRST_PATIENCE * (1 + self.timeouts)).min(LONGEST_PATIENCE)))
+        Some((server, (FIRST_TIMEOUT * (1 + self.timeouts)).min(LONGEST_TIMEOUT)))
     }
 
     /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
@@ -113,7 +113,7 @@ impl Inquiry {
     pub(super) fn is_hopeless(&self, now: Instant, sources: &Sources) -> bool {
         let others = sources.members().iter().filter(|server| **server != self.origin);
         let are_enough = self.deniers.len() >= others.take(DENIALS).count();
-        let patience = if are_enough { DENYING } else { LONE_DENYING };
-        self.first_denied.is_some_and(|first| now >= first + patience)
+        let timeout = if are_enough { DENYING } else { LONE_DENYING };
+        self.first_denied.is_some_and(|first| now >= first + timeout)
     }
 }

@@ -277,7 +277,7 @@ fn the_server_that_made_an_event_is_asked_for_its_parent_though_it_is_on_no_list
 }
 
 #[test]
-fn the_authors_of_relayed_events_are_asked_once_the_relay_is_busy() {
+fn the_authors_of_gossiped_events_are_asked_once_the_gossip_is_busy() {
     let mut story = Story::in_a_big_room();
     let mut asked = Vec::new();
     for n in 0..=BUSY {

@@ -66,7 +66,7 @@ impl Story {
 }
 
 fn request(name: &str, of: &str) -> Request {
-    Request { event: event(name), server: server(of), patience: FIRST_PATIENCE }
+    Request { event: event(name), server: server(of), timeout: FIRST_TIMEOUT }
 }
 
 fn ask(name: &str, of: &str) -> Effect {
@@ -116,8 +116,8 @@ fn a_server_that_runs_out_of_time_makes_us_more_patient_with_the_next() {
     story.edge("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));
 
-    let patience = 2 * FIRST_PATIENCE;
-    assert_eq!(story.wait(), [Effect::Ask(Request { patience, ..request("parent", "via") })]);
+    let timeout = 2 * FIRST_TIMEOUT;
+    assert_eq!(story.wait(), [Effect::Ask(Request { timeout, ..request("parent", "via") })]);
 }
 
 #[test]

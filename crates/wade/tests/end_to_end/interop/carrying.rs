@@ -1,10 +1,10 @@
-//! Synapse takes events from a carrier, and turns to the carrier for what it lacks.
+//! Synapse takes events from a delegate, and turns to the delegate for what it lacks.
 
 use ruma::api::federation::event::get_event;
 
 use super::Synapse;
 use crate::{
-    carrying::{commission, wade_in_large_rooms},
+    delegates::{delegation, wade_in_large_rooms},
     harness::{Gate, Puppet, Speaks, User, World, escape, eventually},
     joining::{converge, has_membership},
     repairing::Member,
@@ -66,7 +66,7 @@ async fn a_newcomers_message_is_carried_to_synapse_once_and_the_report_is_borne_
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
-async fn synapse_fills_a_gap_from_the_carrier() {
+async fn synapse_fills_a_gap_from_the_delegate() {
     let scene = Scene::new().await;
     let Scene { world, room, hub, sam, gate, .. } = &scene;
     let ((server, its_gate), asker) =
@@ -84,7 +84,7 @@ async fn synapse_fills_a_gap_from_the_carrier() {
     hub.gets(room, &last).await;
     let held = asker.ask(hub.name(), get_event::v1::Request::new(last.parse().unwrap())).await.ok();
     let synapse = gate.address().to_string();
-    commission(&asker, hub, &held["pdus"][0], &[&synapse]).await.ok();
+    delegation(&asker, hub, &held["pdus"][0], &[&synapse]).await.ok();
 
     scene.synapse_gets(&last).await;
     hub.gate.is_asked("/get_missing_events/").await;

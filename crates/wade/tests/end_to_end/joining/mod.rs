@@ -1,16 +1,16 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
-mod checkpoints;
 mod crashes;
 mod doors;
 mod edges;
-mod express;
 mod false_keys;
+mod fast_join;
 mod history;
 mod keys;
 mod lies;
 mod resync;
 mod routes;
+mod snapshots;
 mod stripped;
 mod transactions;
 mod unverified;

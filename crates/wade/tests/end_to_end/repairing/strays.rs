@@ -10,7 +10,7 @@ use crate::{
     joining::{converge, has_membership, promote, push},
 };
 
-/// A hub and one more member, with a third server that is yet to join and has little patience.
+/// A hub and one more member, with a third server that is yet to join and has little timeout.
 struct Scene {
     world: World,
     room: String,

@@ -4,7 +4,7 @@
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use wade_graph::Verified;
-use wade_protocol::delegation::{Commission, Request, Task};
+use wade_protocol::delegation::{Delegation, Request, Task};
 
 use crate::{
     harness::{Answer, Puppet, Speaks, World, eventually},
@@ -12,16 +12,16 @@ use crate::{
     repairing::Member,
 };
 
-const COMMISSIONS: &str = "riverbendcommons.carry";
+const DELEGATIONS: &str = "riverbendcommons.carry";
 
-/// Names decide which falls to which of two carriers. With so many, each has some.
+/// Names decide which falls to which of two delegates. With so many, each has some.
 const CROWD: usize = 30;
 
 struct Scene {
     world: World,
     room: String,
     hub: Member,
-    carrier: Member,
+    delegate: Member,
     crowd: Vec<Puppet>,
 }
 
@@ -31,22 +31,22 @@ pub(crate) async fn wade_in_large_rooms(world: &World) -> Member {
     Member::of(server.started().await, gate).await
 }
 
-/// Has `puppet` ask `carrier` to push one event.
-pub(crate) async fn commission(
+/// Has `puppet` ask `delegate` to push one event.
+pub(crate) async fn delegation(
     puppet: &Puppet,
-    carrier: &Member,
+    delegate: &Member,
     event: &Value,
     destinations: &[&str],
 ) -> Answer {
     let task = Task::PushTo(destinations.iter().map(|name| name.parse().unwrap()).collect());
-    entrust(puppet, carrier, event, task).await
+    entrust(puppet, delegate, event, task).await
 }
 
-async fn entrust(puppet: &Puppet, carrier: &Member, event: &Value, task: Task) -> Answer {
+async fn entrust(puppet: &Puppet, delegate: &Member, event: &Value, task: Task) -> Answer {
     let pdus = vec![serde_json::value::to_raw_value(event).unwrap()];
-    let commission = Commission { ticket: 7, pdus, task };
+    let delegation = Delegation { ticket: 7, pdus, task };
     let room = event["room_id"].as_str().unwrap().parse().unwrap();
-    puppet.ask(carrier.name(), Request::new(room, vec![commission])).await
+    puppet.ask(delegate.name(), Request::new(room, vec![delegation])).await
 }
 
 fn saying(text: &str) -> impl Fn(&Value) -> bool {
@@ -56,17 +56,18 @@ fn saying(text: &str) -> impl Fn(&Value) -> bool {
 impl Scene {
     async fn new() -> Self {
         let world = World::new();
-        let (hub, carrier) = tokio::join!(wade_in_large_rooms(&world), wade_in_large_rooms(&world));
+        let (hub, delegate) =
+            tokio::join!(wade_in_large_rooms(&world), wade_in_large_rooms(&world));
         let options = json!({ "preset": "public_chat", "room_version": "12" });
         let room = hub.user.create_room(options).await;
-        carrier.user.join(&room, hub.name()).await;
-        converge(&carrier.user, &hub.user, &room).await;
+        delegate.user.join(&room, hub.name()).await;
+        converge(&delegate.user, &hub.user, &room).await;
         let crowd = join_all((0..CROWD).map(|_| Puppet::new(&world))).await;
         for puppet in &crowd {
             puppet.join(&room, hub.name()).await;
-            converge(&carrier.user, &hub.user, &room).await;
+            converge(&delegate.user, &hub.user, &room).await;
         }
-        Self { world, room, hub, carrier, crowd }
+        Self { world, room, hub, delegate, crowd }
     }
 
     async fn all_hear(&self, text: &str) {
@@ -84,16 +85,16 @@ impl Scene {
         }
     }
 
-    fn have_the_carrier_censor_and_lie(&self) {
-        self.crowd.iter().for_each(|puppet| puppet.shut_out(self.carrier.name()));
+    fn have_the_delegate_censor_and_lie(&self) {
+        self.crowd.iter().for_each(|puppet| puppet.shut_out(self.delegate.name()));
         let everybody = json!(Vec::from_iter(self.crowd.iter().map(Puppet::name)));
-        self.carrier.gate.falsify(COMMISSIONS, move |answer| {
+        self.delegate.gate.falsify(DELEGATIONS, move |answer| {
             let reports = answer["reports"].as_array_mut().unwrap();
             reports.iter_mut().for_each(|report| report["taken_by"] = everybody.clone());
         });
     }
 
-    /// The hub's first reports to `asker`, beginning with those in its `answer` to a commission.
+    /// The hub's first reports to `asker`, beginning with those in its `answer` to a delegation.
     async fn reports(&self, asker: &Puppet, answer: Value) -> Value {
         let any = |mut answer: Value| Some(answer["reports"].take()).filter(|it| *it != json!([]));
         let ask = async || {
@@ -115,7 +116,7 @@ impl Scene {
 }
 
 #[tokio::test]
-async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_carrier() {
+async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_delegate() {
     let scene = Scene::new().await;
     scene.nothing_is_lost().await;
 
@@ -127,39 +128,39 @@ async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_carr
         assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..20));
         bearers.extend(puppet.bearers_of(saying("19")));
     }
-    assert!(bearers.iter().any(|bearer| bearer == scene.carrier.name()));
+    assert!(bearers.iter().any(|bearer| bearer == scene.delegate.name()));
 }
 
 #[tokio::test]
-async fn a_carrier_that_is_dead_costs_no_event() {
+async fn a_delegate_that_is_dead_costs_no_event() {
     let mut scene = Scene::new().await;
-    scene.carrier.server.kill();
+    scene.delegate.server.kill();
     scene.nothing_is_lost().await;
 }
 
 #[tokio::test]
-async fn a_carrier_that_stalls_costs_no_event() {
+async fn a_delegate_that_stalls_costs_no_event() {
     let scene = Scene::new().await;
-    scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.carrier.name()));
-    scene.carrier.gate.falsify(COMMISSIONS, |answer| answer["reports"] = json!([]));
+    scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.delegate.name()));
+    scene.delegate.gate.falsify(DELEGATIONS, |answer| answer["reports"] = json!([]));
     scene.nothing_is_lost().await;
     scene.hub.server.logs("a carrier did not report").await;
 }
 
 #[tokio::test]
-async fn a_carrier_that_censors_and_lies_about_it_costs_no_event_and_is_dismissed() {
+async fn a_delegate_that_censors_and_lies_about_it_costs_no_event_and_is_dismissed() {
     let scene = Scene::new().await;
-    scene.have_the_carrier_censor_and_lie();
+    scene.have_the_delegate_censor_and_lie();
     scene.nothing_is_lost().await;
     scene.hub.server.logs("peers lack what a carrier says they took").await;
 }
 
 #[tokio::test]
-async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_carrier_its_place() {
+async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_delegate_its_place() {
     let scene = Scene::new().await;
     let unseen = scene.unsent(&scene.crowd[0], "Only the hub has this").await;
     push(&scene.crowd[0], &scene.hub.server, &[json!(unseen.json())]).await.ok();
-    scene.have_the_carrier_censor_and_lie();
+    scene.have_the_delegate_censor_and_lie();
 
     scene.hub.user.say(&scene.room, "Late").await;
 
@@ -168,12 +169,12 @@ async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_carr
 }
 
 #[tokio::test]
-async fn an_origin_that_crashes_while_a_carrier_has_its_event_still_answers_for_it() {
+async fn an_origin_that_crashes_while_a_delegate_has_its_event_still_answers_for_it() {
     let mut scene = Scene::new().await;
-    scene.carrier.gate.hold(COMMISSIONS);
+    scene.delegate.gate.hold(DELEGATIONS);
     scene.hub.user.say(&scene.room, "Hello").await;
     scene.hub.server.kill();
-    scene.carrier.server.kill();
+    scene.delegate.server.kill();
     scene.hub.server.start().await;
     scene.all_hear("Hello").await;
 }
@@ -183,7 +184,7 @@ async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing(
     let scene = Scene::new().await;
     let newcomer = wade_in_large_rooms(&scene.world).await;
     scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
-    [&scene.hub, &scene.carrier].into_iter().for_each(|member| member.gate.hold("/state"));
+    [&scene.hub, &scene.delegate].into_iter().for_each(|member| member.gate.hold("/state"));
     newcomer.user.join(&scene.room, scene.hub.name()).await;
     newcomer.user.say(&scene.room, "Hello").await;
 
@@ -200,8 +201,8 @@ async fn a_newcomer_whose_resident_has_died_is_heard_through_its_other_one() {
     let mut scene = Scene::new().await;
     let newcomer = wade_in_large_rooms(&scene.world).await;
     scene.crowd.iter().for_each(|puppet| puppet.shut_out(newcomer.name()));
-    [&scene.hub, &scene.carrier].into_iter().for_each(|member| member.gate.hold("/state"));
-    let via = format!("{}&via={}", scene.hub.name(), scene.carrier.name());
+    [&scene.hub, &scene.delegate].into_iter().for_each(|member| member.gate.hold("/state"));
+    let via = format!("{}&via={}", scene.hub.name(), scene.delegate.name());
     newcomer.user.join(&scene.room, &via).await;
     let is_join = |event: &Value| event["sender"] == newcomer.user.id;
     join_all(scene.crowd.iter().map(|puppet| puppet.is_pushed(is_join))).await;
@@ -213,7 +214,7 @@ async fn a_newcomer_whose_resident_has_died_is_heard_through_its_other_one() {
 }
 
 #[tokio::test]
-async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitled() {
+async fn a_delegate_serves_only_members_and_pushes_only_to_those_that_are_entitled() {
     let scene = Scene::new().await;
     let (asker, outsider) = (Puppet::new(&scene.world).await, Puppet::new(&scene.world).await);
     let [member, kicked, ..] = &scene.crowd[..] else { unreachable!() };
@@ -221,9 +222,9 @@ async fn a_carrier_serves_only_members_and_pushes_only_to_those_that_are_entitle
     let kick = json!({ "user_id": kicked.user() });
     scene.hub.user.post(&format!("/rooms/{}/kick", scene.room), kick).await.ok();
 
-    assert_eq!(commission(&outsider, &scene.hub, &event, &[member.name()]).await.status, 403);
+    assert_eq!(delegation(&outsider, &scene.hub, &event, &[member.name()]).await.status, 403);
     let destinations = [outsider.name(), member.name(), kicked.name(), member.name()];
-    let answer = commission(&asker, &scene.hub, &event, &destinations).await.ok();
+    let answer = delegation(&asker, &scene.hub, &event, &destinations).await.ok();
     let reports = scene.reports(&asker, answer).await;
     assert_eq!(reports, json!([{ "ticket": 7, "taken_by": [member.name()] }]));
     let pushes = [&outsider, member, kicked].map(|it| it.bearers_of(saying("Hello")).len());
@@ -237,28 +238,28 @@ async fn a_server_that_has_a_forgery_carried_is_turned_away() {
     let mut event = json!(scene.unsent(&asker, "Hello").await.json());
     event["signatures"][asker.name()]["ed25519:1"] = "A".repeat(86).into();
 
-    commission(&asker, &scene.hub, &event, &[]).await.ok();
+    delegation(&asker, &scene.hub, &event, &[]).await.ok();
     scene.hub.server.logs("events to carry were not accepted here").await;
-    assert_eq!(commission(&asker, &scene.hub, &event, &[]).await.status, 429);
+    assert_eq!(delegation(&asker, &scene.hub, &event, &[]).await.status, 429);
 }
 
 #[tokio::test]
-async fn a_server_is_not_turned_away_for_an_event_that_its_carrier_is_slow_to_place() {
+async fn a_server_is_not_turned_away_for_an_event_that_its_delegate_is_slow_to_place() {
     let scene = Scene::new().await;
     let (asker, peer) = (Puppet::new(&scene.world).await, scene.crowd[0].name());
     let pen = Pen::of(&asker, &scene.hub.server, &scene.hub.user, &scene.room).await;
     let withheld = pen.message("First", &scene.hub.user.say(&scene.room, "Go on").await);
     let event = json!(pen.message("Second", withheld.id().as_str()).json());
 
-    let answer = commission(&asker, &scene.hub, &event, &[peer]).await.ok();
+    let answer = delegation(&asker, &scene.hub, &event, &[peer]).await.ok();
 
     assert_eq!(scene.reports(&asker, answer).await, json!([{ "ticket": 7, "taken_by": [peer] }]));
-    commission(&asker, &scene.hub, &json!(withheld.json()), &[peer]).await.ok();
+    delegation(&asker, &scene.hub, &json!(withheld.json()), &[peer]).await.ok();
 }
 
 /// A plain peer keeps the first copy, and an ACL without its content shuts everybody out.
 #[tokio::test]
-async fn no_carrier_gets_the_chance_to_strip_a_setting_of_the_room() {
+async fn no_delegate_gets_the_chance_to_strip_a_setting_of_the_room() {
     let scene = Scene::new().await;
     let acl = json!({ "allow": ["*"] });
     scene.hub.user.set_state(&scene.room, "m.room.server_acl", acl).await;
@@ -270,7 +271,7 @@ async fn no_carrier_gets_the_chance_to_strip_a_setting_of_the_room() {
     }
 }
 
-/// One short request has an agent reach the whole room, and Synapse keeps the first copy it gets.
+/// One short request has a coordinator reach the whole room, and Synapse keeps the first copy it gets.
 #[tokio::test]
 async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadcast_nor_stripped() {
     let scene = Scene::new().await;
@@ -282,7 +283,7 @@ async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadca
     let mut stripped = theirs.clone();
     stripped["content"] = json!({});
     assert_eq!(broadcast(&theirs).await, 403);
-    commission(asker, &scene.hub, &stripped, &[peer.name()]).await.ok();
+    delegation(asker, &scene.hub, &stripped, &[peer.name()]).await.ok();
 
     let own = json!(scene.unsent(asker, "Once").await.json());
     for event in [&own, &own, &json!(scene.unsent(asker, "Last").await.json())] {

@@ -17,7 +17,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSE: Duration = Duration::from_mins(10);
 
 impl Remote {
-    pub(crate) async fn tie_loose_ends(self) {
+    pub(crate) async fn backfill_unasked(self) {
         loop {
             for room in self.rooms.awaiting_backfill().await {
                 tokio::spawn(self.clone().backfill_while_due(room));

@@ -12,9 +12,9 @@ const AT_A_TIME: usize = 64;
 
 /// Clones are the same turnstile.
 #[derive(Clone)]
-pub(crate) struct Turnstile(Arc<Semaphore>);
+pub(crate) struct HandshakeLimiter(Arc<Semaphore>);
 
-impl Turnstile {
+impl HandshakeLimiter {
     pub(crate) fn new() -> Self {
         Self(Semaphore::new(AT_A_TIME).into())
     }
@@ -36,11 +36,11 @@ mod tests {
 
     #[tokio::test]
     async fn work_that_comes_after_a_crowd_does_not_wait_for_all_of_it() {
-        let (turnstile, passed) = (Turnstile::new(), Arc::new(AtomicUsize::new(0)));
+        let (handshake_limiter, passed) = (HandshakeLimiter::new(), Arc::new(AtomicUsize::new(0)));
         let crowd = JoinSet::from_iter((0..1000).map(|_| {
-            let (turnstile, passed) = (turnstile.clone(), passed.clone());
+            let (handshake_limiter, passed) = (handshake_limiter.clone(), passed.clone());
             async move {
-                turnstile.pass().await;
+                handshake_limiter.pass().await;
                 passed.fetch_add(1, Relaxed);
             }
         }));

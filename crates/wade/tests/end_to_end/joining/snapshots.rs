@@ -89,7 +89,7 @@ async fn a_newcomer_gets_the_chunks_from_the_one_before_and_what_has_changed_fro
     assert!(!gate.requests().iter().any(|line| line.contains("/state/")));
 }
 
-/// The second redaction follows too soon for a new checkpoint, and so is listed in the manifest.
+/// The second redaction follows too soon for a new snapshot, and so is listed in the manifest.
 #[tokio::test]
 async fn a_name_that_was_redacted_after_its_chunk_was_packed_stays_redacted() {
     let world = World::new();
@@ -113,13 +113,13 @@ async fn a_name_that_was_redacted_after_its_chunk_was_packed_stays_redacted() {
     }
 
     let mut chunks = gate.requests().into_iter().filter(|line| line.contains(CHUNK));
-    let checkpoint = |line: String| line.rsplit('/').nth(1).unwrap().to_owned();
-    let oldest = checkpoint(chunks.next().unwrap());
-    assert!(chunks.any(|line| checkpoint(line) != oldest), "the names were handed out for good");
+    let snapshot = |line: String| line.rsplit('/').nth(1).unwrap().to_owned();
+    let oldest = snapshot(chunks.next().unwrap());
+    assert!(chunks.any(|line| snapshot(line) != oldest), "the names were handed out for good");
 }
 
 #[tokio::test]
-async fn a_relay_that_tampers_with_chunks_only_costs_a_moment() {
+async fn a_seeder_that_tampers_with_chunks_only_costs_a_moment() {
     let world = World::new();
     let (crowd, (liar, its_gate), newcomer) =
         tokio::join!(Crowd::new(&world), world.gated_wade(), world.wade());

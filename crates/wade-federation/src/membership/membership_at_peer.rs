@@ -15,7 +15,7 @@ use wade_resync::peer_client::TEMPLATE_LIMITS;
 use super::Remote;
 use crate::restricted::AUTHORISER;
 
-pub(super) enum Regard {
+pub(super) enum MembershipAtPeer {
     Welcome(Terms),
     /// The user may not join.
     Barred,
@@ -32,15 +32,22 @@ pub(super) struct Terms {
 }
 
 impl Remote {
-    pub(super) async fn regard(&self, server: &ServerName, room: &RoomId, user: &UserId) -> Regard {
+    pub(super) async fn regard(
+        &self,
+        server: &ServerName,
+        room: &RoomId,
+        user: &UserId,
+    ) -> MembershipAtPeer {
         let mut request = make_join::Request::new(room.to_owned(), user.to_owned());
         request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-        match self.retrieval.transport.send_within(server, request, TEMPLATE_LIMITS).await {
-            Ok(offer) => Terms::of(&offer).map_or(Regard::Ignorant, Regard::Welcome),
+        match self.peer_clients.transport.send_within(server, request, TEMPLATE_LIMITS).await {
+            Ok(offer) => {
+                Terms::of(&offer).map_or(MembershipAtPeer::Ignorant, MembershipAtPeer::Welcome)
+            }
             Err(error) => match error.refusal().map(|refusal| refusal.status.as_u16()) {
-                Some(403) => Regard::Barred,
-                Some(400 | 404) => Regard::Ignorant,
-                _ => Regard::Silent,
+                Some(403) => MembershipAtPeer::Barred,
+                Some(400 | 404) => MembershipAtPeer::Ignorant,
+                _ => MembershipAtPeer::Silent,
             },
         }
     }
