@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use ruma::api::client::discovery::{
+    discover_homeserver::{self, HomeserverInfo},
     get_capabilities::v3::{
         self as get_capabilities, Capabilities, RoomVersionStability, RoomVersionsCapability,
     },
     get_supported_versions,
 };
 use wade_graph::RoomVersion;
-use wade_http::{Anyone, Result, Routes};
+use wade_http::{Anyone, MatrixError, Result, Routes};
 
 use crate::{Settings, services::Services, session::Session};
 
@@ -18,7 +19,17 @@ use crate::{Settings, services::Services, session::Session};
 const VERSIONS: [&str; 2] = ["r0.6.1", "v1.1"];
 
 pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(versions).serve(capabilities)
+    routes.serve(well_known).serve(versions).serve(capabilities)
+}
+
+async fn well_known(
+    settings: Arc<Settings>,
+    _: Anyone,
+    _: discover_homeserver::Request,
+) -> Result<discover_homeserver::Response> {
+    let url = settings.public_url.clone();
+    let url = url.ok_or_else(|| MatrixError::not_found("`client.public_url` is not set"))?;
+    Ok(discover_homeserver::Response::new(HomeserverInfo::new(url)))
 }
 
 async fn versions(

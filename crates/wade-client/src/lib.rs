@@ -5,7 +5,9 @@
 
 mod account;
 mod account_data;
+mod directory;
 mod discovery;
+mod encryption;
 mod filters;
 mod profile;
 mod push_rules;
@@ -22,6 +24,8 @@ use std::time::Duration;
 
 use axum::Router;
 use ruma::OwnedServerName;
+use wade_directory::Directory;
+use wade_encryption::Encryption;
 use wade_federation::Remote;
 use wade_graph::RoomVersion;
 use wade_http::Routes;
@@ -38,6 +42,8 @@ const BODY_LIMIT: usize = 1024 * 1024;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub server_name: OwnedServerName,
+    /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
+    pub public_url: Option<String>,
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
@@ -47,15 +53,25 @@ pub struct Settings {
     pub rate_limits: RateLimits,
 }
 
-pub fn router(settings: Settings, store: Store, rooms: Rooms, remote: Remote) -> Router {
-    wade_http::allow_browsers(routes(Services::new(settings, store, rooms, remote)).into_router())
+pub fn router(
+    settings: Settings,
+    store: Store,
+    rooms: Rooms,
+    remote: Remote,
+    directory: Directory,
+    encryption: Encryption,
+) -> Router {
+    let services = Services::new(settings, store, rooms, remote, directory, encryption);
+    wade_http::allow_browsers(routes(services).into_router())
 }
 
 fn routes(services: Services) -> Routes<Services> {
     let areas = [
         account::routes,
         account_data::routes,
+        directory::routes,
         discovery::routes,
+        encryption::routes,
         filters::routes,
         profile::routes,
         push_rules::routes,

@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use wade_account_data::AccountData;
+use wade_directory::Directory;
+use wade_encryption::{Backups, Encryption, IdentityKeys, OneTimeKeys};
 use wade_federation::Remote;
 use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
     Settings,
-    account::{Accounts, Nonces},
+    account::{Accounts, Nonces, PasswordStage},
     filters::Filters,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Directory, Memberships, Patience},
+    rooms::{Aliases, Memberships, Patience},
     session::Sessions,
     sync::{Poller, SentMembersCache},
 };
@@ -36,11 +38,16 @@ macro_rules! services {
 services! {
     account_data: AccountData,
     accounts: Arc<Accounts>,
+    aliases: Aliases,
+    backups: Backups,
     directory: Directory,
+    identity_keys: IdentityKeys,
+    one_time_keys: OneTimeKeys,
     filters: Filters,
     limiters: Arc<Limiters>,
     memberships: Memberships,
     nonces: Arc<Nonces>,
+    password_stage: PasswordStage,
     patience: Patience,
     poller: Poller,
     profiles: Profiles,
@@ -53,14 +60,28 @@ services! {
 }
 
 impl Services {
-    pub(crate) fn new(settings: Settings, store: Store, rooms: Rooms, remote: Remote) -> Self {
+    pub(crate) fn new(
+        settings: Settings,
+        store: Store,
+        rooms: Rooms,
+        remote: Remote,
+        directory: Directory,
+        encryption: Encryption,
+    ) -> Self {
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
+        let accounts = Arc::new(Accounts::new(us.clone(), store.clone()));
+        let limiters = Arc::new(Limiters::new(settings.rate_limits));
         Self {
             account_data: AccountData::new(store.clone()),
-            accounts: Arc::new(Accounts::new(us.clone(), store.clone())),
-            directory: Directory::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
+            password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
+            accounts,
+            aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
+            backups: encryption.backups,
+            directory,
+            identity_keys: encryption.identity_keys,
+            one_time_keys: encryption.one_time_keys,
             filters: Filters::new(store.clone()),
-            limiters: Arc::new(Limiters::new(settings.rate_limits)),
+            limiters,
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
             patience,

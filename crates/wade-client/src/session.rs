@@ -15,7 +15,7 @@ use ruma::{
     },
 };
 use sha2::{Digest, Sha256};
-use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_http::{Anyone, Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_store::{Batch, Store, accounts::TokenHash};
 
 use crate::{rate_limit::Limiters, services::Services};
@@ -50,6 +50,20 @@ impl Caller<Services> for Session {
             limiters.changes.admit(&session.user_id)?;
         }
         Ok(session)
+    }
+}
+
+/// The caller of a public endpoint that says more to those who are logged in.
+pub(crate) struct MaybeSession(pub Option<Session>);
+
+impl<Scheme> Satisfies<Scheme> for MaybeSession where Anyone: Satisfies<Scheme> {}
+
+impl Caller<Services> for MaybeSession {
+    async fn authenticate(request: &Incoming, services: &Services) -> Result<Self> {
+        match AccessToken::extract_authentication(request.http()) {
+            Ok(_) => Ok(Self(Some(Session::authenticate(request, services).await?))),
+            Err(_) => Ok(Self(None)),
+        }
     }
 }
 
@@ -136,8 +150,10 @@ impl Sessions {
     }
 
     pub(crate) async fn end_all(&self, user_id: &UserId) -> Result<()> {
-        let mut batch = Batch::default();
-        batch.remove_all_devices(user_id);
+        let (user, mut batch) = (user_id.to_owned(), Batch::default());
+        for device in self.store.read(move |store| store.device_identities(&user)).await? {
+            batch.remove_device(user_id, &device.device_id);
+        }
         self.commit(batch).await
     }
 }

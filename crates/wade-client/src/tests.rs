@@ -16,7 +16,11 @@ use super::*;
 use crate::session::Sessions;
 
 /// What may be asked without an access token: a method, and the start of a path after its version.
-const PUBLIC: [(&str, &str); 9] = [
+const PUBLIC: [(&str, &str); 13] = [
+    ("GET", "/.well-known/"),
+    ("GET", "/publicRooms"),
+    ("GET", "/room_summary/"),
+    ("GET", "/im.nheko.summary/"),
     ("GET", "/_matrix/client/versions"),
     ("GET", "/_synapse/admin/v1/register"),
     ("POST", "/_synapse/admin/v1/register"),
@@ -42,19 +46,24 @@ impl Api {
         let store = Store::open_in(folder.path()).unwrap();
         let rooms = Rooms::open(store.clone(), identity.clone()).await.unwrap();
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
+        let directory =
+            Directory::new(server_name.clone(), store.clone(), rooms.clone(), transport.clone());
+        let encryption = Encryption::new(server_name.clone(), store.clone(), transport.clone());
         let (spool, conduct) = (folder.path(), Default::default());
         let federation =
             Federation::start(identity, store.clone(), rooms.clone(), transport, spool, conduct);
         let remote = federation.await.unwrap().remote();
         let settings = Settings {
             server_name,
+            public_url: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
             rate_limits: RateLimits::Off,
         };
-        let routes = routes(Services::new(settings, store.clone(), rooms, remote));
+        let routes =
+            routes(Services::new(settings, store.clone(), rooms, remote, directory, encryption));
         let (table, sessions) = (routes.table().to_vec(), Sessions::new(store));
         Self { router: routes.into_router(), table, sessions, _folder: folder }
     }

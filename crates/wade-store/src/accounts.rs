@@ -96,13 +96,16 @@ impl Batch {
         );
     }
 
+    /// Also removes the device's keys.
     pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
-        let sql = "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2";
-        self.push(sql, params![user, device]);
-    }
-
-    pub fn remove_all_devices(&mut self, user: &UserId) {
-        self.push("DELETE FROM devices WHERE user_id = ?1", params![user]);
+        for sql in [
+            "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM fallback_keys WHERE user_id = ?1 AND device_id = ?2",
+        ] {
+            self.push(sql, params![user, device]);
+        }
     }
 
     /// Does nothing if the user already has a filter with this ID.

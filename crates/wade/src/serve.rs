@@ -5,6 +5,8 @@ use axum::Router;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
+use wade_directory::Directory;
+use wade_encryption::Encryption;
 use wade_federation::Federation;
 use wade_net::Transport;
 use wade_rooms::Rooms;
@@ -58,6 +60,9 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| folder.cannot_use())?;
+    let us = &identity.server_name;
+    let directory = Directory::new(us.clone(), store.clone(), rooms.clone(), transport.clone());
+    let encryption = Encryption::new(us.clone(), store.clone(), transport.clone());
     let federation = Federation::start(
         identity.clone(),
         store.clone(),
@@ -71,14 +76,21 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
+        public_url: settings.client_public_url,
         registration: registration(&settings.registration, folder)?,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
         rate_limits: settings.rate_limits,
     };
-    let client_api =
-        wade_client::router(client_settings, store.clone(), rooms, federation.remote());
+    let client_api = wade_client::router(
+        client_settings,
+        store.clone(),
+        rooms,
+        federation.remote(),
+        directory,
+        encryption,
+    );
     Ok((client_api, federation.router()))
 }
 

@@ -1,5 +1,6 @@
 //! Accounts: creating them and proving that one is yours.
 
+mod interactive;
 mod login;
 mod passwords;
 mod register;
@@ -11,7 +12,10 @@ use wade_store::{Batch, Store};
 
 use self::passwords::Passwords;
 pub use self::register::Registration;
-pub(crate) use self::shared_secret::Nonces;
+pub(crate) use self::{
+    interactive::{Interactive, PasswordStage},
+    shared_secret::Nonces,
+};
 use crate::services::Services;
 
 pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
@@ -74,10 +78,13 @@ impl Accounts {
     }
 
     async fn check_password(&self, user_id: &UserId, password: String) -> Result<()> {
+        self.has_password(user_id, password).await?.then_some(()).ok_or_else(wrong_password)
+    }
+
+    async fn has_password(&self, user_id: &UserId, password: String) -> Result<bool> {
         let id = user_id.to_owned();
         let hash = self.store.read(move |store| store.password_hash(&id)).await?;
-        let matches = self.passwords.matches(password, hash).await?;
-        matches.then_some(()).ok_or_else(wrong_password)
+        self.passwords.matches(password, hash).await
     }
 }
 

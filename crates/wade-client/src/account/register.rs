@@ -2,22 +2,21 @@
 
 use std::sync::Arc;
 
-use rand::distr::{Alphanumeric, SampleString};
-use ruma::api::{
-    client::{
-        account::{
-            check_registration_token_validity::v1 as check_token,
-            get_username_availability::v3 as availability,
-            register::{RegistrationKind, v3 as register},
-        },
-        uiaa::{AuthData, AuthFlow, AuthType, UiaaInfo, UiaaResponse},
+use ruma::api::client::{
+    account::{
+        check_registration_token_validity::v1 as check_token,
+        get_username_availability::v3 as availability,
+        register::{RegistrationKind, v3 as register},
     },
-    error::{ErrorKind, StandardErrorBody},
+    uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
-use wade_http::{Anyone, MatrixError, Reply, Result, Routes};
+use wade_http::{Anyone, MatrixError, Result, Routes};
 
-use super::Accounts;
+use super::{
+    Accounts,
+    interactive::{Interactive, challenge, random_word},
+};
 use crate::{
     Settings,
     rate_limit::{Address, Limiters},
@@ -61,20 +60,6 @@ pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
     routes.serve(register).serve(availability).serve(check_token)
 }
 
-enum Outcome {
-    Registered(register::Response),
-    Challenged(UiaaInfo),
-}
-
-impl Reply for Outcome {
-    fn render(self) -> Result<axum::response::Response> {
-        match self {
-            Self::Registered(response) => response.render(),
-            Self::Challenged(challenge) => UiaaResponse::AuthResponse(challenge).render(),
-        }
-    }
-}
-
 async fn register(
     (settings, accounts, sessions, limiters): (
         Arc<Settings>,
@@ -84,7 +69,7 @@ async fn register(
     ),
     address: Address,
     request: register::Request,
-) -> Result<Outcome> {
+) -> Result<Interactive<register::Response>> {
     let stage = settings.registration.stage()?;
     if request.kind != RegistrationKind::User {
         return Err(MatrixError::forbidden("There are no guest accounts"));
@@ -93,7 +78,7 @@ async fn register(
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
     let user_id = accounts.available(&request.username.unwrap_or_else(random_word)).await?;
     if !request.auth.as_ref().is_some_and(|auth| settings.registration.is_passed_by(auth)) {
-        return Ok(Outcome::Challenged(challenge(stage, request.auth.as_ref())));
+        return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref())));
     }
 
     accounts.create(&user_id, request.password).await?;
@@ -104,26 +89,7 @@ async fn register(
         response.access_token = Some(started.access_token);
         response.device_id = Some(started.device_id);
     }
-    Ok(Outcome::Registered(response))
-}
-
-/// A flow of one stage has no progress to remember, so its session is a name and nothing more.
-fn challenge(stage: AuthType, attempt: Option<&AuthData>) -> UiaaInfo {
-    let mut challenge = UiaaInfo::new(vec![AuthFlow::new(vec![stage])]);
-    challenge.params = Some(
-        serde_json::value::to_raw_value(&serde_json::Map::new()).expect("an empty map is JSON"),
-    );
-    challenge.session =
-        Some(attempt.and_then(AuthData::session).map_or_else(random_word, Into::into));
-    if attempt.and_then(AuthData::auth_type).is_some() {
-        let error = StandardErrorBody::new(ErrorKind::Forbidden, "Authentication failed".into());
-        challenge.auth_error = Some(Box::new(error));
-    }
-    challenge
-}
-
-fn random_word() -> String {
-    Alphanumeric.sample_string(&mut rand::rng(), 16)
+    Ok(Interactive::Done(response))
 }
 
 async fn availability(

@@ -34,7 +34,7 @@ pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
 }
 
 #[derive(Clone)]
-pub(crate) struct Directory {
+pub(crate) struct Aliases {
     server_name: OwnedServerName,
     store: Store,
     rooms: Rooms,
@@ -67,7 +67,7 @@ impl Claim<'_> {
     }
 }
 
-impl Directory {
+impl Aliases {
     pub(crate) fn new(
         server_name: OwnedServerName,
         store: Store,
@@ -90,8 +90,13 @@ impl Directory {
         Ok(self.own(alias).await?.is_none().then_some(claim))
     }
 
+    /// Whether `name` is an alias that only another server can resolve.
+    pub(crate) fn is_remote(&self, name: &OwnedRoomOrAliasId) -> bool {
+        name.is_room_alias_id() && name.server_name() != Some(&self.server_name)
+    }
+
     /// The room that a user means, and the servers to reach it through.
-    pub(super) async fn locate(
+    pub(crate) async fn locate(
         &self,
         name: OwnedRoomOrAliasId,
         mut via: Vec<OwnedServerName>,
@@ -200,28 +205,28 @@ fn without(mut content: CanonicalJsonObject, alias: &RoomAliasId) -> CanonicalJs
     content
 }
 
-async fn get(directory: Directory, _: Anyone, request: get::Request) -> Result<Json<Location>> {
-    Ok(Json(directory.resolve(&request.room_alias).await?))
+async fn get(aliases: Aliases, _: Anyone, request: get::Request) -> Result<Json<Location>> {
+    Ok(Json(aliases.resolve(&request.room_alias).await?))
 }
 
 async fn create(
-    (directory, rooms, patience): (Directory, Rooms, Patience),
+    (aliases, rooms, patience): (Aliases, Rooms, Patience),
     session: Session,
     request: create::Request,
 ) -> Result<create::Response> {
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
-    let claim = directory.claim(&request.room_alias).await?.ok_or_else(taken)?;
+    let claim = aliases.claim(&request.room_alias).await?.ok_or_else(taken)?;
     patience.find_joined(&rooms, &request.room_id, &session.user_id).await?;
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }
 
 async fn delete(
-    directory: Directory,
+    aliases: Aliases,
     session: Session,
     request: delete::Request,
 ) -> Result<delete::Response> {
-    directory.remove(&request.room_alias, &session.user_id).await?;
+    aliases.remove(&request.room_alias, &session.user_id).await?;
     Ok(delete::Response::new())
 }
 

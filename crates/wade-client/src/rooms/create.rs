@@ -16,12 +16,13 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
+use wade_directory::Directory;
 use wade_federation::AUTHORISER;
 use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::{Error, Rooms};
 
-use super::{Directory, Memberships, content_from, send::check_state_kind};
+use super::{Aliases, Memberships, content_from, send::check_state_kind};
 use crate::{Settings, services::Services, session::Session};
 
 /// Every other room's creation waits while these are signed and judged.
@@ -32,11 +33,21 @@ pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
 }
 
 async fn create(
-    (settings, rooms, directory, memberships): (Arc<Settings>, Rooms, Directory, Memberships),
+    (settings, rooms, aliases, directory, memberships): (
+        Arc<Settings>,
+        Rooms,
+        Aliases,
+        Directory,
+        Memberships,
+    ),
     Session { user_id: creator, .. }: Session,
     request: Request,
 ) -> Result<Response> {
     let blueprint = Blueprint::new(&settings, &creator, &request)?;
+    let is_published = request.visibility == Visibility::Public;
+    if is_published {
+        directory.check_may_publish(&creator).await?;
+    }
     let mut drafts = blueprint.drafts(memberships.introduction(&creator, None).await?)?;
     let mut invites_abroad = Vec::new();
     for invitee in &request.invite {
@@ -51,7 +62,7 @@ async fn create(
 
     let in_use = || MatrixError::bad_request(ErrorCode::RoomInUse, "The alias is taken");
     let claim = match &blueprint.alias {
-        Some(alias) => Some(directory.claim(alias).await?.ok_or_else(in_use)?),
+        Some(alias) => Some(aliases.claim(alias).await?.ok_or_else(in_use)?),
         None => None,
     };
     let content = blueprint.creation_content()?;
@@ -63,6 +74,9 @@ async fn create(
     };
     if let Some(claim) = claim {
         claim.give_to(room.id(), &creator).await?;
+    }
+    if is_published {
+        directory.publish(room.id(), &creator).await?;
     }
     for invite in invites_abroad {
         // The room exists by now. After an error the client would make another.
@@ -85,6 +99,9 @@ impl<'r> Blueprint<'r> {
     fn new(settings: &Settings, creator: &'r UserId, request: &'r Request) -> Result<Self> {
         if request.initial_state.len() + request.invite.len() > MAX_EVENTS {
             return Err(MatrixError::too_large("That is too much state for a new room"));
+        }
+        if !request.invite_3pid.is_empty() {
+            return Err(MatrixError::forbidden("This server invites only by user ID"));
         }
         let version = request.room_version.as_ref().map(RoomVersion::try_from).transpose();
         let version = version

@@ -18,7 +18,7 @@ use wade_graph::{Draft, Membership};
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::Rooms;
 
-use super::{Directory, Memberships, find, texts};
+use super::{Aliases, Memberships, find, texts};
 use crate::{services::Services, session::Session};
 
 pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
@@ -27,11 +27,11 @@ pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
 }
 
 async fn join(
-    (memberships, directory): (Memberships, Directory),
+    (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: join::Request,
 ) -> Result<join::Response> {
-    let (room_id, via) = directory.locate(request.room_id_or_alias, request.via).await?;
+    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
     memberships.join(&room_id, &session.user_id, via, request.reason).await?;
     Ok(join::Response::new(room_id))
 }
@@ -46,11 +46,11 @@ async fn join_by_id(
 }
 
 async fn knock(
-    (memberships, directory): (Memberships, Directory),
+    (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: knock::Request,
 ) -> Result<knock::Response> {
-    let (room_id, via) = directory.locate(request.room_id_or_alias, request.via).await?;
+    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
     memberships.knock(&room_id, &session.user_id, via, request.reason).await?;
     Ok(knock::Response::new(room_id))
 }

@@ -6,6 +6,7 @@ mod history;
 mod members;
 mod memberships;
 mod patience;
+mod preview;
 mod send;
 mod state;
 
@@ -14,7 +15,7 @@ use serde_json::value::RawValue;
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::{Room, Rooms};
 
-pub(crate) use self::{aliases::Directory, memberships::Memberships, patience::Patience};
+pub(crate) use self::{aliases::Aliases, memberships::Memberships, patience::Patience};
 use crate::services::Services;
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.
@@ -26,6 +27,7 @@ pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
         create::routes,
         history::routes,
         members::routes,
+        preview::routes,
         send::routes,
         state::routes,
     ];

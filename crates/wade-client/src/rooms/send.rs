@@ -13,7 +13,7 @@ use wade_graph::{AuthEvents, Draft, Slot};
 use wade_http::{MatrixError, Result, Routes};
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
-use super::{Directory, Memberships, Patience, content_from, find, texts};
+use super::{Aliases, Memberships, Patience, content_from, find, texts};
 use crate::{services::Services, session::Session};
 
 pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
@@ -51,7 +51,7 @@ async fn redact(
 }
 
 async fn send_state(
-    (rooms, patience, directory, memberships): (Rooms, Patience, Directory, Memberships),
+    (rooms, patience, aliases, memberships): (Rooms, Patience, Aliases, Memberships),
     session: Session,
     request: send_state::Request,
 ) -> Result<send_state::Response> {
@@ -64,7 +64,7 @@ async fn send_state(
     let room = find(&rooms, &request.room_id).await?;
     check_state_kind(&draft.kind)?;
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
-        directory.check_canonical(&room, &draft).await?;
+        aliases.check_canonical(&room, &draft).await?;
     }
     Ok(send_state::Response::new(match draft.kind {
         TimelineEventType::RoomMember => memberships.set(&room, draft).await?,

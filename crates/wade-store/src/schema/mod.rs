@@ -15,6 +15,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("speakers.sql"),
     include_str!("stripped.sql"),
     include_str!("account_data.sql"),
+    include_str!("published_rooms.sql"),
+    include_str!("encryption.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

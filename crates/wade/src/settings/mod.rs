@@ -27,6 +27,7 @@ pub(crate) struct Settings {
     pub data_dir: PathBuf,
     pub log: Targets,
     pub client_listen: SocketAddr,
+    pub client_public_url: Option<String>,
     pub federation: Federation,
     pub registration: Registration,
     pub default_room_version: RoomVersion,
@@ -77,11 +78,12 @@ impl Settings {
         let data_dir = source.take("data_dir")?.unwrap_or_else(|| "data".into());
         let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
         let client_listen = source.take("client.listen")?;
+        let client_public_url: Option<String> = source.take("client.public_url")?;
         let federation = Federation::read(&mut source)?;
         let registration = Registration::read(&mut source)?;
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
-        let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(20);
+        let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
         let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
         let storage_url: Option<String> = source.take("storage.url")?;
         // Before asking what is missing, since it may only be misspelt.
@@ -90,6 +92,12 @@ impl Settings {
         ensure!(
             storage_url.is_none(),
             "`storage.url` is not supported yet; leave it out to use SQLite in `data_dir`"
+        );
+        ensure!(
+            client_public_url
+                .iter()
+                .all(|url| url.starts_with("https://") || url.starts_with("http://")),
+            "wrong value for `client.public_url`: it must begin with https:// or http://"
         );
         let federation = federation
             .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
@@ -102,6 +110,7 @@ impl Settings {
             // ruma narrates every authorization, so it stays quiet unless asked for by name.
             log: format!("ruma=error,{log}").parse().context("wrong value for `log`")?,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
+            client_public_url,
             federation,
             registration,
             default_room_version: room_version

@@ -6,7 +6,9 @@
 
 mod accounts;
 mod delegates;
+mod directory;
 mod disks;
+mod encryption;
 mod gossip;
 mod harness;
 mod importing;

@@ -10,7 +10,7 @@ use super::patiently;
 
 /// Makes requests of one server's client API.
 ///
-/// Paths are under `/_matrix/client/v3`, unless they start with `/_`.
+/// Paths are under `/_matrix/client/v3`, unless they start with `/_` or `/.`.
 #[derive(Clone, Debug)]
 pub(crate) struct Client {
     address: SocketAddr,
@@ -95,7 +95,11 @@ impl Client {
         path: &str,
         body: String,
     ) -> anyhow::Result<Answer> {
-        let prefix = if path.starts_with("/_") { "" } else { "/_matrix/client/v3" };
+        let prefix = if path.starts_with("/_") || path.starts_with("/.") {
+            ""
+        } else {
+            "/_matrix/client/v3"
+        };
         let mut request = http::Request::builder()
             .method(method)
             .uri(format!("http://{}{prefix}{path}", self.address));

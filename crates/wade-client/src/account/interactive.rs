@@ -1,0 +1,84 @@
+//! User-interactive authentication. Every flow here has one stage, so there is no progress to
+//! remember, and a session is a name and nothing more.
+
+use std::sync::Arc;
+
+use rand::distr::{Alphanumeric, SampleString};
+use ruma::{
+    UserId,
+    api::{
+        client::uiaa::{AuthData, AuthFlow, AuthType, UiaaInfo, UiaaResponse, UserIdentifier},
+        error::{ErrorKind, StandardErrorBody},
+    },
+};
+use serde_json::{Map, value::to_raw_value};
+use wade_http::{MatrixError, Reply, Result};
+
+use super::Accounts;
+use crate::rate_limit::Limiters;
+
+/// The answer of an endpoint that may first ask the user to authenticate.
+pub(crate) enum Interactive<T> {
+    Done(T),
+    Challenged(UiaaInfo),
+}
+
+impl<T: Reply> Reply for Interactive<T> {
+    fn render(self) -> Result<axum::response::Response> {
+        match self {
+            Self::Done(response) => response.render(),
+            Self::Challenged(challenge) => UiaaResponse::AuthResponse(challenge).render(),
+        }
+    }
+}
+
+/// Asks for `stage`, and says so if `attempt` was a failed try.
+pub(super) fn challenge(stage: AuthType, attempt: Option<&AuthData>) -> UiaaInfo {
+    let mut challenge = UiaaInfo::new(vec![AuthFlow::new(vec![stage])]);
+    challenge.params = Some(to_raw_value(&Map::new()).expect("an empty map is JSON"));
+    challenge.session =
+        Some(attempt.and_then(AuthData::session).map_or_else(random_word, Into::into));
+    if attempt.and_then(AuthData::auth_type).is_some() {
+        let error = StandardErrorBody::new(ErrorKind::Forbidden, "Authentication failed".into());
+        challenge.auth_error = Some(Box::new(error));
+    }
+    challenge
+}
+
+pub(super) fn random_word() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), 16)
+}
+
+/// Has a user who is logged in give their password again, before something that cannot be undone.
+#[derive(Clone)]
+pub(crate) struct PasswordStage {
+    accounts: Arc<Accounts>,
+    limiters: Arc<Limiters>,
+}
+
+impl PasswordStage {
+    pub(crate) fn new(accounts: Arc<Accounts>, limiters: Arc<Limiters>) -> Self {
+        Self { accounts, limiters }
+    }
+
+    /// `None` if `attempt` has the user's password.
+    pub(crate) async fn challenge(
+        &self,
+        user: &UserId,
+        attempt: Option<AuthData>,
+    ) -> Result<Option<UiaaInfo>> {
+        if let Some(AuthData::Password(given)) = &attempt {
+            let UserIdentifier::Matrix(identifier) = &given.identifier else {
+                return Err(MatrixError::forbidden("Authenticate with a username"));
+            };
+            if self.accounts.identify(&identifier.user)? != user {
+                return Err(MatrixError::forbidden("That is not the user who is logged in"));
+            }
+            self.limiters.logins_to_account.admit(&user.to_owned())?;
+            if self.accounts.has_password(user, given.password.clone()).await? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(challenge(AuthType::Password, attempt.as_ref())))
+    }
+}

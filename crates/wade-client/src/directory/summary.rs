@@ -1,0 +1,53 @@
+//! The summary that a client shows when its user follows a link to a room.
+
+use http::Method;
+use ruma::api::client::room::get_summary::v1 as get_summary;
+use serde::Serialize;
+use wade_directory::{Asker, Directory, Summary};
+use wade_graph::Membership;
+use wade_http::{Incoming, Json, MatrixError, Result, Routes};
+
+use crate::{
+    rooms::Aliases,
+    services::Services,
+    session::{MaybeSession, Session},
+};
+
+/// The second of MSC3266's paths, which ruma does not know and matrix-js-sdk asks first.
+const UNSTABLE_PATH: &str = "/_matrix/client/unstable/im.nheko.summary/summary/{room_id_or_alias}";
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(summary).serve_raw(Method::GET, UNSTABLE_PATH, unstable_summary)
+}
+
+#[derive(Serialize)]
+struct Response {
+    #[serde(flatten)]
+    summary: Summary,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    membership: Option<&'static str>,
+}
+
+async fn summary(
+    (directory, aliases): (Directory, Aliases),
+    MaybeSession(session): MaybeSession,
+    request: get_summary::Request,
+) -> Result<Json<Response>> {
+    let asker = session.map_or(Asker::Anonymous, |Session { user_id, .. }| Asker::User(user_id));
+    if asker == Asker::Anonymous && aliases.is_remote(&request.room_id_or_alias) {
+        return Err(MatrixError::not_found("Log in to look up another server's alias"));
+    }
+    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
+    let summary = directory.summary(&room_id, &via, &asker).await?;
+    let membership = directory.membership(&asker, &room_id).await?.unwrap_or(Membership::Leave);
+    let membership = (asker != Asker::Anonymous).then(|| membership.as_str());
+    Ok(Json(Response { summary, membership }))
+}
+
+async fn unstable_summary(
+    parts: (Directory, Aliases),
+    session: MaybeSession,
+    request: Incoming,
+) -> Result<Json<Response>> {
+    summary(parts, session, request.parse()?).await
+}

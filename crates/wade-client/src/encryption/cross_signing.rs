@@ -1,0 +1,48 @@
+//! Uploading cross-signing keys and signatures.
+
+use ruma::api::client::keys::{
+    upload_signatures::v3 as upload_signatures, upload_signing_keys::v3 as upload_keys,
+};
+use serde_json::{Value, json};
+use wade_encryption::{Authority, IdentityKeys, NeedsPassword, NewSigningKeys};
+use wade_http::{Json, Result, Routes};
+
+use crate::{
+    account::{Interactive, PasswordStage},
+    services::Services,
+    session::Session,
+};
+
+pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
+    routes.serve(upload_keys).serve(upload_signatures)
+}
+
+async fn upload_keys(
+    (keys, stage): (IdentityKeys, PasswordStage),
+    Session { user_id, .. }: Session,
+    request: upload_keys::Request,
+) -> Result<Interactive<upload_keys::Response>> {
+    let new = NewSigningKeys {
+        master: request.master_key,
+        self_signing: request.self_signing_key,
+        user_signing: request.user_signing_key,
+    };
+    let challenge = stage.challenge(&user_id, request.auth).await?;
+    let authority = if challenge.is_none() { Authority::Password } else { Authority::AccessToken };
+    Ok(match (keys.upload_signing_keys(&user_id, &new, authority).await?, challenge) {
+        (Err(NeedsPassword), Some(challenge)) => Interactive::Challenged(challenge),
+        _ => Interactive::Done(upload_keys::Response::new()),
+    })
+}
+
+async fn upload_signatures(
+    keys: IdentityKeys,
+    session: Session,
+    request: upload_signatures::Request,
+) -> Result<Json<Value>> {
+    let copies = |(user, keys): (_, upload_signatures::SignedKeys)| {
+        (user, keys.iter().map(|(name, key)| (name.to_owned(), key.to_owned())).collect())
+    };
+    let signed = request.signed_keys.into_iter().map(copies).collect();
+    Ok(Json(json!({ "failures": keys.upload_signatures(&session.user_id, signed).await? })))
+}

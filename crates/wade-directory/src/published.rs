@@ -1,0 +1,162 @@
+//! The public directory: the rooms that this server, or another, has chosen to list.
+
+use std::cmp::Reverse;
+
+use http::StatusCode;
+use ruma::{
+    RoomId, ServerName, UInt, UserId,
+    api::{
+        error::ErrorCode,
+        federation::directory::{get_public_rooms, get_public_rooms_filtered},
+    },
+    directory::{Filter, PublicRoomsChunk, RoomNetwork, RoomTypeFilter},
+    room::RoomSummary,
+};
+use serde::Serialize;
+use wade_http::{MatrixError, Result};
+use wade_store::{Batch, Store};
+
+use crate::{Directory, Summary};
+
+const MAX_PAGE: usize = 500;
+/// Every search reads the state of every published room, so no user may publish many.
+const MAX_PUBLISHED_BY_USER: u64 = 200;
+
+#[derive(Clone, Debug, Default)]
+pub struct Query {
+    pub limit: Option<UInt>,
+    pub since: Option<String>,
+    pub filter: Filter,
+    pub network: RoomNetwork,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Page {
+    chunk: Vec<Summary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_batch: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_batch: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    total_room_count_estimate: Option<u64>,
+}
+
+impl Directory {
+    pub async fn is_published(&self, room: &RoomId) -> Result<bool> {
+        let room = room.to_owned();
+        Ok(self.store.read(move |store| store.is_published(&room)).await?)
+    }
+
+    /// Refuses a user who has published too many rooms already.
+    pub async fn check_may_publish(&self, user: &UserId) -> Result<()> {
+        let user = user.to_owned();
+        let published = self.store.read(move |store| store.count_published_by(&user)).await?;
+        if published >= MAX_PUBLISHED_BY_USER {
+            return Err(MatrixError::forbidden("You have published too many rooms"));
+        }
+        Ok(())
+    }
+
+    pub async fn publish(&self, room: &RoomId, publisher: &UserId) -> Result<()> {
+        self.check_may_publish(publisher).await?;
+        let mut batch = Batch::default();
+        batch.publish_room(room, publisher);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    pub async fn unpublish(&self, room: &RoomId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.unpublish_room(room);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    /// A page of the directory of `server`, or of our own, with the largest rooms first.
+    pub async fn published(&self, server: Option<&ServerName>, query: Query) -> Result<Page> {
+        match server.filter(|server| *server != self.server_name) {
+            Some(server) => self.published_by(server, query).await.map_err(|error| {
+                let why = format!("{server} did not list its rooms: {error}");
+                MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why)
+            }),
+            None => {
+                let directory = self.clone();
+                self.store.read(move |store| directory.published_here(store, &query)).await
+            }
+        }
+    }
+
+    /// A page's token is the number of rooms that come before it.
+    fn published_here(&self, store: &Store, query: &Query) -> Result<Page> {
+        let start = query.since.as_deref().filter(|since| !since.is_empty()).map(str::parse);
+        let start: usize = start.transpose().map_err(MatrixError::invalid_param)?.unwrap_or(0);
+        let limit = query.limit.and_then(|limit| usize::try_from(limit).ok());
+        let limit = limit.filter(|&limit| limit > 0).unwrap_or(MAX_PAGE).min(MAX_PAGE);
+
+        let mut found = Vec::new();
+        if !matches!(query.network, RoomNetwork::ThirdParty(_)) {
+            for room in store.published_rooms()?.iter().filter_map(|id| self.live_room(id)) {
+                let summary = Summary::of(&room.view())?;
+                found.extend(passes(&query.filter, &summary.room).then_some(summary));
+            }
+        }
+        found.sort_by_cached_key(|Summary { room, .. }| {
+            (Reverse(room.num_joined_members), room.room_id.clone())
+        });
+        let end = start.saturating_add(limit);
+        Ok(Page {
+            next_batch: (end < found.len()).then(|| end.to_string()),
+            prev_batch: (start > 0).then(|| start.saturating_sub(limit).to_string()),
+            total_room_count_estimate: Some(found.len() as u64),
+            chunk: found.into_iter().skip(start).take(limit).collect(),
+        })
+    }
+
+    async fn published_by(
+        &self,
+        server: &ServerName,
+        query: Query,
+    ) -> Result<Page, wade_net::Error> {
+        let Query { limit, since, filter, network } = query;
+        let (chunk, next_batch, prev_batch, total) = if filter.is_empty() {
+            let mut request = get_public_rooms::v1::Request::new();
+            (request.limit, request.since, request.room_network) = (limit, since, network);
+            let page = self.transport.send(server, request).await?;
+            (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
+        } else {
+            let mut request = get_public_rooms_filtered::v1::Request::new();
+            (request.limit, request.since, request.room_network) = (limit, since, network);
+            request.filter = filter;
+            let page = self.transport.send(server, request).await?;
+            (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
+        };
+        let chunk = chunk.into_iter().map(summary).collect();
+        Ok(Page { chunk, next_batch, prev_batch, total_room_count_estimate: total.map(Into::into) })
+    }
+}
+
+fn passes(filter: &Filter, room: &RoomSummary) -> bool {
+    let kind = RoomTypeFilter::from(room.room_type.clone());
+    let is_of_kind = |wanted: &RoomTypeFilter| wanted.as_str() == kind.as_str();
+    let mentions = |term: &String| {
+        let (term, alias) = (term.to_lowercase(), room.canonical_alias.as_ref());
+        let texts =
+            [room.name.as_deref(), room.topic.as_deref(), alias.map(|alias| alias.as_str())];
+        texts.into_iter().flatten().any(|text| text.to_lowercase().contains(&term))
+    };
+    (filter.room_types.is_empty() || filter.room_types.iter().any(is_of_kind))
+        && filter.generic_search_term.iter().filter(|term| !term.is_empty()).all(mentions)
+}
+
+/// An entry of another server's directory, which is a summary with fewer fields.
+fn summary(entry: PublicRoomsChunk) -> Summary {
+    let (join_rule, members) = (entry.join_rule.into(), entry.num_joined_members);
+    let mut room = RoomSummary::new(
+        entry.room_id,
+        join_rule,
+        entry.guest_can_join,
+        members,
+        entry.world_readable,
+    );
+    (room.name, room.topic, room.avatar_url) = (entry.name, entry.topic, entry.avatar_url);
+    (room.canonical_alias, room.room_type) = (entry.canonical_alias, entry.room_type);
+    room.into()
+}

@@ -1,0 +1,140 @@
+//! A room's summary, and who may see it.
+
+use ruma::{
+    OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
+    events::StateEventType as Kind,
+    room::{JoinRuleSummary, RestrictedSummary, RoomSummary},
+};
+use serde::{Serialize, Serializer};
+use serde_json::{Value, json};
+use wade_graph::{HistoryVisibility, Membership, Prefix};
+use wade_http::Result;
+use wade_rooms::View;
+
+use crate::Directory;
+
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub room: RoomSummary,
+    /// The count of members is then only of those who are known so far.
+    pub partial_state: bool,
+}
+
+impl Serialize for Summary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut json = json!(self.room);
+        // ruma leaves out the rule `public`, and clients offer to join only if they see it.
+        json["join_rule"] = self.room.join_rule.as_str().into();
+        if self.partial_state {
+            json["org.riverbendcommons.partial_state"] = true.into();
+        }
+        json.serialize(serializer)
+    }
+}
+
+/// Who wants to know about a room.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Asker {
+    Anonymous,
+    /// One of our own users.
+    User(OwnedUserId),
+    Server(OwnedServerName),
+}
+
+impl From<RoomSummary> for Summary {
+    fn from(room: RoomSummary) -> Self {
+        Self { room, partial_state: false }
+    }
+}
+
+impl Summary {
+    /// No authorization rule checks most of these fields, so one of the wrong type is left out.
+    pub(crate) fn of(view: &View) -> wade_rooms::Result<Self> {
+        let state = view.status().state;
+        let content = |kind| -> wade_rooms::Result<Value> {
+            let shown = state.event(view, kind)?.map(|event| view.shown(event)).transpose()?;
+            Ok(shown.and_then(|shown| shown.event.content_as()).unwrap_or_default())
+        };
+        let text = |kind, field: &str| -> wade_rooms::Result<Option<String>> {
+            Ok(content(kind)?[field].as_str().filter(|text| !text.is_empty()).map(Into::into))
+        };
+        let mut room = RoomSummary::new(
+            view.id().to_owned(),
+            join_rule(&content(Kind::RoomJoinRules)?),
+            content(Kind::RoomGuestAccess)?["guest_access"] == "can_join",
+            state.known().tally(view, Prefix::MEMBERS)?.joined.into(),
+            HistoryVisibility::in_state(view, state)? == HistoryVisibility::WorldReadable,
+        );
+        room.name = text(Kind::RoomName, "name")?;
+        room.topic = text(Kind::RoomTopic, "topic")?;
+        room.avatar_url = text(Kind::RoomAvatar, "url")?.map(Into::into);
+        room.canonical_alias =
+            text(Kind::RoomCanonicalAlias, "alias")?.and_then(|alias| alias.try_into().ok());
+        room.room_type = text(Kind::RoomCreate, "type")?.map(Into::into);
+        room.encryption = text(Kind::RoomEncryption, "algorithm")?.map(Into::into);
+        room.room_version = Some(view.version().id());
+        Ok(Self { room, partial_state: state.is_partial() })
+    }
+}
+
+fn join_rule(content: &Value) -> JoinRuleSummary {
+    let allowed = || {
+        let conditions = content["allow"].as_array().into_iter().flatten();
+        let conditions = conditions.filter(|condition| condition["type"] == "m.room_membership");
+        let room = |condition: &Value| OwnedRoomId::try_from(condition["room_id"].as_str()?).ok();
+        RestrictedSummary::new(conditions.filter_map(room).collect())
+    };
+    match content["join_rule"].as_str() {
+        Some("public") => JoinRuleSummary::Public,
+        Some("knock") => JoinRuleSummary::Knock,
+        Some("restricted") => JoinRuleSummary::Restricted(allowed()),
+        Some("knock_restricted") => JoinRuleSummary::KnockRestricted(allowed()),
+        _ => JoinRuleSummary::Invite,
+    }
+}
+
+impl Directory {
+    /// A room may be previewed by whoever could read it, join it or knock on it, and by those who
+    /// are in it or invited (Client-Server API, "Room Summaries").
+    pub(crate) async fn may_preview(&self, asker: &Asker, summary: &Summary) -> Result<bool> {
+        let room = &summary.room;
+        let allowed: &[OwnedRoomId] = match &room.join_rule {
+            _ if room.world_readable => return Ok(true),
+            JoinRuleSummary::Public
+            | JoinRuleSummary::Knock
+            | JoinRuleSummary::KnockRestricted(_) => {
+                return Ok(true);
+            }
+            JoinRuleSummary::Restricted(restricted) => &restricted.allowed_room_ids,
+            _ => &[],
+        };
+        for other in allowed {
+            if self.membership(asker, other).await? == Some(Membership::Join) {
+                return Ok(true);
+            }
+        }
+        let membership = self.membership(asker, &room.room_id).await?;
+        Ok(matches!(membership, Some(Membership::Join | Membership::Invite)))
+    }
+
+    /// A server counts as joined or invited if any of its users is.
+    pub async fn membership(&self, asker: &Asker, id: &RoomId) -> Result<Option<Membership>> {
+        match asker.clone() {
+            Asker::Anonymous => Ok(None),
+            Asker::User(user) => {
+                let id = id.to_owned();
+                let record = self.store.read(move |store| store.membership(&user, &id)).await?;
+                Ok(record.map(|record| record.membership))
+            }
+            Asker::Server(server) => {
+                // A join that was accepted under partial state may be false, and opens nothing.
+                let room = self.live_room(id).filter(|room| !room.status().state.is_partial());
+                let Some(room) = room else { return Ok(None) };
+                let on_server = room.read(move |view| view.status().state.known_on(view, &server));
+                let members = on_server.await?;
+                let invited = (members.invited > 0).then_some(Membership::Invite);
+                Ok((members.joined > 0).then_some(Membership::Join).or(invited))
+            }
+        }
+    }
+}

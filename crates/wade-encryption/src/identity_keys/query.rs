@@ -1,0 +1,117 @@
+//! Answering questions about users' identity keys.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ruma::{OwnedDeviceId, OwnedUserId, UserId, api::federation::keys::get_keys::v1 as query};
+use serde::Serialize;
+use wade_http::Result;
+use wade_store::Store;
+
+use super::{IdentityKeys, UserKeys};
+use crate::{
+    limits,
+    peers::{ByUser, Failures},
+    signed::Signed,
+};
+
+/// The devices that are wanted of each user. An empty list stands for all of them.
+pub type KeyQuery = ByUser<Vec<OwnedDeviceId>>;
+
+/// The answer to a query, for a client or a server.
+#[derive(Debug, Default, Serialize)]
+pub struct KeysAnswer {
+    device_keys: ByUser<BTreeMap<OwnedDeviceId, Signed>>,
+    master_keys: ByUser<Signed>,
+    self_signing_keys: ByUser<Signed>,
+    user_signing_keys: ByUser<Signed>,
+    failures: Failures,
+}
+
+impl KeysAnswer {
+    fn add(&mut self, user: OwnedUserId, mut keys: UserKeys, wanted: &[OwnedDeviceId]) {
+        keys.devices.retain(|device, _| wanted.is_empty() || wanted.contains(device));
+        self.master_keys.extend(keys.master.map(|key| (user.clone(), key)));
+        self.self_signing_keys.extend(keys.self_signing.map(|key| (user.clone(), key)));
+        self.device_keys.insert(user, keys.devices);
+    }
+}
+
+impl IdentityKeys {
+    /// Answers one of our own users, asking other servers if need be.
+    pub async fn query(
+        &self,
+        asker: &UserId,
+        query: KeyQuery,
+        wait: Option<Duration>,
+    ) -> Result<KeysAnswer> {
+        limits::check_users(query.len())?;
+        let (local, remote) = self.peers.partition(query);
+        let (mut found, failures) = self.of_remote(remote.keys().cloned().collect(), wait).await?;
+        let asker = asker.to_owned();
+        let answer = move |store: &Store| {
+            let mut answer = KeysAnswer { failures, ..KeysAnswer::default() };
+            for user in local.keys() {
+                found.insert(user.clone(), UserKeys::load(store, user)?);
+            }
+            for (user, wanted) in local.into_iter().chain(remote) {
+                let Some(mut keys) = found.remove(&user) else { continue };
+                if user == asker {
+                    answer
+                        .user_signing_keys
+                        .extend(keys.user_signing.take().map(|key| (user.clone(), key)));
+                } else if let Some(master) = &mut keys.master {
+                    add_signature_of(&asker, store, &user, master)?;
+                }
+                answer.add(user, keys, &wanted);
+            }
+            Ok(answer)
+        };
+        self.store.read(answer).await
+    }
+
+    /// Answers another server, which is told only about our own users.
+    pub async fn query_local(&self, query: KeyQuery) -> Result<KeysAnswer> {
+        limits::check_users(query.len())?;
+        let (local, _) = self.peers.partition(query);
+        let answer = move |store: &Store| {
+            let mut answer = KeysAnswer::default();
+            for (user, wanted) in local {
+                let keys = UserKeys::load(store, &user)?;
+                answer.add(user, keys, &wanted);
+            }
+            Ok(answer)
+        };
+        self.store.read(answer).await
+    }
+
+    /// The keys of other servers' users. Those whose servers fail are left out.
+    pub(super) async fn of_remote(
+        &self,
+        users: Vec<OwnedUserId>,
+        wait: Option<Duration>,
+    ) -> Result<(ByUser<UserKeys>, Failures)> {
+        let all_devices = users.iter().map(|user| (user.clone(), Vec::new())).collect();
+        let (answers, failures) = self.peers.ask(all_devices, wait, query::Request::new).await;
+        let answers = BTreeMap::from_iter(answers);
+        let keys_of = |user: OwnedUserId| {
+            let keys = UserKeys::in_answer(answers.get(user.server_name())?, &user);
+            Some((user, keys))
+        };
+        Ok((users.into_iter().filter_map(keys_of).collect(), failures))
+    }
+}
+
+/// Adds `signer`'s signature to `user`'s master key, unless it was made on an earlier one.
+fn add_signature_of(
+    signer: &UserId,
+    store: &Store,
+    user: &UserId,
+    master: &mut Signed,
+) -> Result<()> {
+    if let Some(signed) = store.user_signature(signer, user)?
+        && master.signing_key().is_some_and(|(_, key)| key == signed.master_key)
+    {
+        master.add_signature(signer, &signed.key_id, &signed.signature);
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Taking in the signatures that our users put on their own keys and on each other's.
+//!
+//! A user's self-signing key signs their devices, their devices sign their master key, and their
+//! user-signing key signs other users' master keys. Each signature is checked before it is kept.
+
+use std::collections::BTreeMap;
+
+use ruma::{DeviceId, UserId};
+use serde_json::{Value, json, value::RawValue};
+use wade_http::{MatrixError, Result};
+use wade_store::{Batch, encryption::UserSignature};
+
+use super::{IdentityKeys, UserKeys};
+use crate::{limits, peers::ByUser, signed::Signed};
+
+/// Signed copies of keys, by device ID or, for a master key, by the public key.
+pub type SignedObjects = ByUser<Copies>;
+/// An error for each of those that was not taken.
+pub type SignatureFailures = ByUser<BTreeMap<String, Value>>;
+type Copies = BTreeMap<String, Box<RawValue>>;
+
+enum Failure {
+    UnknownKey,
+    InvalidSignature,
+}
+
+impl IdentityKeys {
+    pub async fn upload_signatures(
+        &self,
+        signer: &UserId,
+        mut signed: SignedObjects,
+    ) -> Result<SignatureFailures> {
+        if signed.values().map(Copies::len).sum::<usize>() > limits::SIGNATURES_PER_REQUEST {
+            return Err(MatrixError::too_large("That is too many signatures at once"));
+        }
+        let mut failures = SignatureFailures::new();
+        if let Some(copies) = signed.remove(signer) {
+            failures.insert(signer.to_owned(), self.sign_own_keys(signer, copies).await?);
+        }
+        for (user, copies) in signed {
+            for (name, copy) in copies {
+                if let Err(failure) = self.sign_user(signer, &user, &copy).await? {
+                    failures.entry(user.clone()).or_default().insert(name, failure.into());
+                }
+            }
+        }
+        failures.retain(|_, failures| !failures.is_empty());
+        Ok(failures)
+    }
+
+    async fn sign_own_keys(
+        &self,
+        user: &UserId,
+        copies: Copies,
+    ) -> Result<BTreeMap<String, Value>> {
+        let _changing = self.changing.lock().await;
+        let (before, mut failures) = (self.of_local(user).await?, BTreeMap::new());
+        let mut keys = before.clone();
+        for (name, copy) in copies {
+            if let Err(failure) = sign_own_key(user, &mut keys, &name, &Signed::parse(copy.get())?)
+            {
+                failures.insert(name, failure.into());
+            }
+        }
+        for (device, signed) in keys.devices.iter().filter(|(id, key)| before.devices[*id] != **key)
+        {
+            let mut batch = Batch::default();
+            batch.set_device_keys(user, device, signed.stored()?);
+            self.store.commit(batch).await?;
+        }
+        if keys.master != before.master {
+            let mut batch = Batch::default();
+            batch.set_cross_signing_keys(user, keys.stored_cross_signing_keys()?);
+            self.store.commit(batch).await?;
+        }
+        Ok(failures)
+    }
+
+    async fn sign_user(
+        &self,
+        signer: &UserId,
+        user: &UserId,
+        copy: &RawValue,
+    ) -> Result<Result<(), Failure>> {
+        let master = match self.peers.is_local(user) {
+            true => self.of_local(user).await?.master,
+            false => self
+                .of_remote(vec![user.to_owned()], None)
+                .await?
+                .0
+                .remove(user)
+                .and_then(|keys| keys.master),
+        };
+        let (copy, signing_key) =
+            (Signed::parse(copy.get())?, self.of_local(signer).await?.user_signing);
+        let master = master.filter(|master| master.is_same_key(&copy));
+        let Some((_, master_key)) = master.as_ref().and_then(Signed::signing_key) else {
+            return Ok(Err(Failure::UnknownKey));
+        };
+        let Some((key_id, signature)) =
+            signing_key.as_ref().and_then(|key| copy.signature_by(signer, key))
+        else {
+            return Ok(Err(Failure::InvalidSignature));
+        };
+        [user.as_str(), master_key, key_id]
+            .into_iter()
+            .try_for_each(|name| limits::check_name("key", name))?;
+        let owner = signer.to_owned();
+        if self.store.read(move |store| store.count_user_signatures(&owner)).await?
+            >= limits::USER_SIGNATURES
+        {
+            return Err(MatrixError::forbidden("You have signed too many users"));
+        }
+        let [master_key, key_id, signature] = [master_key, key_id, signature].map(str::to_owned);
+        let mut batch = Batch::default();
+        batch.set_user_signature(signer, user, UserSignature { master_key, key_id, signature });
+        self.store.commit(batch).await?;
+        Ok(Ok(()))
+    }
+}
+
+/// Copies the right signatures from `copy` to the device key or master key that `name` names.
+fn sign_own_key(
+    user: &UserId,
+    keys: &mut UserKeys,
+    name: &str,
+    copy: &Signed,
+) -> Result<(), Failure> {
+    let is_master =
+        keys.master.as_ref().and_then(Signed::signing_key).is_some_and(|(_, key)| key == name);
+    let (held, signers) = match is_master {
+        true => (keys.master.as_mut(), Vec::from_iter(keys.devices.values())),
+        false => {
+            (keys.devices.get_mut(<&DeviceId>::from(name)), Vec::from_iter(&keys.self_signing))
+        }
+    };
+    let held = held.ok_or(Failure::UnknownKey)?;
+    let signatures =
+        Vec::from_iter(signers.into_iter().filter_map(|key| copy.signature_by(user, key)));
+    if signatures.is_empty() || !held.is_same_key(copy) {
+        return Err(Failure::InvalidSignature);
+    }
+    signatures
+        .into_iter()
+        .for_each(|(key_id, signature)| held.add_signature(user, key_id, signature));
+    Ok(())
+}
+
+impl From<Failure> for Value {
+    fn from(failure: Failure) -> Self {
+        let (errcode, error) = match failure {
+            Failure::UnknownKey => ("M_NOT_FOUND", "There is no such key"),
+            Failure::InvalidSignature => {
+                ("M_INVALID_SIGNATURE", "The signature is missing or wrong")
+            }
+        };
+        json!({ "errcode": errcode, "error": error })
+    }
+}

@@ -1,0 +1,65 @@
+//! All the identity keys of one user.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedDeviceId, UserId, api::federation::keys::get_keys::v1 as query, serde::Raw};
+use wade_http::Result;
+use wade_store::{Store, encryption::CrossSigningKeys};
+
+use crate::{limits, signed::Signed};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct UserKeys {
+    pub devices: BTreeMap<OwnedDeviceId, Signed>,
+    pub master: Option<Signed>,
+    pub self_signing: Option<Signed>,
+    /// Only its owner is shown this one.
+    pub user_signing: Option<Signed>,
+}
+
+impl UserKeys {
+    /// The keys of one of our own users.
+    pub(crate) fn load(store: &Store, user: &UserId) -> Result<Self> {
+        let mut devices = BTreeMap::new();
+        for device in store.device_identities(user)? {
+            if let Some(mut keys) = Signed::parse_if_any(device.keys.as_deref())? {
+                keys.set_display_name(device.display_name);
+                devices.insert(device.device_id, keys);
+            }
+        }
+        let keys = store.cross_signing_keys(user)?;
+        Ok(Self {
+            devices,
+            master: Signed::parse_if_any(keys.master.as_deref())?,
+            self_signing: Signed::parse_if_any(keys.self_signing.as_deref())?,
+            user_signing: Signed::parse_if_any(keys.user_signing.as_deref())?,
+        })
+    }
+
+    pub(crate) fn stored_cross_signing_keys(&self) -> Result<CrossSigningKeys> {
+        let stored = |key: &Option<Signed>| key.as_ref().map(Signed::stored).transpose();
+        Ok(CrossSigningKeys {
+            master: stored(&self.master)?,
+            self_signing: stored(&self.self_signing)?,
+            user_signing: stored(&self.user_signing)?,
+        })
+    }
+
+    /// What a server's answer says of `user`, without keys that are malformed or another user's.
+    pub(crate) fn in_answer(answer: &query::Response, user: &UserId) -> Self {
+        fn usable<T>(key: &Raw<T>, user: &UserId) -> Option<Signed> {
+            let json =
+                Some(key.json().get()).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES);
+            Signed::parse(json?).ok().filter(|key| key.text("user_id") == Some(user.as_str()))
+        }
+        let devices = answer.device_keys.get(user).into_iter().flatten();
+        Self {
+            devices: devices
+                .filter_map(|(id, key)| Some((id.clone(), usable(key, user)?)))
+                .collect(),
+            master: answer.master_keys.get(user).and_then(|key| usable(key, user)),
+            self_signing: answer.self_signing_keys.get(user).and_then(|key| usable(key, user)),
+            user_signing: None,
+        }
+    }
+}

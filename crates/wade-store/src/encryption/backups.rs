@@ -1,0 +1,137 @@
+//! Users' backups of their room keys, which only they can decrypt.
+
+use ruma::{OwnedRoomId, RoomId, UserId};
+
+use crate::{Batch, Result, Store, StreamPosition, value::params};
+
+#[derive(Clone, Debug)]
+pub struct Backup {
+    pub version: u64,
+    /// `algorithm` and `auth_data`, as a JSON object. `None` once the backup is deleted.
+    pub algorithm: Option<String>,
+    /// When its keys last changed.
+    pub etag: StreamPosition,
+}
+
+#[derive(Clone, Debug)]
+pub struct BackedUpKey {
+    pub room_id: OwnedRoomId,
+    pub session_id: String,
+    pub json: String,
+}
+
+/// Some of the keys in one backup.
+#[derive(Clone, Debug)]
+pub enum Selection {
+    All,
+    Room(OwnedRoomId),
+    Session(OwnedRoomId, String),
+}
+
+impl Store {
+    /// Oldest first.
+    pub fn key_backups(&self, user: &UserId) -> Result<Vec<Backup>> {
+        let sql = "SELECT version, algorithm, etag FROM key_backups WHERE user_id = ?1
+                   ORDER BY version";
+        let backup = |(version, algorithm, etag)| Backup { version, algorithm, etag };
+        Ok(self.rows(sql, params![user])?.into_iter().map(backup).collect())
+    }
+
+    pub fn count_backed_up_keys(&self, user: &UserId, version: u64) -> Result<u32> {
+        let sql = "SELECT COUNT(*) FROM backed_up_keys WHERE user_id = ?1 AND version = ?2";
+        Ok(self.value(sql, params![user, version])?.unwrap_or(0))
+    }
+
+    /// The rooms that have keys in a backup.
+    pub fn backed_up_rooms(&self, user: &UserId, version: u64) -> Result<Vec<OwnedRoomId>> {
+        let sql = "SELECT DISTINCT room_id FROM backed_up_keys WHERE user_id = ?1 AND version = ?2";
+        self.values(sql, params![user, version])
+    }
+
+    /// The next few keys of a room, by session ID, from `first` on.
+    pub fn backed_up_keys(
+        &self,
+        user: &UserId,
+        version: u64,
+        room: &RoomId,
+        first: &str,
+        limit: u32,
+    ) -> Result<Vec<BackedUpKey>> {
+        let sql = "SELECT room_id, session_id, json FROM backed_up_keys
+                   WHERE user_id = ?1 AND version = ?2 AND room_id = ?3 AND session_id >= ?4
+                   ORDER BY session_id LIMIT ?5";
+        let key = |(room_id, session_id, json)| BackedUpKey { room_id, session_id, json };
+        Ok(self
+            .rows(sql, params![user, version, room, first, limit])?
+            .into_iter()
+            .map(key)
+            .collect())
+    }
+}
+
+impl Batch {
+    /// The batch ends in a conflict if the version exists.
+    pub fn add_key_backup(&mut self, user: &UserId, version: u64, algorithm: String) {
+        self.push(
+            "DELETE FROM key_backups WHERE user_id = ?1 AND algorithm IS NULL",
+            params![user],
+        );
+        let sql = "INSERT INTO key_backups VALUES (?1, ?2, ?3, ?4)";
+        self.push_at_position(sql, params![user, version, algorithm]);
+    }
+
+    pub fn update_key_backup(&mut self, user: &UserId, version: u64, algorithm: String) {
+        self.push(
+            "UPDATE key_backups SET algorithm = ?3
+             WHERE user_id = ?1 AND version = ?2 AND algorithm IS NOT NULL",
+            params![user, version, algorithm],
+        );
+    }
+
+    pub fn remove_key_backup(&mut self, user: &UserId, version: u64) {
+        self.remove_backed_up_keys(user, version, &Selection::All);
+        let sql = "UPDATE key_backups SET algorithm = NULL WHERE user_id = ?1 AND version = ?2";
+        self.push(sql, params![user, version]);
+    }
+
+    /// Each key comes with its inferiority, and replaces only a copy whose own is higher. Does
+    /// nothing if the backup has been deleted meanwhile.
+    pub fn back_up_keys(&mut self, user: &UserId, version: u64, keys: Vec<(BackedUpKey, u64)>) {
+        for (key, inferiority) in keys {
+            self.push(
+                "INSERT INTO backed_up_keys
+                 SELECT user_id, version, ?3, ?4, ?5, ?6 FROM key_backups
+                 WHERE user_id = ?1 AND version = ?2 AND algorithm IS NOT NULL
+                 ON CONFLICT (user_id, version, room_id, session_id) DO UPDATE
+                 SET inferiority = excluded.inferiority, json = excluded.json
+                 WHERE excluded.inferiority < backed_up_keys.inferiority",
+                params![user, version, key.room_id, key.session_id, inferiority, key.json],
+            );
+        }
+        self.advance_etag(user, version);
+    }
+
+    pub fn remove_backed_up_keys(&mut self, user: &UserId, version: u64, selection: &Selection) {
+        match selection.clone() {
+            Selection::All => self.push(
+                "DELETE FROM backed_up_keys WHERE user_id = ?1 AND version = ?2",
+                params![user, version],
+            ),
+            Selection::Room(room) => self.push(
+                "DELETE FROM backed_up_keys WHERE user_id = ?1 AND version = ?2 AND room_id = ?3",
+                params![user, version, room],
+            ),
+            Selection::Session(room, session) => self.push(
+                "DELETE FROM backed_up_keys
+                 WHERE user_id = ?1 AND version = ?2 AND room_id = ?3 AND session_id = ?4",
+                params![user, version, room, session],
+            ),
+        }
+        self.advance_etag(user, version);
+    }
+
+    fn advance_etag(&mut self, user: &UserId, version: u64) {
+        let sql = "UPDATE key_backups SET etag = ?3 WHERE user_id = ?1 AND version = ?2";
+        self.push_at_position(sql, params![user, version]);
+    }
+}

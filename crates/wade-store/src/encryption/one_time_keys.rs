@@ -1,0 +1,120 @@
+//! One-time keys, and the fallback keys that stand in when they run out.
+
+use std::collections::BTreeMap;
+
+use ruma::{DeviceId, UserId};
+
+use crate::{Batch, Result, Store, value::params};
+
+/// A key whose ID is `algorithm:name`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OneTimeKey {
+    pub algorithm: String,
+    pub name: String,
+    pub json: String,
+}
+
+fn key((algorithm, name, json): (String, String, String)) -> OneTimeKey {
+    OneTimeKey { algorithm, name, json }
+}
+
+impl Store {
+    pub fn one_time_keys(&self, user: &UserId, device: &DeviceId) -> Result<Vec<OneTimeKey>> {
+        let sql = "SELECT algorithm, name, json FROM one_time_keys
+                   WHERE user_id = ?1 AND device_id = ?2";
+        Ok(self.rows(sql, params![user, device])?.into_iter().map(key).collect())
+    }
+
+    pub fn oldest_one_time_key(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        algorithm: &str,
+    ) -> Result<Option<OneTimeKey>> {
+        let sql = "SELECT algorithm, name, json FROM one_time_keys
+                   WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3
+                   ORDER BY position, name LIMIT 1";
+        Ok(self.row(sql, params![user, device, algorithm])?.map(key))
+    }
+
+    /// By algorithm.
+    pub fn one_time_key_counts(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+    ) -> Result<BTreeMap<String, u32>> {
+        let sql = "SELECT algorithm, COUNT(*) FROM one_time_keys
+                   WHERE user_id = ?1 AND device_id = ?2 GROUP BY algorithm";
+        Ok(self.rows(sql, params![user, device])?.into_iter().collect())
+    }
+
+    pub fn fallback_key(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        algorithm: &str,
+    ) -> Result<Option<OneTimeKey>> {
+        let sql = "SELECT algorithm, name, json FROM fallback_keys
+                   WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3";
+        Ok(self.row(sql, params![user, device, algorithm])?.map(key))
+    }
+
+    /// Whether the fallback key of each algorithm has been handed out.
+    pub fn fallback_key_use(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+    ) -> Result<BTreeMap<String, bool>> {
+        let sql = "SELECT algorithm, is_used FROM fallback_keys
+                   WHERE user_id = ?1 AND device_id = ?2";
+        Ok(self.rows(sql, params![user, device])?.into_iter().collect())
+    }
+}
+
+impl Batch {
+    /// Does nothing if the device has a key with this ID, or has been deleted meanwhile.
+    pub fn add_one_time_key(&mut self, user: &UserId, device: &DeviceId, key: OneTimeKey) {
+        self.push_at_position(
+            "INSERT INTO one_time_keys
+             SELECT user_id, device_id, ?3, ?4, ?5, ?6 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2
+             ON CONFLICT DO NOTHING",
+            params![user, device, key.algorithm, key.name, key.json],
+        );
+    }
+
+    pub fn remove_one_time_key(&mut self, user: &UserId, device: &DeviceId, key: &OneTimeKey) {
+        self.push(
+            "DELETE FROM one_time_keys
+             WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",
+            params![user, device, &*key.algorithm, &*key.name],
+        );
+    }
+
+    /// Removes every device's one-time keys, and counts every fallback key as used.
+    pub fn discard_all_one_time_keys(&mut self) {
+        self.push("DELETE FROM one_time_keys", params![]);
+        self.push("UPDATE fallback_keys SET is_used = 1", params![]);
+    }
+
+    /// A key that is uploaded a second time stays used.
+    pub fn set_fallback_key(&mut self, user: &UserId, device: &DeviceId, key: OneTimeKey) {
+        self.push(
+            "INSERT INTO fallback_keys
+             SELECT user_id, device_id, ?3, ?4, ?5, 0 FROM devices
+             WHERE user_id = ?1 AND device_id = ?2
+             ON CONFLICT (user_id, device_id, algorithm) DO UPDATE
+             SET name = excluded.name, json = excluded.json, is_used = 0
+             WHERE fallback_keys.json <> excluded.json",
+            params![user, device, key.algorithm, key.name, key.json],
+        );
+    }
+
+    pub fn use_fallback_key(&mut self, user: &UserId, device: &DeviceId, key: &OneTimeKey) {
+        self.push(
+            "UPDATE fallback_keys SET is_used = 1
+             WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",
+            params![user, device, &*key.algorithm, &*key.name],
+        );
+    }
+}

@@ -1,0 +1,32 @@
+//! The rooms in this server's public directory.
+
+use ruma::{OwnedRoomId, RoomId, UserId};
+
+use crate::{Batch, Result, Store, value::params};
+
+impl Store {
+    pub fn published_rooms(&self) -> Result<Vec<OwnedRoomId>> {
+        self.values("SELECT room_id FROM published_rooms", params![])
+    }
+
+    pub fn is_published(&self, room: &RoomId) -> Result<bool> {
+        let sql = "SELECT room_id FROM published_rooms WHERE room_id = ?1";
+        Ok(self.value::<OwnedRoomId>(sql, params![room])?.is_some())
+    }
+
+    pub fn count_published_by(&self, user: &UserId) -> Result<u64> {
+        let sql = "SELECT COUNT(*) FROM published_rooms WHERE publisher = ?1";
+        Ok(self.value(sql, params![user])?.unwrap_or(0))
+    }
+}
+
+impl Batch {
+    pub fn publish_room(&mut self, room: &RoomId, publisher: &UserId) {
+        let sql = "INSERT INTO published_rooms VALUES (?1, ?2) ON CONFLICT DO NOTHING";
+        self.push(sql, params![room, publisher]);
+    }
+
+    pub fn unpublish_room(&mut self, room: &RoomId) {
+        self.push("DELETE FROM published_rooms WHERE room_id = ?1", params![room]);
+    }
+}

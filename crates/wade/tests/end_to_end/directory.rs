@@ -1,0 +1,103 @@
+//! Finding a room from outside: summaries, previews and the public directory.
+
+use serde_json::json;
+
+use crate::harness::{Server, World, escape, texts};
+
+const SUMMARY: &str = "/_matrix/client/v1/room_summary";
+
+#[tokio::test]
+async fn a_summary_is_given_to_those_who_could_enter_and_to_nobody_else() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let options = json!({ "preset": "public_chat", "name": "Lobby", "room_alias_name": "lobby" });
+    let (lobby, private) = (ada.create_room(options).await, ada.create_room(json!({})).await);
+    let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
+    let annex = ada.create_room(json!({})).await;
+    ada.set_state(
+        &annex,
+        "m.room.join_rules",
+        json!({ "join_rule": "restricted", "allow": allow }),
+    )
+    .await;
+
+    let alias = escape(&format!("#lobby:{}", server.name()));
+    let summary = server.client().get(&format!("{SUMMARY}/{alias}")).await.ok();
+    assert_eq!((&summary["room_id"], &summary["name"]), (&json!(lobby), &json!("Lobby")));
+    assert_eq!(
+        (&summary["join_rule"], &summary["num_joined_members"]),
+        (&json!("public"), &json!(1))
+    );
+    let unstable = format!("/_matrix/client/unstable/im.nheko.summary/summary/{lobby}");
+    assert_eq!(bob.get(&unstable).await.text("membership"), "leave");
+
+    for closed in [&private, &annex] {
+        bob.get(&format!("{SUMMARY}/{closed}")).await.refused(404, "M_NOT_FOUND");
+    }
+    ada.act(&private, "invite", &bob).await.ok();
+    assert_eq!(bob.get(&format!("{SUMMARY}/{private}")).await.text("membership"), "invite");
+    bob.join(&lobby, server.name()).await;
+    assert_eq!(
+        bob.get(&format!("{SUMMARY}/{annex}")).await.ok()["allowed_room_ids"],
+        json!([lobby])
+    );
+}
+
+#[tokio::test]
+async fn only_a_room_that_the_world_may_read_can_be_previewed() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_public_room().await;
+    let preview = format!("/rooms/{room}/initialSync");
+    ada.say(&room, "For members").await;
+    bob.get(&preview).await.refused(403, "M_FORBIDDEN");
+    bob.get("/rooms/!unknown:example.org/initialSync").await.refused(403, "M_FORBIDDEN");
+
+    let readable = json!({ "history_visibility": "world_readable" });
+    ada.set_state(&room, "m.room.history_visibility", readable).await;
+    ada.say(&room, "For all").await;
+    let seen = bob.get(&preview).await.ok();
+    assert_eq!(texts(&seen["messages"]["chunk"], "/content/body"), ["For all"]);
+    assert!(texts(&seen["state"], "/state_key").contains(&ada.id));
+
+    let from = seen["messages"]["end"].as_str().unwrap();
+    let next = format!("/events?room_id={room}&from={from}&timeout=60000");
+    let (next, _) = tokio::join!(bob.get(&next), ada.say(&room, "More"));
+    assert_eq!(texts(&next.ok()["chunk"], "/content/body"), ["More"]);
+}
+
+#[tokio::test]
+async fn the_directory_lists_what_moderators_publish_with_the_largest_first() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    ada.create_room(json!({ "visibility": "public", "name": "Soldering" })).await;
+    let large = ada.create_room(json!({ "preset": "public_chat", "name": "Lobby" })).await;
+    bob.join(&large, server.name()).await;
+    let names = async |query: &str| {
+        texts(&server.client().get(&format!("/publicRooms?{query}")).await.ok()["chunk"], "/name")
+    };
+    assert_eq!(names("").await, ["Soldering"]);
+
+    let (listing, public) =
+        (format!("/directory/list/room/{large}"), json!({ "visibility": "public" }));
+    bob.put(&listing, public.clone()).await.refused(403, "M_FORBIDDEN");
+    ada.put(&listing, public.clone()).await.ok();
+    assert_eq!(bob.get(&listing).await.ok(), public);
+    assert_eq!(names("").await, ["Lobby", "Soldering"]);
+    let next = bob.get("/publicRooms?limit=1").await.text("next_batch");
+    assert_eq!(names(&format!("limit=1&since={next}")).await, ["Soldering"]);
+    let found =
+        bob.post("/publicRooms", json!({ "filter": { "generic_search_term": "SOLD" } })).await;
+    assert_eq!(texts(&found.ok()["chunk"], "/name"), ["Soldering"]);
+
+    ada.put(&listing, json!({ "visibility": "private" })).await.ok();
+    assert_eq!(names("").await, ["Soldering"]);
+}
+
+#[tokio::test]
+async fn clients_find_the_server_through_well_known() {
+    let mut server = Server::new(&World::new());
+    server.set("client.public_url", "https://matrix.example.org").start().await;
+    let found = server.client().get("/.well-known/matrix/client").await.ok();
+    assert_eq!(found["m.homeserver"]["base_url"], "https://matrix.example.org");
+}
