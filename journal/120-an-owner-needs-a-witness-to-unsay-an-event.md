@@ -1,6 +1,6 @@
 # An owner needs a witness to unsay an event
 
-[080](080-the-sender-is-not-a-witness.md) left a hole: what a false second-hand key had verified stayed for good,
+[080](080-whose-word-for-a-key.md) left a hole: what a false second-hand key had verified stayed for good,
 even once the owner was back with the true one.
 
 The obvious fix is to withdraw whatever fails under the owner's key. It has two faults.

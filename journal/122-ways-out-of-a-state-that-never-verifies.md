@@ -11,5 +11,5 @@ for ever. That is right, and it missed three ways out that ruling 4 allows.
   event may have lost its slot.
 
 We still never turn full by dropping the event ourselves: it may be a ban. Nor do we take its key from any server
-but a witness or a notary ([080](080-the-sender-is-not-a-witness.md)). If every server lists it at the join and none
+but a witness or a notary ([080](080-whose-word-for-a-key.md)). If every server lists it at the join and none
 of those has the key, the room stays partial until one does.

@@ -37,7 +37,7 @@ CPU to spare never leaves 100.
 ## A burst went a hop a second
 
 When the thirty that `relays-killed` kills came back, their users' thousand waiting messages came at once. More than 200 rows in one commit counted as
-a backlog ([143](143-a-backlog-after-a-long-partition.md)), so a neighbour was sent heads, waited a second and pulled, and then had a backlog of its own.
+a backlog ([143](143-a-backlog-after-a-partition.md)), so a neighbour was sent heads, waited a second and pulled, and then had a backlog of its own.
 Now only what came by no stream counts towards the 200. That run had two newcomers read nothing for 3.1 and 3.3 s, and the next two kept all promises.
 Neither was a true repeat, since who is killed depends on the run, and a return still has messages take seconds ([262](262-three-hundred-a-second.md)).
 

@@ -1,0 +1,38 @@
+//! Checks on the repository itself: its layering, and that its documents point at things that exist.
+
+mod cited_tests;
+mod import_cycles;
+mod links;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("xtask is in crates/")
+}
+
+/// Every file under `folder` with this extension, leaving out what is built or installed.
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let walk = walkdir::WalkDir::new(folder).sort_by_file_name().into_iter();
+    let is_ours = |name: &str| !matches!(name, "target" | "node_modules" | ".git");
+    walk.filter_entry(|entry| is_ours(&entry.file_name().to_string_lossy()))
+        .map(|entry| entry.expect("the repository can be read").into_path())
+        .filter(|path| path.extension().is_some_and(|it| it == extension))
+        .collect()
+}
+
+fn read(path: &Path) -> String {
+    fs::read_to_string(path).unwrap_or_else(|error| panic!("{}: {error}", path.display()))
+}
+
+/// The path from the repository's root, for messages.
+fn short(path: &Path) -> String {
+    path.strip_prefix(root()).unwrap_or(path).display().to_string()
+}
+
+#[track_caller]
+fn assert_none(what: &str, found: &[String]) {
+    assert!(found.is_empty(), "{what}:\n  {}", found.join("\n  "));
+}
