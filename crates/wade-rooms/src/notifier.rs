@@ -1,21 +1,15 @@
-//! Waking only those whom a commit concerns.
+//! Telling the background workers which rooms a commit has left work in.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashSet, sync::Arc};
 
 use parking_lot::Mutex;
-use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
-use tokio::sync::{Notify, watch};
-use wade_store::StreamPosition;
+use ruma::{OwnedRoomId, RoomId};
+use tokio::sync::Notify;
 
 use crate::Status;
 
 #[derive(Default)]
 pub(crate) struct Notifier {
-    /// When each local user's memberships last changed.
-    users: Mutex<HashMap<OwnedUserId, watch::Sender<StreamPosition>>>,
     pub(crate) deliveries: DirtyRooms,
     pub(crate) fetches: DirtyRooms,
     pub(crate) repairs: DirtyRooms,
@@ -27,14 +21,7 @@ pub(crate) struct Notifier {
 
 impl Notifier {
     /// Tells those who wait that a room's status is no longer `before`.
-    pub(crate) fn report(
-        &self,
-        room: &RoomId,
-        before: Option<&Status>,
-        now: &Status,
-        concerned: &[OwnedUserId],
-    ) {
-        concerned.iter().for_each(|user| self.membership_changed(user, now.position));
+    pub(crate) fn report(&self, room: &RoomId, before: Option<&Status>, now: &Status) {
         // A change of state may have changed the audience or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
             self.deliveries.mark(room);
@@ -59,19 +46,6 @@ impl Notifier {
         if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
             self.checks.mark(room);
         }
-    }
-
-    pub(crate) fn membership_changed(&self, user: &UserId, position: StreamPosition) {
-        self.of(user).send_modify(|last| *last = position.max(*last));
-    }
-
-    pub(crate) fn any_membership_may_have_changed(&self, position: StreamPosition) {
-        let users = Vec::from_iter(self.users.lock().keys().cloned());
-        users.iter().for_each(|user| self.membership_changed(user, position));
-    }
-
-    pub(crate) fn of(&self, user: &UserId) -> watch::Sender<StreamPosition> {
-        self.users.lock().entry(user.to_owned()).or_default().clone()
     }
 }
 

@@ -2,15 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use futures_util::{FutureExt, future::select_all};
 use parking_lot::RwLock;
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
-    UserId, events::AnyStrippedStateEvent, serde::Raw,
+    events::AnyStrippedStateEvent, serde::Raw,
 };
 use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
-    Batch, Store, StreamPosition,
+    Batch, Store,
     rooms::{Outside, RoomNumber, RoomRecord},
 };
 
@@ -154,21 +153,7 @@ impl Rooms {
         let outside = Outside { pdu: pdu.json().to_owned(), stripped_state };
         let mut batch = Batch::default();
         batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
-        // On a thread of its own, so that the user is woken even if the caller goes away.
-        let user = user.to_owned();
-        self.blocking(move |rooms| {
-            rooms.news.membership_changed(&user, rooms.store.commit_blocking(batch)?);
-            Ok(())
-        })
-        .await
-    }
-
-    /// Waits until, after `since`, one of `rooms` or one of `user`'s memberships has changed.
-    pub async fn changed(&self, user: &UserId, rooms: &[Room], since: StreamPosition) {
-        let mut memberships = self.0.news.of(user).subscribe();
-        let own = memberships.wait_for(|&position| position > since).map(drop).boxed();
-        let rooms = rooms.iter().map(|room| room.until(|status| status.position > since));
-        select_all(rooms.map(|changed| changed.map(drop).boxed()).chain([own])).await;
+        Ok(self.0.store.commit(batch).await.map(drop)?)
     }
 
     /// Waits for rooms whose outbox or audience may have changed. For one caller only.
@@ -233,7 +218,7 @@ impl Shared {
         for RoomRecord { number, id, version } in self.store.rooms()? {
             if !self.by_number.read().contains_key(&number) {
                 let cache = self.cache(number, id, version);
-                self.start(Engine::load(cache, self.identity.clone())?, &[]);
+                self.start(Engine::load(cache, self.identity.clone())?);
             }
         }
         Ok(())
@@ -249,12 +234,12 @@ impl Shared {
     }
 
     fn commit_and_start(&self, mut engine: Engine, roster: &mut Roster) -> Result<Room> {
-        let concerned = engine.commit().inspect_err(|_| {
+        engine.commit().inspect_err(|_| {
             *roster = Roster::InDoubt;
             // If this fails too, the next room that is added tries again.
             self.settle(roster).ok();
         })?;
-        Ok(self.start(engine, &concerned))
+        Ok(self.start(engine))
     }
 
     fn cache(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> ReadCache {
@@ -268,11 +253,11 @@ impl Shared {
         Ok(engine)
     }
 
-    fn start(&self, engine: Engine, concerned: &[OwnedUserId]) -> Room {
+    fn start(&self, engine: Engine) -> Room {
         let room = Room::start(engine, self.news.clone());
         self.by_number.write().insert(room.cache().number, room.clone());
         self.by_id.write().entry(room.id().to_owned()).or_default().push(room.clone());
-        self.news.report(room.id(), None, &room.status(), concerned);
+        self.news.report(room.id(), None, &room.status());
         room
     }
 }

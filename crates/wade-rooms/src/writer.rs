@@ -92,26 +92,25 @@ impl Writer {
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
         self.is_status_behind.store(true, Ordering::SeqCst);
-        let concerned = engine.commit()?;
+        engine.commit()?;
 
         let mut before = engine.status();
         self.status.send_modify(|status| {
             std::mem::swap(status, &mut before);
             self.is_status_behind.store(false, Ordering::SeqCst);
         });
-        self.news.report(&self.cache.id, Some(&before), &self.status.borrow(), &concerned);
+        self.news.report(&self.cache.id, Some(&before), &self.status.borrow());
         engine.merges_to_start().into_iter().for_each(|merge| self.start(merge));
         Ok(engine)
     }
 
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
-    /// one has succeeded, and nobody knows any more whose memberships it changed.
+    /// one has succeeded.
     fn reload(&self) -> Result<Engine> {
         let engine = Engine::load(self.cache.clone(), self.identity.clone())?;
         let (store, position) = (&self.cache.store, engine.status().position);
         if position > self.status.borrow().position {
             store.commit_blocking(Batch::default())?;
-            self.news.any_membership_may_have_changed(position);
         }
         Ok(engine)
     }

@@ -17,7 +17,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedServerName, OwnedUserId};
+use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 use wade_graph::{Edits, EventIndex, Identity, Prefix, RoomState, RoomVersion, State};
 use wade_store::{
@@ -106,9 +106,8 @@ pub(crate) struct Engine {
     marked: (StreamPosition, Mark),
     announced: RoomState,
     acl: Acl,
-    /// What this commit brings.
-    concerned: Vec<OwnedUserId>,
 
+    /// The client transactions of this commit.
     transactions: HashMap<ClientTransaction, EventIndex>,
 }
 
@@ -173,7 +172,6 @@ impl Engine {
             marked: marked.unwrap_or((StreamPosition::default(), mark)),
             announced: state,
             acl: Acl::default(),
-            concerned: Vec::new(),
 
             transactions: HashMap::new(),
             progress,
@@ -216,8 +214,8 @@ impl Engine {
         state.edited(&mut self.buffer, edits)
     }
 
-    /// Returns once everything is on disk, with the users whose memberships changed.
-    pub(crate) fn commit(&mut self) -> Result<Vec<OwnedUserId>> {
+    /// Returns once everything is on disk.
+    pub(crate) fn commit(&mut self) -> Result<()> {
         self.flush_sender_order_if_due();
         self.refresh_acl()?;
         let mark = self.mark();
@@ -250,7 +248,7 @@ impl Engine {
             self.marked = (position, mark);
         }
         self.transactions.clear();
-        Ok(std::mem::take(&mut self.concerned))
+        Ok(())
     }
 
     pub(crate) fn status(&self) -> Status {

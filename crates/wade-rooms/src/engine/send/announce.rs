@@ -59,7 +59,6 @@ impl Engine {
         let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
         let (room, id) = (&self.buffer.cache.id, change.new.map(|_| event.id()));
         self.buffer.batch.set_membership(user, room, membership, id, departure);
-        self.concerned.push(user.to_owned());
         Ok(())
     }
 
