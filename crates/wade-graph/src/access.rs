@@ -29,11 +29,12 @@ impl HistoryVisibility {
 
     /// What an `m.room.history_visibility` event says. Anything unknown means `shared`.
     pub fn set_by(pdu: &Pdu) -> Self {
-        #[derive(Deserialize)]
-        struct Content {
-            history_visibility: HistoryVisibility,
+        match pdu.content_object().string("history_visibility").as_deref() {
+            Some("joined") => Self::Joined,
+            Some("invited") => Self::Invited,
+            Some("world_readable") => Self::WorldReadable,
+            _ => Self::Shared,
         }
-        pdu.content_as::<Content>().map_or(Self::Shared, |content| content.history_visibility)
     }
 
     /// Whether an event is visible to someone who had `membership` when it was sent. Under
@@ -63,7 +64,8 @@ impl ServerAcl {
 
     /// Like Synapse, it skips what has the wrong type and keeps the rest.
     pub fn set_by(pdu: &Pdu) -> Self {
-        let Some(content) = pdu.content_as::<Value>() else { return Self::default() };
+        // Content that cannot be read allows nobody.
+        let content = pdu.content_as::<Value>().unwrap_or_default();
         let globs = |list: &str| {
             let globs = content[list].as_array().into_iter().flatten().filter_map(Value::as_str);
             globs.map(str::to_owned)

@@ -27,7 +27,8 @@ pub(crate) use self::{
     restated::{AUTHORIZER, Restated, server_of, user as stand_in_for},
 };
 use crate::{
-    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot, receipt::MAX_NAME,
+    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot, escaping::unescape,
+    receipt::MAX_NAME,
 };
 
 /// Without join rules ruma lets nobody join, and Synapse lets in the invited (ruling 2).
@@ -84,7 +85,7 @@ impl AuthEvents {
     /// Check 4 on a received event: these are the right events to cite, and they allow it.
     /// The caller knows whether any of them was itself rejected.
     pub fn check_cited(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), Unauthorized> {
-        if pdu.names().any(|name| name.len() > MAX_NAME) {
+        if pdu.names().any(|name| unescape(name).len() > MAX_NAME) {
             return Err(Unauthorized(format!("a name in it is longer than {MAX_NAME} bytes")));
         }
         let by_id = |id: &_| self.iter().find(|event| event.id() == id).map(|e| Subject::new(e));

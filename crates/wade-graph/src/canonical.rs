@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use ruma::{CanonicalJsonObject, CanonicalJsonValue, Int};
 
-/// As deep as `serde_json` reads.
+/// As deep as `serde_json` reads, and so as deep as Synapse does.
 const MAX_DEPTH: usize = 127;
 
 /// A canonical JSON object, split into its members.
@@ -62,13 +62,13 @@ impl<'a> Object<'a> {
         text
     }
 
-    /// `serde_json` would give a meaning of its own to certain keys, which a sender may use.
+    /// The object as a tree, which is built without serde and so reads every key alike.
     pub(crate) fn to_tree(&self) -> Option<CanonicalJsonObject> {
         self.members().map(|member| Some((member.key.to_string(), tree(member.value)?))).collect()
     }
 }
 
-fn tree(value: &str) -> Option<CanonicalJsonValue> {
+pub(crate) fn tree(value: &str) -> Option<CanonicalJsonValue> {
     if value.starts_with('{') {
         Object::parse(value)?.to_tree().map(Into::into)
     } else if value.starts_with('[') {

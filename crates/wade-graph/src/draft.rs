@@ -2,12 +2,15 @@
 
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
-    RoomId, UInt, UserId, events::TimelineEventType, signatures::add_content_hash_to_event,
+    RoomId, UInt, UserId, events::TimelineEventType, serde::Base64,
 };
 use serde_json::value::to_raw_value;
 
 use crate::{
-    Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth, redaction,
+    Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth,
+    escaping::ESCAPED,
+    receipt::{content_hash, members_of},
+    redaction,
 };
 
 /// What the sender chooses. A redaction names its target in `content.redacts` in every version.
@@ -61,6 +64,9 @@ impl Draft {
         citations: &Citations,
         identity: &Identity,
     ) -> Result<Verified, Malformed> {
+        if self.content.values().any(is_misread_by_synapse) {
+            return Err(Malformed::because("its content has a key that serde_json reserves"));
+        }
         let mut content = self.content.clone();
         let redacts = (self.kind == TimelineEventType::RoomRedaction
             && !version.rules().redaction.content_field_redacts)
@@ -83,9 +89,24 @@ impl Draft {
         let mut object: CanonicalJsonObject =
             fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect();
 
-        // We built every field that ruma looks at, so size is all that it can object to.
-        add_content_hash_to_event(&mut object).map_err(|_| Malformed::TooLarge)?;
+        let hash: Base64 = Base64::new(content_hash(&members_of(&to_raw_value(&object)?)?).into());
+        let hashes = CanonicalJsonObject::from([("sha256".to_owned(), hash.encode().into())]);
+        object.insert("hashes".to_owned(), hashes.into());
         redaction::sign(version, &mut object, identity)?;
         Ok(Unverified::from_object(version, object)?.vouch())
+    }
+}
+
+/// Synapse reads each field of the content with serde_json. If one of its reserved keys begins an
+/// object in there, Synapse drops or redacts the event, so its users would never see it.
+fn is_misread_by_synapse(field: &CanonicalJsonValue) -> bool {
+    let is_reserved = |key: &String| key == ESCAPED || key == "$serde_json::private::Number";
+    match field {
+        CanonicalJsonValue::Array(items) => items.iter().any(is_misread_by_synapse),
+        CanonicalJsonValue::Object(members) => {
+            members.keys().next().is_some_and(is_reserved)
+                || members.values().any(is_misread_by_synapse)
+        }
+        _ => false,
     }
 }

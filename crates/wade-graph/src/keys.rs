@@ -1,14 +1,15 @@
 //! Our signing key, and the signatures on a JSON object.
 
 use ruma::{
-    CanonicalJsonObject, OwnedServerName, ServerName,
+    CanonicalJsonObject, CanonicalJsonValue, OwnedServerName, ServerName,
     serde::{Base64, base64::Standard},
-    signatures::Ed25519KeyPair,
+    signatures::{Ed25519KeyPair, KeyPair},
 };
 
 use crate::{
     VerifyKey,
     canonical::{self, Object},
+    escaping::unescape,
 };
 
 /// This server's name and the key that it signs with.
@@ -35,6 +36,25 @@ impl Identity {
     pub fn verify_key(&self) -> VerifyKey {
         VerifyKey::from_bytes(&self.key_pair.public_key()).expect("our own key is valid")
     }
+
+    /// Signs `object` (Appendices, "Signing JSON").
+    pub fn sign_json(&self, object: &mut CanonicalJsonObject) {
+        let mut covered = object.clone();
+        covered.retain(|key, _| key != "signatures" && key != "unsigned");
+        let message = CanonicalJsonValue::from(covered).to_string();
+        self.put_signature(object, unescape(&message).as_bytes());
+    }
+
+    /// Whatever a peer wrote under our name is dropped, so that it cannot spoil the real signature.
+    pub(crate) fn put_signature(&self, object: &mut CanonicalJsonObject, message: &[u8]) {
+        let ours = [(self.key_id(), self.key_pair.sign(message).base64().into())];
+        let mut all = match object.remove("signatures") {
+            Some(CanonicalJsonValue::Object(all)) => all,
+            _ => CanonicalJsonObject::new(),
+        };
+        all.insert(self.server_name.to_string(), CanonicalJsonObject::from(ours).into());
+        object.insert("signatures".to_owned(), all.into());
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,7 +76,7 @@ pub fn verify_json(
     let text = serde_json::to_string(object).unwrap_or_default();
     let object = Object::parse(&text).ok_or_else(|| SignatureError::Bad(server.to_owned()))?;
     let message = object.without(&["signatures", "unsigned"]);
-    Signatures::of(server, &object).verify(message.as_bytes(), key)
+    Signatures::of(server, &object).verify(unescape(&message).as_bytes(), key)
 }
 
 /// The Ed25519 signatures that one server put on an object.

@@ -11,6 +11,7 @@ mod auth;
 mod canonical;
 mod draft;
 mod ed25519;
+pub mod escaping;
 mod graph;
 mod hash;
 mod keys;

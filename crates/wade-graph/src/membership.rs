@@ -14,6 +14,11 @@ pub enum Membership {
 }
 
 impl Membership {
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        let all = [Self::Join, Self::Invite, Self::Knock, Self::Leave, Self::Ban];
+        all.into_iter().find(|membership| membership.as_str() == name)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Join => "join",

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use ruma::{
-    CanonicalJsonObject, EventId, Int, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
-    OwnedUserId, RoomId, UInt, UserId, events::TimelineEventType,
+    CanonicalJsonObject, CanonicalJsonValue, EventId, Int, MilliSecondsSinceUnixEpoch,
+    OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId, events::TimelineEventType,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
@@ -12,7 +12,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
     auth::{Levels, Restated, server_of, stand_in_for},
-    canonical::Object,
+    canonical::{self, Object},
     redaction,
 };
 
@@ -175,6 +175,25 @@ impl Pdu {
         serde_json::from_str(self.content().get()).ok()
     }
 
+    /// One field of the content. Unlike [`Self::content_as`] it cannot fail because of some other
+    /// field, so `None` always means that the field is absent.
+    pub(crate) fn content_field(&self, name: &str) -> Option<CanonicalJsonValue> {
+        // The content is canonical, so a key has only one spelling.
+        self.content().get().contains(name).then_some(())?;
+        let field = canonical::tree(self.content_object().get(name)?);
+        Some(field.expect("it was canonical when it was checked"))
+    }
+
+    pub(crate) fn content_object(&self) -> Object<'_> {
+        Object::parse(self.content().get()).expect("it was canonical when it was checked")
+    }
+
+    /// The `third_party_invite` of an invitation that came by way of an identity server.
+    pub(crate) fn third_party_invite(&self) -> Option<CanonicalJsonValue> {
+        self.membership().filter(|&membership| membership == Membership::Invite)?;
+        self.content_field("third_party_invite")
+    }
+
     /// Where the event goes in the state, if it is a state event.
     pub fn slot(&self) -> Option<Slot> {
         Some(Slot::new(self.type_name(), self.state_key()?))
@@ -182,12 +201,8 @@ impl Pdu {
 
     /// What an `m.room.member` state event makes of its target.
     pub fn membership(&self) -> Option<Membership> {
-        #[derive(Deserialize)]
-        struct Content {
-            membership: Membership,
-        }
         let is_member = *self.kind() == TimelineEventType::RoomMember && self.state_key().is_some();
-        is_member.then(|| self.content_as::<Content>())?.map(|content| content.membership)
+        Membership::named(&is_member.then(|| self.content_object())?.string("membership")?)
     }
 
     /// The user whom an `m.room.member` state event is about.
@@ -232,13 +247,7 @@ impl Pdu {
 
     /// The same event with our signature added, as invites and restricted joins need.
     pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
-        self.edited(|object| {
-            // Whatever a peer wrote under our name must not get in the way of the real thing.
-            if let Some(signatures) = object.get_mut("signatures").and_then(|s| s.as_object_mut()) {
-                signatures.remove(identity.server_name.as_str());
-            }
-            redaction::sign(version, object, identity).is_ok()
-        })
+        self.edited(|object| redaction::sign(version, object, identity).is_ok())
     }
 
     fn edited(&self, edit: impl FnOnce(&mut CanonicalJsonObject) -> bool) -> Self {

@@ -1,5 +1,7 @@
 //! The checks on a received event that need no room: format, signatures and content hash.
 
+use std::collections::BTreeMap;
+
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName,
     RoomId, ServerName, UserId,
@@ -10,7 +12,11 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
-    auth::AUTHORIZER, canonical::Object, ed25519::Equation, redaction,
+    auth::{AUTHORIZER, server_of},
+    canonical::Object,
+    ed25519::Equation,
+    escaping::{RESERVED, escape, unescape},
+    redaction,
 };
 
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).
@@ -73,7 +79,7 @@ impl Unverified {
     pub fn parse(version: RoomVersion, json: &RawValue) -> Result<Self, Malformed> {
         match Object::parse(json.get()) {
             Some(object) => Self::from_canonical(version, json, &object),
-            None => Self::from_object(version, serde_json::from_str(json.get())?),
+            None => Self::from_object(version, without_unsigned(json)?),
         }
     }
 
@@ -95,8 +101,14 @@ impl Unverified {
             Some(_) => RawValue::from_string(object.without(&["unsigned"]))?,
             None => json.to_owned(),
         };
-        if json.get().len() > MAX_PDU_BYTES {
+        let outside = unescape(json.get());
+        if outside.len() > MAX_PDU_BYTES {
             return Err(Malformed::TooLarge);
+        }
+        // A sender can get the reserved name past the escaping by spelling it with `\u`. Every
+        // server must hold an event in the same spelling, or their states would differ.
+        if outside.contains(RESERVED) && escape(&outside) != json.get() {
+            return Self::parse(version, &RawValue::from_string(escape(&outside).into_owned())?);
         }
         let signed_bytes = redaction::signed_bytes(version, object)
             .ok_or_else(|| Malformed::because("it has no `type` or no `content`"))?;
@@ -232,7 +244,14 @@ impl std::ops::Deref for Verified {
     }
 }
 
-fn members_of(canonical: &RawValue) -> Result<Object<'_>, Malformed> {
+/// Like Synapse, we take an event whatever its `unsigned` holds, even a fraction.
+fn without_unsigned(json: &RawValue) -> serde_json::Result<CanonicalJsonObject> {
+    let mut members: BTreeMap<String, &RawValue> = serde_json::from_str(json.get())?;
+    members.remove("unsigned");
+    serde_json::from_str(&serde_json::to_string(&members)?)
+}
+
+pub(crate) fn members_of(canonical: &RawValue) -> Result<Object<'_>, Malformed> {
     Object::parse(canonical.get()).ok_or_else(|| Malformed::because("it is nested too deeply"))
 }
 
@@ -249,8 +268,8 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
 
     // Synapse once counted characters, so in version 10 it keeps such an event, as rejected.
     let length = |name: &str| match version {
-        RoomVersion::V10 => name.chars().count(),
-        _ => name.len(),
+        RoomVersion::V10 => unescape(name).chars().count(),
+        _ => unescape(name).len(),
     };
     require(pdu.names().all(|name| length(name) <= MAX_NAME), "a name in it is too long")?;
 
@@ -258,7 +277,7 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
         return Ok(());
     }
     let room_id = pdu.stated_room_id().ok_or("it has no `room_id`")?;
-    require(room_id.as_str().len() <= MAX_NAME, "its `room_id` is too long")?;
+    require(unescape(room_id.as_str()).len() <= MAX_NAME, "its `room_id` is too long")?;
     let is_create = |id: &OwnedEventId| id.as_str()[1..] == *room_id.strip_sigil();
     require(
         rules.allow_room_create_in_auth_events || !pdu.auth_events().iter().any(is_create),
@@ -271,26 +290,30 @@ fn body_of(object: &Object) -> Result<Body, Malformed> {
         .object("hashes")
         .and_then(|hashes| Base64::<Standard>::parse(&*hashes.string("sha256")?).ok())
         .ok_or_else(|| Malformed::because("`hashes.sha256` is missing"))?;
-    let actual = Sha256::digest(object.without(&["hashes", "signatures", "unsigned"]));
-    Ok(if claimed.as_bytes() == &actual[..] { Body::Intact } else { Body::Redacted })
+    Ok(if claimed.as_bytes() == content_hash(object) { Body::Intact } else { Body::Redacted })
 }
 
-/// The servers that must have signed. ruma asks for the authorizing server's signature on
-/// any event that names one; Synapse asks on joins only (ruling 2).
+/// Server-Server API, "Calculating the content hash for an event".
+pub(crate) fn content_hash(event: &Object) -> [u8; 32] {
+    Sha256::digest(unescape(&event.without(&["hashes", "signatures", "unsigned"])).as_bytes())
+        .into()
+}
+
+/// The servers that must have signed (Server-Server API, "Validating hashes and signatures on
+/// received events"). ruma asks for the authorizing server's signature on any event that names
+/// one; Synapse asks on joins only (ruling 2).
 fn required_signers(pdu: &Pdu) -> Result<Vec<OwnedServerName>, Malformed> {
     let sender = pdu.sender().server_name().to_owned();
-    if pdu.type_name() != "m.room.member" || pdu.state_key().is_none() {
+    // The identity server's signature stands in for the sender's. The authorization rules ask for
+    // it by this same test, so no event can be excused here and not be checked there.
+    if pdu.third_party_invite().is_some() {
+        return Ok(Vec::new());
+    }
+    let is_join = || pdu.membership() == Some(Membership::Join);
+    let Some(authorizer) = is_join().then(|| pdu.content_field(AUTHORIZER)).flatten() else {
         return Ok(vec![sender]);
-    }
-    let content = members_of(pdu.content())?;
-    let is = |membership| pdu.membership() == Some(membership);
-    if content.get("third_party_invite").is_some() && is(Membership::Invite) {
-        Ok(vec![])
-    } else if content.get(AUTHORIZER).is_some() && is(Membership::Join) {
-        let authorizer = content.string(AUTHORIZER).unwrap_or_default();
-        let (_, server) = authorizer.split_once(':').unwrap_or_default();
-        Ok(vec![sender, server.try_into().map_err(Malformed::because)?])
-    } else {
-        Ok(vec![sender])
-    }
+    };
+    let server = authorizer.as_str().and_then(server_of);
+    let server = server.ok_or_else(|| Malformed::because("its authorizing user has no server"))?;
+    Ok(vec![sender, server.to_owned()])
 }

@@ -5,10 +5,13 @@ use std::borrow::Cow;
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue,
     canonical_json::{redact_content_in_place, redact_in_place},
-    signatures::sign_event,
 };
+use serde_json::value::to_raw_value;
 
-use crate::{Identity, Malformed, RoomVersion, auth::AUTHORIZER, canonical::Object};
+use crate::{
+    Identity, Malformed, RoomVersion, auth::AUTHORIZER, canonical::Object, escaping::unescape,
+    receipt::members_of,
+};
 
 const INVITE: &str = "third_party_invite";
 
@@ -25,13 +28,17 @@ pub(crate) fn signed_bytes(version: RoomVersion, event: &Object) -> Option<Strin
     let keeps_old_fields = version.rules().redaction.keep_origin_membership_prev_state;
     let content = redacted_content(version, &event.string("type")?, event.get("content")?)?;
     let content = [r#""content":"#, &content].concat();
-    Some(event.rewritten(|member| match &*member.key {
+    let signed = event.rewritten(|member| match &*member.key {
         "content" => Some(&content),
         "auth_events" | "depth" | "hashes" | "origin_server_ts" | "prev_events" | "room_id"
         | "sender" | "state_key" | "type" => Some(member.text),
         "membership" | "origin" | "prev_state" if keeps_old_fields => Some(member.text),
         _ => None,
-    }))
+    });
+    Some(match unescape(&signed) {
+        Cow::Owned(unescaped) => unescaped,
+        Cow::Borrowed(_) => signed,
+    })
 }
 
 /// Messages and ordinary memberships are cut from the text. The rest are rare, and left to ruma.
@@ -51,18 +58,17 @@ fn redacted_content(version: RoomVersion, kind: &str, content: &str) -> Option<C
     serde_json::to_string(&content).ok().map(Cow::from)
 }
 
+/// Adds `identity`'s signature, in place of whatever stood under its name (Server-Server API,
+/// "Adding hashes and signatures to outgoing events").
 pub(crate) fn sign(
     version: RoomVersion,
     event: &mut CanonicalJsonObject,
     identity: &Identity,
 ) -> Result<(), Malformed> {
-    let (name, rules) = (identity.server_name.as_str(), &version.rules().redaction);
-    let odd = take_odd_invite(event);
-    let outcome = sign_event(name, &identity.key_pair, event, rules);
-    if let (Some(odd), Some(content)) = (odd, member_content(event)) {
-        content.insert(INVITE.to_owned(), odd);
-    }
-    outcome.map_err(Malformed::because)
+    let signed = signed_bytes(version, &members_of(&to_raw_value(event)?)?);
+    let signed = signed.ok_or_else(|| Malformed::because("it has no `type` or no `content`"))?;
+    identity.put_signature(event, signed.as_bytes());
+    Ok(())
 }
 
 /// ruma's redaction keeps a `third_party_invite` that is not an object, and Synapse's does not

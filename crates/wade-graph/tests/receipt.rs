@@ -244,3 +244,52 @@ fn any_event_comes_back_from_its_packing_byte_for_byte() {
         packed_size(&event);
     }
 }
+
+#[test]
+fn hashes_and_signatures_cover_the_unescaped_text() {
+    let content = json!({ escaping::ESCAPED: 1, "events": { "#": 0, escaping::ESCAPED: 50 } });
+    let event = signed(RoomVersion::V11, "m.room.power_levels", Some(""), content).unwrap();
+    let ours = parse(&event).unwrap();
+
+    // Only a tree that is built by hand can hold the reserved key.
+    let mut outside = event.clone();
+    outside["content"] =
+        json!({ escaping::RESERVED: 1, "events": { "#": 0, escaping::RESERVED: 50 } });
+    let Ok(ruma::CanonicalJsonValue::Object(outside)) = outside.try_into() else { panic!() };
+    let hash = ruma::signatures::reference_hash(&outside, RoomVersion::V11.rules()).unwrap();
+    assert_eq!((&ours.id().as_str()[1..], ours.body()), (&*hash, Body::Intact));
+    let content_hash = ruma::signatures::content_hash(&outside).unwrap().encode();
+    assert_eq!(event["hashes"]["sha256"], content_hash);
+    assert!(verify(ours, Some(identity(1).verify_key())).is_ok());
+}
+
+#[test]
+fn an_event_is_held_in_one_spelling_however_the_reserved_name_was_written() {
+    let event = signed(RoomVersion::V11, escaping::ESCAPED, Some(""), json!({})).unwrap();
+    let hidden =
+        event.to_string().replace(escaping::ESCAPED, r"\u0024serde_json::private::RawValue");
+    let copy = Unverified::parse(RoomVersion::V11, &RawValue::from_string(hidden).unwrap());
+    assert_eq!(copy.unwrap().json().get(), parse(&event).unwrap().json().get());
+}
+
+/// serde reads `{"invite": null}` as the variant `Invite`, and Synapse reads it as no membership.
+#[test]
+fn only_a_membership_that_is_a_string_excuses_a_third_party_invite_from_its_signature() {
+    let content = json!({"membership": {"invite": null}, "third_party_invite": {}});
+    let mut forged = signed(RoomVersion::V11, "m.room.message", None, json!({})).unwrap();
+    (forged["type"], forged["state_key"]) = (json!("m.room.member"), json!("@bo:far"));
+    (forged["content"], forged["signatures"]) = (content, json!({}));
+    let hash = ruma::signatures::content_hash(&serde_json::from_value(forged.clone()).unwrap());
+    forged["hashes"]["sha256"] = hash.unwrap().encode().into();
+
+    assert!(verify(parse(&forged).unwrap(), Some(identity(1).verify_key())).is_err());
+}
+
+#[test]
+fn we_sign_nothing_that_synapse_would_read_differently() {
+    for key in [escaping::ESCAPED, "$serde_json::private::Number"] {
+        let sign = |content| signed(RoomVersion::V11, "m.room.message", None, content);
+        assert!(sign(json!({ key: key })).is_ok());
+        assert!(sign(json!({ "list": [{ key: "1" }] })).is_err());
+    }
+}

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::stream;
 use http::{HeaderValue, header};
 use tokio::sync::mpsc;
+use wade_graph::escaping::Rewriter;
 
 use crate::{Reply, Result};
 
@@ -15,8 +16,10 @@ pub struct EventStream(pub mpsc::Receiver<Bytes>);
 
 impl Reply for EventStream {
     fn render(mut self) -> Result<Response> {
+        let mut rewriter = Rewriter::unescaping();
         let chunks = stream::poll_fn(move |context| {
-            self.0.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
+            let chunk = self.0.poll_recv(context);
+            chunk.map(|chunk| chunk.map(|chunk| Ok::<_, Infallible>(rewriter.rewrite(chunk))))
         });
         let mut response = Response::new(Body::from_stream(chunks));
         let headers = response.headers_mut();

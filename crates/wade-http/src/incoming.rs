@@ -11,6 +11,7 @@ use ruma::api::{
     error::{DeserializationError, ErrorCode},
 };
 use serde::de::{DeserializeOwned, IgnoredAny};
+use wade_graph::escaping::{Rewriter, escape};
 
 use crate::{Coding, MatrixError, Result};
 
@@ -35,7 +36,8 @@ impl Incoming {
         let params = RawPathParams::from_request_parts(&mut parts, &())
             .await
             .map_err(MatrixError::invalid_param)?;
-        let mut path_args: Vec<_> = params.iter().map(|(_, value)| value.to_owned()).collect();
+        let mut path_args: Vec<_> =
+            params.iter().map(|(_, value)| escape(value).into_owned()).collect();
         path_args.resize(arity, String::new());
 
         let too_large = || MatrixError::too_large(format!("The body is over {body_limit} bytes"));
@@ -82,8 +84,9 @@ impl Incoming {
     /// Parses the path, query, headers and body as one of ruma's endpoints.
     pub fn parse<R: IncomingRequest>(&self) -> Result<R> {
         // serde does not look inside the strings of fields that it skips.
-        str::from_utf8(self.json_body()).map_err(MatrixError::not_json)?;
-        let mut request = http::Request::new(self.json_body());
+        let body = self.json_body();
+        str::from_utf8(&body).map_err(MatrixError::not_json)?;
+        let mut request = http::Request::new(&body[..]);
         *request.method_mut() = self.http.method().clone();
         *request.uri_mut() = self.http.uri().clone();
         *request.headers_mut() = self.http.headers().clone();
@@ -99,18 +102,22 @@ impl Incoming {
 
     /// Parses the body alone.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_slice(self.json_body()).map_err(|error| self.json_error(&error))
+        serde_json::from_slice(&self.json_body()).map_err(|error| self.json_error(&error))
     }
 
-    /// Clients in the wild send nothing at all when they have no parameters to give.
-    fn json_body(&self) -> &[u8] {
-        if self.http.body().is_empty() { b"{}" } else { self.http.body() }
+    /// The body, [escaped](wade_graph::escaping). Clients in the wild send nothing at all when they
+    /// have no parameters to give.
+    fn json_body(&self) -> Bytes {
+        match self.http.body() {
+            body if body.is_empty() => Bytes::from_static(b"{}"),
+            body => Rewriter::escaping().rewrite(body.clone()),
+        }
     }
 
     /// The error's own category cannot tell the two apart: parsing stops at the first surprise,
     /// which may be a wrong type ahead of broken syntax.
     fn json_error(&self, error: &serde_json::Error) -> MatrixError {
-        match str::from_utf8(self.json_body()).map(serde_json::from_str::<IgnoredAny>) {
+        match str::from_utf8(&self.json_body()).map(serde_json::from_str::<IgnoredAny>) {
             Ok(Ok(_)) => MatrixError::bad_json(error),
             Ok(Err(syntax)) => MatrixError::not_json(syntax),
             Err(encoding) => MatrixError::not_json(encoding),

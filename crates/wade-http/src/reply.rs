@@ -4,8 +4,11 @@ use axum::{body::Body, response::Response};
 use http::{HeaderValue, header};
 use ruma::api::{OutgoingResponse, OutgoingResponseExt};
 use serde::Serialize;
+use wade_graph::escaping::Rewriter;
 
 use crate::{MatrixError, Result};
+
+const JSON: &str = "application/json";
 
 /// A way of compressing an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +39,8 @@ pub trait Reply: Sized {
 impl<T: OutgoingResponse> Reply for T {
     fn render(self) -> Result<Response> {
         let response = self.try_into_http_response::<Vec<u8>>().map_err(MatrixError::internal)?;
-        Ok(response.map(Body::from))
+        let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == JSON);
+        Ok(response.map(|body| if is_json { unescaped(body) } else { body }.into()))
     }
 }
 
@@ -46,13 +50,19 @@ pub struct Json<T>(pub T);
 
 impl<T: Serialize> Reply for Json<T> {
     fn render(self) -> Result<Response> {
-        Ok(json_response(serde_json::to_vec(&self.0).map_err(MatrixError::internal)?.into()))
+        let json = serde_json::to_vec(&self.0).map_err(MatrixError::internal)?;
+        Ok(json_response(unescaped(json).into()))
     }
+}
+
+/// JSON is [unescaped](wade_graph::escaping) as it leaves.
+pub(crate) fn unescaped(json: Vec<u8>) -> Vec<u8> {
+    Rewriter::unescaping().rewrite(json)
 }
 
 pub(crate) fn json_response(body: Body) -> Response {
     let mut response = Response::new(body);
-    let json = HeaderValue::from_static("application/json");
+    let json = HeaderValue::from_static(JSON);
     response.headers_mut().insert(header::CONTENT_TYPE, json);
     response
 }

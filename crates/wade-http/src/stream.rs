@@ -17,8 +17,12 @@ use tokio::{
     sync::mpsc,
     task::JoinHandle,
 };
+use wade_graph::escaping::Rewriter;
 
-use crate::{Coding, Reply, Result, reply::json_response};
+use crate::{
+    Coding, Reply, Result,
+    reply::{json_response, unescaped},
+};
 
 const CHUNK_BYTES: usize = 64 * 1024;
 const CHUNKS_AHEAD: usize = 4;
@@ -49,12 +53,23 @@ impl JsonStream {
     /// Writes fail once the caller has gone. The status is sent before `produce` ends, so its
     /// failure breaks the connection instead: a cut answer is never taken for a whole one.
     pub fn spawn(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
+        Self::verbatim(|out| {
+            // The rewriter is cheap only on long chunks.
+            let out = Rewriter::unescaping().writing_to(out);
+            let mut out = BufWriter::with_capacity(CHUNK_BYTES, out);
+            produce(&mut out)?;
+            out.into_inner().map(drop).map_err(IntoInnerError::into_error)
+        })
+    }
+
+    /// For bytes that are ready to leave.
+    fn verbatim(produce: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
         Self(Source::Producer(Box::new(produce)))
     }
 
     /// For an answer that turned out to be short.
     pub fn whole(json: Vec<u8>) -> Self {
-        Self(Source::Whole(json))
+        Self(Source::Whole(unescaped(json)))
     }
 
     fn write_to(self, out: &mut dyn Write) -> io::Result<()> {
@@ -66,7 +81,7 @@ impl JsonStream {
 
     /// The same JSON as a part of something larger.
     pub fn between(self, before: &'static str, after: &'static str) -> Self {
-        Self::spawn(move |out| {
+        Self::verbatim(move |out| {
             out.write_all(before.as_bytes())?;
             self.write_to(out)?;
             out.write_all(after.as_bytes())
@@ -99,7 +114,7 @@ impl Reply for JsonStream {
         if matches!(&self.0, Source::Whole(json) if json.len() < WORTH_COMPRESSING) {
             return self.render();
         }
-        let compressed = Self::spawn(move |out| match coding {
+        let compressed = Self::verbatim(move |out| match coding {
             Coding::Zstd => self.through(zstd::Encoder::new(out, 1)?)?.do_finish(),
             Coding::Gzip => self.through(GzEncoder::new(out, Compression::fast()))?.try_finish(),
         });

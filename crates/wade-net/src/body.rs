@@ -1,4 +1,5 @@
-//! Reading an answer's body, decompressed and no larger than the caller allows.
+//! Reading an answer's body, decompressed and no larger than the caller allows. JSON is
+//! [escaped](wade_graph::escaping) on the way.
 
 use std::{
     fs::File,
@@ -8,10 +9,14 @@ use std::{
 
 use bytes::Bytes;
 use flate2::write::GzDecoder;
-use http::{HeaderMap, Response, header::CONTENT_ENCODING};
+use http::{
+    HeaderMap, Response,
+    header::{CONTENT_ENCODING, CONTENT_TYPE},
+};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::{task, time};
+use wade_graph::escaping::Rewriter;
 use zstd::stream::{
     raw::{self, DParameter},
     zio,
@@ -35,10 +40,15 @@ pub(crate) async fn read(
     while let Some(chunk) = next_chunk(&mut body).await? {
         decoder.write(&chunk)?;
     }
-    Ok(Response::from_parts(head, decoder.finish()?.into()))
+    let mut body = decoder.finish()?;
+    let kind = head.headers.get(CONTENT_TYPE);
+    if kind.is_none_or(|kind| kind.as_bytes().starts_with(b"application/json")) {
+        body = Rewriter::escaping().rewrite(body);
+    }
+    Ok(Response::from_parts(head, body.into()))
 }
 
-/// Writes the body to `file`, and returns that rewound.
+/// Writes a JSON body to `file`, and returns that rewound.
 pub(crate) async fn spool(
     response: Response<Incoming>,
     file: File,
@@ -46,11 +56,12 @@ pub(crate) async fn spool(
     stall: Duration,
 ) -> Result<File, Error> {
     let (head, mut body) = response.into_parts();
-    let mut decoder = Decoder::new(&head.headers, file, max_bytes)?;
+    let mut decoder =
+        Decoder::new(&head.headers, Rewriter::escaping().writing_to(file), max_bytes)?;
     loop {
         let step = time::timeout(stall, next_step(&mut body)).await.or(Err(Error::TimedOut))??;
         if step.is_empty() {
-            let mut file = blocking(|| decoder.finish()).await?;
+            let mut file = blocking(|| decoder.finish()).await?.into_inner();
             return file.rewind().map(|()| file).map_err(Error::Local);
         }
         decoder = blocking(move || decoder.write(&step).map(|()| decoder)).await?;

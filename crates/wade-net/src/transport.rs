@@ -16,7 +16,7 @@ use ruma::{
     },
 };
 use tokio::time;
-use wade_graph::Identity;
+use wade_graph::{Identity, escaping::Rewriter};
 
 use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
@@ -135,6 +135,7 @@ pub struct Listening {
     /// For the next chunk.
     patience: Duration,
     silence: Duration,
+    escaping: Rewriter,
 }
 
 impl Listening {
@@ -142,7 +143,8 @@ impl Listening {
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
         let patience = mem::replace(&mut self.patience, self.silence);
         let chunk = body::next_chunk(self.exchange.response.body_mut());
-        time::timeout(patience, chunk).await.unwrap_or(Err(Error::TimedOut))
+        let chunk = time::timeout(patience, chunk).await.unwrap_or(Err(Error::TimedOut))?;
+        Ok(chunk.map(|chunk| self.escaping.rewrite(chunk)))
     }
 }
 
@@ -263,6 +265,7 @@ impl Transport {
             exchange: exchange.await.or(Err(Error::TimedOut))??,
             patience: beginning,
             silence,
+            escaping: Rewriter::escaping(),
         })
     }
 

@@ -13,7 +13,7 @@ use ruma::{
     signatures::KeyPair,
 };
 use serde_json::{Value, value::RawValue};
-use wade_graph::{Identity, VerifyKey};
+use wade_graph::{Identity, VerifyKey, escaping::Rewriter};
 
 use crate::Error;
 
@@ -68,7 +68,9 @@ impl XMatrix {
             )
         };
         // Most servers send the very bytes that they signed, which saves parsing them.
-        signed_with(request.body()) || canonical(request.body()).is_ok_and(|c| signed_with(&c))
+        signed_with(request.body())
+            || canonical(&Rewriter::escaping().rewrite(request.body().clone()))
+                .is_ok_and(|canonical| signed_with(&Rewriter::unescaping().rewrite(canonical)))
     }
 }
 
@@ -83,11 +85,13 @@ pub(crate) fn sign(
     sign_canonical(request, identity, destination)
 }
 
+/// [Unescapes](wade_graph::escaping) the canonical body, and signs the request as it will be sent.
 pub(crate) fn sign_canonical(
     request: &mut Request<Bytes>,
     identity: &Identity,
     destination: &ServerName,
 ) -> Result<(), Error> {
+    *request.body_mut() = Rewriter::unescaping().rewrite(request.body().clone());
     let (origin, key) = (&identity.server_name, identity.key_id());
     let message = signed_bytes(request, request.body(), origin, destination);
     let sig = identity.key_pair.sign(&message).base64();

@@ -108,6 +108,7 @@ impl Import {
 }
 
 fn parse(version: RoomVersion, json: &str) -> Result<Unverified> {
-    let json: &RawValue = serde_json::from_str(json).map_err(Error::invalid)?;
+    let json = wade_graph::escaping::escape(json);
+    let json: &RawValue = serde_json::from_str(&json).map_err(Error::invalid)?;
     Ok(Unverified::parse(version, json)?)
 }

@@ -9,7 +9,7 @@ use ruma::{
 };
 
 use super::{AuthEvents, Unauthorized};
-use crate::{Membership, Pdu, VerifyKey};
+use crate::{Membership, Pdu, VerifyKey, escaping::unescape};
 
 impl AuthEvents {
     /// Anything but `true` closes a room, and other servers' users cannot even be invited to it.
@@ -18,7 +18,8 @@ impl AuthEvents {
         let home = Some(create.sender().server_name().as_str());
         let target = pdu.state_key().filter(|_| *pdu.kind() == TimelineEventType::RoomMember);
         let mut users = target.into_iter().chain([pdu.sender().as_str()]);
-        let is_closed = || field(create, "m.federate").is_some_and(|open| open != Json::Bool(true));
+        let is_closed =
+            || create.content_field("m.federate").is_some_and(|open| open != Json::Bool(true));
         if users.any(|user| user.split_once(':').map(|(_, server)| server) != home) && is_closed() {
             return Err(Unauthorized("the room is closed to other servers".to_owned()));
         }
@@ -27,8 +28,7 @@ impl AuthEvents {
 
     /// `None` unless `pdu` is an invite by way of an identity server.
     pub(super) fn check_third_party_invite(&self, pdu: &Pdu) -> Option<Result<(), Unauthorized>> {
-        pdu.membership().filter(|&membership| membership == Membership::Invite)?;
-        let allowed = self.allows_third_party_invite(pdu, &field(pdu, "third_party_invite")?);
+        let allowed = self.allows_third_party_invite(pdu, &pdu.third_party_invite()?);
         Some(allowed.ok_or_else(|| Unauthorized("the third-party invite is not valid".to_owned())))
     }
 
@@ -51,18 +51,12 @@ impl AuthEvents {
         for key in public_keys(invitation)? {
             let key = IdentityServerBase64PublicKey(key?.as_str()?.to_owned()).decode().ok()?;
             let key = VerifyKey::from_bytes(&<[u8; 32]>::try_from(key).ok()?);
-            if key.is_some_and(|key| key.verifies(message.as_bytes(), &signature)) {
+            if key.is_some_and(|key| key.verifies(unescape(&message).as_bytes(), &signature)) {
                 return Some(());
             }
         }
         None
     }
-}
-
-fn field(pdu: &Pdu, name: &str) -> Option<Json> {
-    // The content is canonical, so a key has only one spelling.
-    pdu.content().get().contains(name).then_some(())?;
-    pdu.content_as::<CanonicalJsonObject>()?.remove(name)
 }
 
 /// The only one that Synapse tries.
@@ -77,12 +71,12 @@ fn first_signature(signed: &CanonicalJsonObject) -> Option<Vec<u8>> {
 }
 
 fn public_keys(invitation: &Pdu) -> Option<impl Iterator<Item = Option<Json>>> {
-    let listed = match field(invitation, "public_keys") {
+    let listed = match invitation.content_field("public_keys") {
         Some(Json::Array(listed)) => listed,
         // Python can iterate over these, so they do not spoil the key that comes before.
         None | Some(Json::String(_) | Json::Object(_)) => Vec::new(),
         Some(_) => return None,
     };
     let listed = listed.into_iter().map(|entry| entry.as_object()?.get("public_key").cloned());
-    Some(field(invitation, "public_key").map(Some).into_iter().chain(listed))
+    Some(invitation.content_field("public_key").map(Some).into_iter().chain(listed))
 }

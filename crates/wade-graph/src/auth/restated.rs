@@ -58,9 +58,14 @@ pub(super) fn restate_content(type_name: &str, content: &RawValue) -> Option<Box
         "m.room.member" if content.get().contains(AUTHORIZER) => member,
         _ => return None,
     };
-    let mut object = serde_json::from_str(content.get()).ok()?;
-    restate(&mut object);
-    to_raw_value(&object).ok().filter(|restated| restated.get() != content.get())
+    // Content that cannot be restated must not be read as it stands, so ruma is shown some that it
+    // cannot read either, and every rule that asks for it refuses.
+    let restated = serde_json::from_str(content.get()).and_then(|mut object| {
+        restate(&mut object);
+        to_raw_value(&object)
+    });
+    let restated = restated.unwrap_or_else(|_| RawValue::NULL.to_owned());
+    (restated.get() != content.get()).then_some(restated)
 }
 
 fn create(content: &mut Map<String, Value>) {

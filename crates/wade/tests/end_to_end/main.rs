@@ -17,5 +17,6 @@ mod joining;
 mod operating;
 mod repairing;
 mod rooms;
+mod security;
 mod serving;
 mod syncing;

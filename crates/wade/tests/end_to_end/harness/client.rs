@@ -5,12 +5,14 @@ use http::{HeaderMap, Method, header};
 use http_body_util::{BodyExt, Full};
 use hyper_util::{client::legacy, rt::TokioExecutor};
 use serde_json::Value;
+use wade_graph::escaping;
 
 use super::patiently;
 
 /// Makes requests of one server's client API.
 ///
-/// Paths are under `/_matrix/client/v3`, unless they start with `/_` or `/.`.
+/// Paths are under `/_matrix/client/v3`, unless they start with `/_` or `/.`. Like the server,
+/// a test holds its JSON [escaped](escaping).
 #[derive(Clone, Debug)]
 pub(crate) struct Client {
     address: SocketAddr,
@@ -107,9 +109,10 @@ impl Client {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
         let client = legacy::Client::builder(TokioExecutor::new()).build_http();
-        let response = client.request(request.body(Full::new(Bytes::from(body)))?).await?;
-        let (parts, body) = response.into_parts();
-        let body = serde_json::from_slice(&body.collect().await?.to_bytes())?;
+        let body = Bytes::from(escaping::unescape(&body).into_owned());
+        let (parts, body) = client.request(request.body(Full::new(body))?).await?.into_parts();
+        let body = body.collect().await?.to_bytes();
+        let body = serde_json::from_str(&escaping::escape(str::from_utf8(&body)?))?;
         Ok(Answer { status: parts.status.as_u16(), headers: parts.headers, body })
     }
 }

@@ -1,0 +1,39 @@
+//! Events that Synapse takes from its users, and that trouble a JSON library.
+
+use serde_json::json;
+use wade_graph::escaping::ESCAPED;
+
+use super::{Synapse, agree_on_state};
+use crate::harness::{User, World, escape};
+
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn the_key_that_serde_json_reserves_is_hashed_and_signed_as_synapse_does_it() {
+    let world = World::new();
+    let (wade, (synapse, gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (olive, reg, gus) = tokio::join!(
+        User::register(synapse.client(), "olive"),
+        User::register(synapse.client(), "reg"),
+        wade.user("gus")
+    );
+    let room = olive.create_room(json!({ "preset": "public_chat", "name": "Odd" })).await;
+    reg.join(&room, &gate.address().to_string()).await;
+    let member = format!("m.room.member/{}", escape(&reg.id));
+    // Synapse signs what the key's value says, so only with this one is its signature right.
+    let joined = json!({ ESCAPED: r#"{"membership":"join"}"#, "membership": "join" });
+    reg.set_state(&room, &member, joined.clone()).await;
+    olive.say(&room, "Welcome").await;
+
+    gus.join(&room, &gate.address().to_string()).await;
+    agree_on_state(&room, &olive, &gus).await;
+
+    assert_eq!(gus.content(&room, &member).await.ok()[ESCAPED], joined[ESCAPED]);
+    let (path, content) = (
+        format!("/rooms/{room}/send/m.room.message/1"),
+        json!({ ESCAPED: "1", "body": ESCAPED, "msgtype": "m.text" }),
+    );
+    for (sender, reader) in [(&gus, &olive), (&olive, &gus)] {
+        let sent = sender.put(&path, content.clone()).await.text("event_id");
+        assert_eq!(reader.sees(&room, &sent).await["content"], content);
+    }
+}
