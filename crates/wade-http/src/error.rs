@@ -107,12 +107,25 @@ impl std::error::Error for MatrixError {}
 
 impl From<wade_store::Error> for MatrixError {
     fn from(error: wade_store::Error) -> Self {
-        let mut answer = Self::internal(&error);
-        if let wade_store::Error::Full = error {
-            answer.status = StatusCode::INSUFFICIENT_STORAGE;
-            answer.message = "The server's disk is full".to_owned();
+        use wade_store::Error;
+        match error {
+            Error::Full => Self {
+                status: StatusCode::INSUFFICIENT_STORAGE,
+                message: "The server's disk is full".to_owned(),
+                ..Self::internal(&error)
+            },
+            Error::Refused(_) => {
+                tracing::info!("a request failed: {error}");
+                Self::invalid_param("A value in the request is too long to be stored")
+            }
+            Error::Unavailable(_) | Error::NotActive => {
+                tracing::debug!("a request failed: {error}");
+                let message = "The server is unavailable at the moment";
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::Unknown, message)
+                    .with_retry_after(Duration::from_secs(1))
+            }
+            _ => Self::internal(&error),
         }
-        answer
     }
 }
 

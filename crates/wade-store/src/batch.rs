@@ -3,7 +3,7 @@
 use wade_graph::EventHash;
 
 use crate::{
-    Error, Result, StreamPosition, Transaction, Value,
+    Result, StreamPosition, Transaction, Value,
     change_index::{Kind, Subject},
     rooms::RoomNumber,
     tables::{Changes, Table},
@@ -44,7 +44,8 @@ impl Batch {
         self.statements.push(Statement { sql, params, wants_position: true });
     }
 
-    /// Runs the statements, and gives the rest. A conflict leaves the transaction as it was.
+    /// Runs the statements, and returns the changes that remain to be written. If the batch's own
+    /// content makes it fail, the transaction is left as it was.
     pub(crate) fn apply(
         self,
         to: &mut dyn Transaction,
@@ -63,10 +64,14 @@ impl Batch {
                 params.extend(wants_position.then(|| position.into()));
                 to.execute(sql, &params)
             });
-        match outcome {
+        let outcome = outcome.and_then(|()| to.wait());
+        match &outcome {
             Ok(()) => {}
-            Err(Error::Conflict) => to.execute("ROLLBACK TO SAVEPOINT batch", &[])?,
-            Err(error) => return Err(error),
+            Err(error) if error.is_caused_by_batch() => {
+                to.execute("ROLLBACK TO SAVEPOINT batch", &[])?;
+                to.wait()?;
+            }
+            Err(error) => return Err(error.clone()),
         }
         to.execute("RELEASE SAVEPOINT batch", &[])?;
         outcome.map(|()| changes)

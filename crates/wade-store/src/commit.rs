@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::{
-    Batch, Database, Error, Limits, Result,
+    Batch, Database, Limits, Result,
     change_index::{ChangeIndex, Kind, Subject},
     rooms::Targets,
     runs::{Run, last_position},
@@ -123,7 +123,7 @@ impl Committer {
                         changes.extend(more);
                         Ok(turn.given)
                     }
-                    Err(Error::Conflict) => Err(Error::Conflict),
+                    Err(error) if error.is_caused_by_batch() => Err(error),
                     Err(error) => return Err(error),
                 });
             }

@@ -3,6 +3,11 @@
 //! Statements keep to what SQLite and PostgreSQL have in common: `?1` for parameters, columns of
 //! `INTEGER` (64 bits), `TEXT` and `BLOB`, and `ON CONFLICT` for upserts. `WITHOUT ROWID` is a
 //! hint. A backend translates those spellings and nothing else.
+//!
+//! PostgreSQL is the stricter of the two. A flag is an integer, so write `WHERE flag <> 0`. An
+//! upsert names its own columns with the table, as in `count = counters.count + 1`. No column
+//! numbers its rows by itself, and rows have no order without `ORDER BY`. The columns of one index
+//! hold about 2,700 bytes between them, beyond which the batch is [refused](crate::Error::Refused).
 
 use crate::{Result, Value};
 
@@ -21,7 +26,14 @@ pub trait Database: Send + Sync + 'static {
 }
 
 pub trait Transaction {
+    /// A backend may queue the statement, to save a round trip. Its error then comes from a later
+    /// call, or from the commit.
     fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()>;
+
+    /// Waits for the queued statements, and returns the first error among them.
+    fn wait(&mut self) -> Result<()> {
+        Ok(())
+    }
 
     /// Runs a query that sees this transaction's writes.
     fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>>;

@@ -8,6 +8,15 @@ pub enum Error {
     /// A batch broke a uniqueness rule, and none of it was applied.
     #[error("that record already exists")]
     Conflict,
+    /// A batch holds a value that the database cannot keep, and none of it was applied.
+    #[error("the database cannot keep such a value: {0}")]
+    Refused(String),
+    /// The database cannot be reached at the moment. A batch that ends so was not applied.
+    #[error("the database is unavailable: {0}")]
+    Unavailable(String),
+    /// Another process has the right to write, so nothing in this one's memory can be trusted.
+    #[error("another process has the right to write to the database")]
+    NotActive,
     #[error("the disk is full")]
     Full,
     #[error("the database is damaged: {0}")]
@@ -19,6 +28,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether one batch's own content caused it. Other batches in the same commit then go ahead.
+    pub(crate) fn is_caused_by_batch(&self) -> bool {
+        matches!(self, Self::Conflict | Self::Refused(_))
+    }
+
     pub fn damaged(what: impl ToString) -> Self {
         Self::Damaged(what.to_string())
     }

@@ -23,6 +23,7 @@ mod error;
 pub mod joins;
 mod keys;
 pub mod parked;
+pub mod postgres;
 mod published_rooms;
 pub mod rooms;
 mod runs;
@@ -30,6 +31,8 @@ mod schema;
 mod sqlite;
 mod store;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod value;
 
 pub use self::{

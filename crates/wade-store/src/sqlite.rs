@@ -202,6 +202,9 @@ impl From<rusqlite::Error> for Error {
             Some((_, code)) if code.get() == seal::BROKEN => {
                 Self::damaged("a page does not match its checksum")
             }
+            Some((ErrorCode::ConstraintViolation | ErrorCode::TooBig, _)) => {
+                Self::Refused(error.to_string())
+            }
             Some((ErrorCode::DiskFull, _)) => Self::Full,
             Some((ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase, _)) => Self::damaged(error),
             _ => Self::Failed(error.to_string()),

@@ -5,10 +5,11 @@ use ruma::{
     OwnedTransactionId, OwnedUserId, RoomAliasId, RoomId, ServerName, TransactionId, UserId,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use sha2::{Digest, Sha256};
 
 use crate::{Error, Result};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum Value {
     Null,
     Integer(i64),
@@ -30,6 +31,32 @@ pub(crate) trait Column: Sized {
 /// A tuple of columns.
 pub(crate) trait Row: Sized {
     fn read(values: Vec<Value>) -> Result<Self>;
+}
+
+/// Text of any length in an indexed column. PostgreSQL limits the size of an index's entries, so
+/// long text is replaced by its hash. A batch that several users share must use this for whatever
+/// one of them chooses freely.
+#[derive(Clone, Copy)]
+pub(crate) struct Key<'a>(pub(crate) &'a str);
+
+impl Key<'_> {
+    /// The longest that the specification allows an identifier to be. An index has room for five.
+    const MAX_BYTES: usize = 255;
+
+    pub(crate) fn is_shortened(self) -> bool {
+        self.0.len() > Self::MAX_BYTES
+    }
+}
+
+impl From<Key<'_>> for Value {
+    fn from(key: Key<'_>) -> Self {
+        if !key.is_shortened() {
+            return key.0.into();
+        }
+        // The padding makes it longer than any text that is kept whole, so it equals none.
+        let hash = hex::encode(Sha256::digest(key.0));
+        Self::Text(format!("{hash:.<0$}", Key::MAX_BYTES + 1))
+    }
 }
 
 /// A record that SQL never looks inside, kept as one compact blob. Its layout is part of the

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ruma::ServerName;
 use wade_store::{Sqlite, SqliteFile};
 
@@ -12,12 +12,24 @@ use crate::{
 };
 
 pub(crate) fn backup(settings: &Settings, folder: &Path) -> Result<()> {
+    if let Some(database) = &settings.postgres {
+        bail!(
+            "all of this server is in {database}, its signing key too; \
+             back that up with `pg_dump` or your usual tools, as docs/postgresql.md describes"
+        );
+    }
     copy(&settings.data_dir, folder, &settings.server_name)?;
     println!("Backed up {} to {}", settings.server_name, folder.display());
     Ok(())
 }
 
 pub(crate) fn restore(settings: &Settings, folder: &Path) -> Result<()> {
+    if let Some(database) = &settings.postgres {
+        bail!(
+            "this server uses {database}; stop all its processes and restore that with \
+             `pg_restore`, or restore a SQLite backup without `storage.url` and run `wade migrate`"
+        );
+    }
     copy(folder, &settings.data_dir, &settings.server_name)?;
     println!("Restored {} from {}", settings.server_name, folder.display());
     Ok(())

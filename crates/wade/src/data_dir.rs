@@ -1,4 +1,4 @@
-//! The folder that holds everything a server keeps.
+//! One process's folder: its secrets, its temporary files and, on SQLite, the database.
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use wade_store::Sqlite;
 
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
@@ -37,11 +36,6 @@ impl DataDir {
         &self.path
     }
 
-    /// What to say before an error of the database.
-    pub(crate) fn cannot_use(&self) -> String {
-        format!("cannot use {}", self.path.join(Sqlite::FILE).display())
-    }
-
     /// Reads the secret in the file `name`, first creating it if it is missing.
     pub(crate) fn secret(&self, name: &str, generate: impl FnOnce() -> String) -> Result<String> {
         let path = self.path.join(name);
@@ -54,6 +48,14 @@ impl DataDir {
             bail!("{} is empty", path.display());
         }
         Ok(secret.trim().to_owned())
+    }
+
+    /// Renames a file, in a way that survives a power cut.
+    pub(crate) fn rename(&self, from: &str, to: &str) -> Result<()> {
+        let renamed = fs::rename(self.path.join(from), self.path.join(to));
+        renamed
+            .and_then(|()| self.locked.sync_all())
+            .with_context(|| format!("cannot rename {from}"))
     }
 
     /// Makes a private file, which `fill` writes under another name. After a power cut the file is

@@ -10,6 +10,7 @@ use wade_store::Store;
 
 use crate::{
     data_dir::DataDir, home::Home, listener::Connection, serve::assemble, settings::Settings,
+    storage::Storage,
 };
 
 /// It runs for as long as the runtime on which it was started.
@@ -27,8 +28,8 @@ impl Embedded {
     ) -> Result<Self> {
         let mut settings = Settings::load(Some(settings_file))?;
         settings.federation.outgoing.network = Some(network);
-        let folder = DataDir::open(&settings.data_dir)?;
-        let home = Home::open_with(folder, &settings.server_name, |_| Ok(store)).await?;
+        let storage = Storage::local(DataDir::open(&settings.data_dir)?);
+        let home = Home::open_with(storage, &settings.server_name, |_| Ok(store)).await?;
         let (client_api, federation_api) = assemble(settings, &home).await?;
         Ok(Self { client_api, federation_api, _home: home })
     }

@@ -1,6 +1,6 @@
-//! A server's own things, opened from its data folder: who it is, and what it keeps.
+//! A server's own things, opened from its storage: who it is, and what it keeps.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -9,43 +9,43 @@ use ruma::{
     serde::{Base64, base64::Standard},
 };
 use wade_graph::Identity;
-use wade_store::{Batch, Sqlite, Store};
+use wade_store::{Batch, Store};
 
-use crate::data_dir::{DataDir, SIGNING_KEY_FILE};
+use crate::{data_dir::SIGNING_KEY_FILE, storage::Storage};
 
 pub(crate) struct Home {
     pub identity: Arc<Identity>,
     pub store: Store,
-    pub folder: DataDir,
+    pub storage: Storage,
 }
 
 impl Home {
-    pub(crate) async fn open(folder: DataDir, server_name: &ServerName) -> Result<Self> {
-        Self::open_with(folder, server_name, Store::open_in).await
+    pub(crate) async fn open(storage: Storage, server_name: &ServerName) -> Result<Self> {
+        Self::open_with(storage, server_name, Storage::open_store).await
     }
 
     pub(crate) async fn open_with(
-        folder: DataDir,
+        storage: Storage,
         server_name: &ServerName,
-        open_store: impl FnOnce(&Path) -> wade_store::Result<Store>,
+        open_store: impl FnOnce(&Storage) -> wade_store::Result<Store>,
     ) -> Result<Self> {
-        let path = folder.path().display().to_string();
-        let key = folder.secret(SIGNING_KEY_FILE, || {
-            if folder.path().join(Sqlite::FILE).exists() {
-                tracing::warn!("{path}/{SIGNING_KEY_FILE} is missing, so a new key takes over");
+        let path = storage.folder.path().join(SIGNING_KEY_FILE).display().to_string();
+        let has_run = storage.has_run()?;
+        let key = storage.secret(SIGNING_KEY_FILE, || {
+            if has_run {
+                tracing::warn!("{path} is missing, so a new key takes over");
             }
             new_signing_key()
         })?;
-        let identity = parse_signing_key(server_name, &key).with_context(|| {
-            format!("{path}/{SIGNING_KEY_FILE} is not `ed25519 VERSION SEED`, with a base64 seed")
-        })?;
-        let store = open_store(folder.path()).with_context(|| folder.cannot_use())?;
+        let identity = parse_signing_key(server_name, &key)
+            .with_context(|| format!("{path} is not `ed25519 VERSION SEED`, with a base64 seed"))?;
+        let store = open_store(&storage).with_context(|| storage.cannot_use())?;
 
         // Every user ID and signature in the database carries the name.
-        match store.owner().with_context(|| folder.cannot_use())? {
+        match store.owner().with_context(|| storage.cannot_use())? {
             Some(owner) => ensure!(
                 owner == server_name,
-                "the data folder {path} belongs to {owner}, and `server_name` cannot be changed"
+                "{storage} belongs to {owner}, and `server_name` cannot be changed"
             ),
             None => {
                 let mut batch = Batch::default();
@@ -53,7 +53,9 @@ impl Home {
                 store.commit(batch).await?;
             }
         }
-        Ok(Self { identity: Arc::new(identity), store, folder })
+        // Only now, so that a start with the wrong key or name leaves nothing in the database.
+        storage.share_secret(SIGNING_KEY_FILE, &key)?;
+        Ok(Self { identity: Arc::new(identity), store, storage })
     }
 }
 

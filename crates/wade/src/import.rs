@@ -10,14 +10,15 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use wade_rooms::{Import, Imported};
 
-use crate::{data_dir::DataDir, home::Home, settings::Settings};
+use crate::{data_dir::DataDir, home::Home, settings::Settings, storage::Storage};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn import(settings: Settings, path: &Path) -> Result<()> {
     let mut events =
         EventFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let home = Home::open(DataDir::open(&settings.data_dir)?, &settings.server_name).await?;
+    let storage = Storage::open(DataDir::open(&settings.data_dir)?, settings.postgres.as_ref())?;
+    let home = Home::open(storage, &settings.server_name).await?;
 
     let unreadable = |error: io::Error| wade_rooms::Error::Invalid(error.to_string());
     let outcome = tokio::task::block_in_place(|| {

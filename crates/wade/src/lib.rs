@@ -3,6 +3,7 @@
 //! It owns the settings, the data folder, the listeners and the wiring of the other crates. It
 //! never knows a rule of Matrix.
 
+mod availability;
 mod backup;
 mod data_dir;
 mod embedded;
@@ -10,9 +11,11 @@ mod handshake_limiter;
 mod home;
 mod import;
 mod listener;
+mod migrate;
 mod process;
 mod serve;
 mod settings;
+mod storage;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -47,6 +50,8 @@ enum Command {
     Backup { folder: PathBuf },
     /// Bring a backup into a data folder that has no database.
     Restore { folder: PathBuf },
+    /// Move a stopped server from SQLite to the PostgreSQL database at `storage.url`.
+    Migrate,
 }
 
 /// Does what the command line asks.
@@ -69,6 +74,7 @@ fn run(arguments: Arguments) -> Result<()> {
         Command::Import { events } => runtime.block_on(import::import(settings, &events)),
         Command::Backup { folder } => backup::backup(&settings, &folder),
         Command::Restore { folder } => backup::restore(&settings, &folder),
+        Command::Migrate => migrate::migrate(&settings),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
     runtime.shutdown_timeout(Duration::from_secs(1));

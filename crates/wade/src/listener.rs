@@ -1,6 +1,8 @@
 //! Accepts connections and serves HTTP on them until the server stops.
 
-use std::{convert::Infallible, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, net::SocketAddr, os::fd::AsFd, pin::pin, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result};
 use axum::{
@@ -52,6 +54,12 @@ impl Listener {
             socket.listen(BACKLOG)
         };
         Ok(Self { socket: listen().with_context(|| format!("cannot listen on {address}"))?, tls })
+    }
+
+    /// Another handle on the same socket, which stays open until both are gone.
+    pub(crate) fn duplicate(&self) -> Result<Self> {
+        let socket = TcpListener::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(Self { socket, tls: self.tls.clone() })
     }
 
     pub(crate) fn url(&self) -> Result<String> {

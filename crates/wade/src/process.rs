@@ -1,8 +1,11 @@
 //! What the server asks of the operating system: threads, open files, signals and a log.
 
 use std::{
+    env,
     io::{self, IsTerminal},
     num::NonZero,
+    os::unix::process::CommandExt,
+    process::Command,
     thread,
     time::Duration,
 };
@@ -44,6 +47,12 @@ pub(crate) fn raise_open_files_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(limit = limit.current, "cannot raise the limit on open files: {error}");
     }
+}
+
+/// Replaces this process by a new one with the same ID and arguments. Returns only if that fails.
+pub(crate) fn start_over() -> io::Error {
+    let mut arguments = env::args_os();
+    Command::new(arguments.next().unwrap_or_default()).args(arguments).exec()
 }
 
 /// Starts listening for SIGTERM and SIGINT at once, and resolves on the first.

@@ -1,5 +1,7 @@
 //! `wade serve`: puts the parts together and runs them until told to stop.
 
+use std::pin::pin;
+
 use anyhow::{Context, Result};
 use axum::Router;
 use rand::distr::{Alphanumeric, SampleString};
@@ -12,15 +14,17 @@ use wade_net::Transport;
 use wade_rooms::Rooms;
 
 use crate::{
+    availability,
     data_dir::{DataDir, REGISTRATION_TOKEN_FILE},
     home::Home,
     listener::{Listener, tls_acceptor},
     process,
     settings::{self, RegistrationMode, Settings},
+    storage::Storage,
 };
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
-    let stop_signal = process::stop_signal()?;
+    let mut stop_signal = pin!(process::stop_signal()?);
     process::raise_open_files_limit();
 
     // A folder in use is the likeliest reason for a port in use, so it is reported first. A new
@@ -30,9 +34,20 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let tls = settings.federation.tls.as_ref().map(tls_acceptor).transpose()?;
     let clients = Listener::bind(settings.client_listen, None)?;
     let peers = Listener::bind(settings.federation.listen, tls)?;
-    let home = Home::open(existing.map_or_else(open_folder, Ok)?, &settings.server_name).await?;
+    let folder = existing.map_or_else(open_folder, Ok)?;
+    let storage = match &settings.postgres {
+        None => Storage::local(folder),
+        Some(address) => tokio::select! {
+            storage = availability::stand_by(folder, address, [&clients, &peers]) => storage?,
+            () = &mut stop_signal => return Ok(()),
+        },
+    };
+    let lease = storage.lease();
+    let home = Home::open(storage, &settings.server_name).await?;
 
     let (client_api, federation_api) = assemble(settings, &home).await?;
+    let [client_api, federation_api] =
+        [client_api, federation_api].map(|api| availability::guard(api, lease.clone()));
     let name = &home.identity.server_name;
     tracing::info!(clients = %clients.url()?, peers = %peers.url()?, "{name} is ready");
 
@@ -43,23 +58,28 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
         async {
             let outcome = tokio::select! {
                 () = stop_signal => Ok(()),
-                damage = home.store.damage() => Err(damage),
+                damage = home.store.damage() => Err(damage).with_context(|| home.storage.cannot_use()),
+                () = availability::lost(lease.as_ref()) => {
+                    // All that this process remembers is out of date, and must not be used again.
+                    tracing::warn!("this process has lost the right to write, and starts over");
+                    Err(process::start_over()).context("cannot start over")
+                }
             };
             tracing::info!("stopping");
             stop.cancel();
             outcome
         },
     );
-    outcome.with_context(|| home.folder.cannot_use())
+    outcome
 }
 
 /// Builds the client API and the federation API, and starts the work behind them.
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
-    let Home { identity, store, folder } = home;
+    let Home { identity, store, storage } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
-        Rooms::open(store.clone(), identity.clone()).await.with_context(|| folder.cannot_use())?;
+        Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
     let us = &identity.server_name;
     let directory = Directory::new(us.clone(), store.clone(), rooms.clone(), transport.clone());
     let encryption = Encryption::new(us.clone(), store.clone(), transport.clone());
@@ -68,16 +88,16 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         store.clone(),
         rooms.clone(),
         transport,
-        folder.path(),
+        storage.folder.path(),
         conduct,
     )
     .await
-    .with_context(|| folder.cannot_use())?;
+    .with_context(|| storage.cannot_use())?;
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
         public_url: settings.client_public_url,
-        registration: registration(&settings.registration, folder)?,
+        registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
@@ -94,15 +114,16 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
     Ok((client_api, federation.router()))
 }
 
-fn registration(settings: &settings::Registration, folder: &DataDir) -> Result<Registration> {
+fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {
     Ok(match (settings.mode, &settings.token) {
         (RegistrationMode::Closed, _) => Registration::Closed,
         (RegistrationMode::Open, _) => Registration::Open,
         (RegistrationMode::Token, Some(token)) => Registration::Token(token.clone()),
         (RegistrationMode::Token, None) => {
             let generate = || Alphanumeric.sample_string(&mut rand::rng(), 24);
-            let token = folder.secret(REGISTRATION_TOKEN_FILE, generate)?;
-            let path = folder.path().join(REGISTRATION_TOKEN_FILE);
+            let token = storage.secret(REGISTRATION_TOKEN_FILE, generate)?;
+            storage.share_secret(REGISTRATION_TOKEN_FILE, &token)?;
+            let path = storage.folder.path().join(REGISTRATION_TOKEN_FILE);
             tracing::info!("to register, use the token in {}", path.display());
             Registration::Token(token)
         }

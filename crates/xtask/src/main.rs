@@ -3,6 +3,7 @@
 //! It only runs other programs, and depends on nothing that would make it slow to build.
 
 mod interop;
+mod postgres;
 mod shell;
 
 use std::{
@@ -18,6 +19,7 @@ use crate::shell::{cargo, command, run, target_dir};
 const USAGE: &str = "\
 usage: cargo xtask test              format, lints, and every test
        cargo xtask interop [FILTER]  only the tests against Synapse and real clients
+       cargo xtask postgres [FILTER] only the end-to-end tests, on PostgreSQL
        cargo xtask scenario NAME     one of the lab's scenarios, with its report in target/lab/
        cargo demo [--exit]           join a generated room from a cold server";
 
@@ -26,6 +28,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((task, [])) if task == "test" => test(),
         Some((task, filters)) if task == "interop" => interop::test(filters),
+        Some((task, filters)) if task == "postgres" => postgres::test(filters),
         Some((task, [name])) if task == "scenario" => scenario(name),
         Some((task, options)) if task == "demo" => demo(options),
         _ => Err(anyhow!("unknown task\n{USAGE}")),
@@ -40,9 +43,11 @@ fn main() -> ExitCode {
 fn test() -> Result<()> {
     // First, so that a missing tool is named in seconds and not after the build.
     interop::install()?;
+    postgres::install()?;
     run(&mut cargo("fmt --all --check"))?;
     run(&mut cargo("clippy --locked --workspace --all-targets -- --deny warnings"))?;
     run(&mut cargo("test --locked --workspace"))?;
+    postgres::test(&[])?;
     interop::test(&[])?;
     scenario("smoke")
 }

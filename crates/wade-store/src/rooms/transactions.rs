@@ -4,7 +4,10 @@ use ruma::{OwnedDeviceId, OwnedTransactionId, OwnedUserId};
 use wade_graph::EventIndex;
 
 use super::{RoomNumber, index_of};
-use crate::{Batch, Result, Store, value::params};
+use crate::{
+    Batch, Result, Store,
+    value::{Key, Packed, params},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ClientTransaction {
@@ -21,11 +24,11 @@ impl Store {
         room: RoomNumber,
         made_by: &ClientTransaction,
     ) -> Result<Option<EventIndex>> {
-        let ClientTransaction { user, device, scope, id } = made_by.clone();
+        let ClientTransaction { user, device, scope, id } = made_by;
         let key = self.value(
             "SELECT key FROM client_transactions
              WHERE room = ?1 AND user_id = ?2 AND device_id = ?3 AND scope = ?4 AND transaction_id = ?5",
-            params![room, user, device, scope, id],
+            params![room, &**user, Key(device.as_str()), Key(scope), Key(id.as_str())],
         )?;
         Ok(key.map(index_of))
     }
@@ -35,9 +38,13 @@ impl Store {
         room: RoomNumber,
         event: EventIndex,
     ) -> Result<Option<ClientTransaction>> {
-        let sql = "SELECT user_id, device_id, scope, transaction_id FROM client_transactions WHERE key = ?1";
+        let sql = "SELECT user_id, device_id, scope, transaction_id, unshortened
+                   FROM client_transactions WHERE key = ?1";
         let row = self.row(sql, params![room.key(event.0)])?;
-        Ok(row.map(|(user, device, scope, id)| ClientTransaction { user, device, scope, id }))
+        Ok(row.map(|(user, device, scope, id, unshortened): (_, _, _, _, Option<Packed<_>>)| {
+            let (device, scope, id) = unshortened.map_or((device, scope, id), |Packed(all)| all);
+            ClientTransaction { user, device, scope, id }
+        }))
     }
 }
 
@@ -49,9 +56,12 @@ impl Batch {
         made_by: ClientTransaction,
     ) {
         let ClientTransaction { user, device, scope, id } = made_by;
+        let keys = [Key(device.as_str()), Key(&scope), Key(id.as_str())];
+        let is_shortened = keys.into_iter().any(Key::is_shortened);
+        let unshortened = is_shortened.then_some(Packed((&device, &scope, &id)));
         self.push(
-            "INSERT INTO client_transactions VALUES (?1, ?2, ?3, ?4, ?5, ?6)",
-            params![room.key(event.0), room, user, device, scope, id],
+            "INSERT INTO client_transactions VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)",
+            params![room.key(event.0), room, user, keys[0], keys[1], keys[2], unshortened],
         );
     }
 }

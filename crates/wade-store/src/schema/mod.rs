@@ -17,6 +17,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("account_data.sql"),
     include_str!("published_rooms.sql"),
     include_str!("encryption.sql"),
+    include_str!("long_transactions.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

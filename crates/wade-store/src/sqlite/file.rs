@@ -1,11 +1,11 @@
-//! A database as a whole, for backups.
+//! A database as a whole, for backups and for moving to PostgreSQL.
 
 use std::path::Path;
 
 use rusqlite::{Connection, OpenFlags};
 
-use super::seal;
-use crate::{Error, Result};
+use super::{owned, seal};
+use crate::{Error, Result, Value};
 
 /// It is only read, and a server may be running on it meanwhile.
 pub struct SqliteFile(Connection);
@@ -24,6 +24,34 @@ impl SqliteFile {
     pub fn check(&self) -> Result<()> {
         let flaw: String = self.0.query_one("PRAGMA integrity_check(1)", (), |row| row.get(0))?;
         if flaw == "ok" { Ok(()) } else { Err(Error::Damaged(flaw.replace('\n', " "))) }
+    }
+
+    /// The name of every table, with its number of rows.
+    pub(crate) fn tables(&self) -> Result<Vec<(String, u64)>> {
+        let sql =
+            "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'";
+        let mut names = self.0.prepare(sql)?;
+        let with_count = |name: rusqlite::Result<String>| {
+            let name = name?;
+            let sql = format!("SELECT COUNT(*) FROM \"{name}\"");
+            let rows: i64 = self.0.query_one(&sql, (), |row| row.get(0))?;
+            Ok((name, rows.unsigned_abs()))
+        };
+        names.query_map((), |row| row.get(0))?.map(with_count).collect()
+    }
+
+    pub(crate) fn each_row(
+        &self,
+        table: &str,
+        mut visit: impl FnMut(Vec<Value>) -> Result<()>,
+    ) -> Result<()> {
+        let mut statement = self.0.prepare(&format!("SELECT * FROM \"{table}\""))?;
+        let columns = statement.column_count();
+        let mut rows = statement.query(())?;
+        while let Some(row) = rows.next()? {
+            visit((0..columns).map(|column| owned(row.get_ref(column)?)).collect::<Result<_>>()?)?;
+        }
+        Ok(())
     }
 
     /// Writes the database as it was at one commit into an empty file, and does not sync that.

@@ -7,7 +7,7 @@ use ruma::api::Direction;
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
 use super::{NamedTable, Table};
-use crate::{Batch, Limits, Store, rooms::RoomNumber};
+use crate::{Batch, Limits, Store, rooms::RoomNumber, tests::TestDatabase};
 
 const ROOMS: [RoomNumber; 2] = [RoomNumber(1), RoomNumber(2)];
 
@@ -82,9 +82,11 @@ impl Model {
 
 #[test]
 fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
-    for seed in 0..8 {
-        let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
-        let open = || Store::open_in(folder.path()).unwrap().within(Limits::TINY);
+    // Each seed makes many thousands of reads, so only one runs on PostgreSQL.
+    let on_sqlite = (0..8).map(|seed| (seed, TestDatabase::sqlite()));
+    for (seed, database) in on_sqlite.chain([(0, TestDatabase::postgres())]) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let open = || database.open().within(Limits::TINY);
         let (mut store, mut batch, mut models) =
             (open(), Batch::default(), ROOMS.map(|_| Model::default()));
         for (room, version) in ROOMS.into_iter().zip(RoomVersion::ALL) {
@@ -97,6 +99,7 @@ fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
             }
             store.commit_blocking(std::mem::take(&mut batch)).unwrap();
             if rng.random_bool(0.1) {
+                drop(store);
                 store = open();
             }
             ROOMS

@@ -12,12 +12,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use tracing_subscriber::filter::Targets;
 use wade_client::RateLimits;
 use wade_graph::RoomVersion;
+use wade_store::postgres;
 
 use self::source::Source;
 
@@ -33,6 +34,8 @@ pub(crate) struct Settings {
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
     pub rate_limits: RateLimits,
+    /// `None` for SQLite in the data folder.
+    pub postgres: Option<postgres::Address>,
 }
 
 #[derive(Debug)]
@@ -86,13 +89,13 @@ impl Settings {
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
         let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
         let storage_url: Option<String> = source.take("storage.url")?;
+        let storage_ca: Vec<PathBuf> = source.take("storage.extra_ca")?.unwrap_or_default();
         // Before asking what is missing, since it may only be misspelt.
         source.finish()?;
 
-        ensure!(
-            storage_url.is_none(),
-            "`storage.url` is not supported yet; leave it out to use SQLite in `data_dir`"
-        );
+        let storage_ca = Vec::from_iter(storage_ca.into_iter().map(|path| source.resolve(path)));
+        let postgres = storage_url.map(|url| postgres::Address::new(&url, &storage_ca)).transpose();
+        let postgres = postgres.map_err(|why| anyhow!("cannot use `storage.url`: {why}"))?;
         ensure!(
             client_public_url
                 .iter()
@@ -118,6 +121,7 @@ impl Settings {
                 .context("wrong value for `rooms.default_version`")?,
             partial_state_wait: Duration::from_secs(wait_s.into()),
             rate_limits: if rate_limits { RateLimits::Enforced } else { RateLimits::Off },
+            postgres,
         })
     }
 }

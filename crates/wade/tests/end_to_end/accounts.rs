@@ -50,10 +50,7 @@ async fn the_data_folder_holds_neither_passwords_nor_tokens() {
     let server = World::new().wade().await;
     let ada = server.user("ada").await;
 
-    let files = fs::read_dir(server.data_dir()).unwrap().map(|file| file.unwrap().path());
-    let bytes: Vec<u8> =
-        files.filter(|path| path.is_file()).flat_map(|path| fs::read(path).unwrap()).collect();
-    let stored = String::from_utf8_lossy(&bytes);
+    let stored = server.stored_text();
     assert!(stored.contains(&ada.id));
     assert!(!stored.contains(PASSWORD) && !stored.contains(&ada.token));
 }

@@ -15,6 +15,7 @@ mod importing;
 mod interop;
 mod joining;
 mod operating;
+mod postgres;
 mod repairing;
 mod rooms;
 mod security;

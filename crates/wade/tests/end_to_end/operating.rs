@@ -57,7 +57,7 @@ async fn a_data_folder_belongs_to_one_server_name() {
 
 #[tokio::test]
 async fn the_signing_key_is_private_and_never_replaced() {
-    let mut server = World::new().wade().await;
+    let mut server = World::on_sqlite().wade().await;
     let path = server.data_dir().join("signing.key");
     let key = fs::read_to_string(&path).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);

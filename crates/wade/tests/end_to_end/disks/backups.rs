@@ -9,7 +9,7 @@ use crate::harness::World;
 
 #[tokio::test]
 async fn a_backup_taken_while_users_speak_is_the_server_at_one_moment() {
-    let world = World::new();
+    let world = World::on_sqlite();
     let mut server = world.wade().await;
     let ada = server.user("ada").await;
     let room = ada.create_public_room().await;

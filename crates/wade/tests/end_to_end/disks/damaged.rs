@@ -29,7 +29,7 @@ async fn bury(user: &User, room: &str) {
 
 #[tokio::test]
 async fn a_server_does_not_start_on_a_database_that_is_cut_short_or_overwritten() {
-    let world = World::new();
+    let world = World::on_sqlite();
     let mut server = world.wade().await;
     server.user("ada").await.create_public_room().await;
     let path = compact(&world, &mut server);
@@ -45,7 +45,7 @@ async fn a_server_does_not_start_on_a_database_that_is_cut_short_or_overwritten(
 
 #[tokio::test]
 async fn a_bad_page_deep_in_history_is_not_backed_up_and_stops_the_server_that_meets_it() {
-    let world = World::new();
+    let world = World::on_sqlite();
     let mut server = world.wade().await;
     let ada = server.user("ada").await;
     let room = ada.create_public_room().await;
@@ -80,7 +80,7 @@ async fn assert_is_noticed(world: &World, server: &mut Server, ada: &User, path:
 #[tokio::test]
 async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_backed_up() {
     for padding in [0, 20_000] {
-        let world = World::new();
+        let world = World::on_sqlite();
         let mut server = world.wade().await;
         let ada = server.user("ada").await;
         let room = ada.create_public_room().await;
@@ -100,7 +100,7 @@ async fn one_flipped_bit_in_a_short_or_a_long_message_is_neither_served_nor_back
 async fn one_flipped_bit_in_the_latest_message_is_not_backed_up_and_keeps_the_server_from_starting()
 {
     for padding in [0, 20_000] {
-        let world = World::new();
+        let world = World::on_sqlite();
         let mut server = world.wade().await;
         let (ada, padding) = (server.user("ada").await, "-".repeat(padding));
         ada.say(&ada.create_public_room().await, &format!("{padding}Pay 100{padding}")).await;

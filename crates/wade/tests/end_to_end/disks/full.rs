@@ -24,7 +24,7 @@ async fn start_under_the_lab(lab: &Path, home: &Server) -> wade_lab_faults::Serv
 
 #[tokio::test]
 async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() {
-    let world = World::new();
+    let world = World::on_sqlite();
     let (hub, home) = (world.wade().await, Server::new(&world));
     let process = start_under_the_lab(&world.folder("lab"), &home).await;
     let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
@@ -50,7 +50,7 @@ async fn a_full_disk_acknowledges_nothing_and_is_forgotten_once_there_is_room() 
 
 #[tokio::test]
 async fn a_disk_that_is_old_and_full_catches_up_before_it_signs() {
-    let world = World::new();
+    let world = World::on_sqlite();
     let (hub, mut home) = (world.wade().await, Server::new(&world));
     home.set("federation.catch_up_wait_ms", 600_000);
     let lab = world.folder("lab");

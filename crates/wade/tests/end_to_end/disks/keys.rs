@@ -1,5 +1,3 @@
-use std::fs;
-
 use crate::harness::{World, eventually};
 
 #[tokio::test]
@@ -12,7 +10,7 @@ async fn a_lost_signing_key_is_replaced_and_what_it_signed_still_verifies() {
     bob.sees(&room, &ada.say(&room, "Old key").await).await;
 
     home.kill();
-    fs::remove_file(home.data_dir().join("signing.key")).unwrap();
+    home.lose_signing_key();
     home.start().await;
     assert!(home.log().contains("a new key takes over"));
 
@@ -34,7 +32,7 @@ async fn a_server_that_lost_its_key_with_its_disk_takes_a_notarys_word_for_its_o
     assert_eq!(bob.history(&room).await, ["Old key"]);
 
     home.kill();
-    fs::remove_dir_all(home.data_dir()).unwrap();
+    home.lose_everything();
     home.set("federation.notaries", [peer.name()]).start().await;
     let ada = home.user("ada").await;
     // The peer has only just fetched the old key, and rests before it asks again.

@@ -15,11 +15,14 @@ use std::{
 
 use crate::harness::{Server, World};
 
-/// Copies the data folder as a snapshot of the machine would. Nothing tells the server of it.
+/// Copies the data folder and the database, as a snapshot of the machine would. Nothing tells the server of it.
 async fn copy_disk(world: &World, server: &mut Server) -> PathBuf {
     let copy = world.folder("copy");
     server.kill();
     copy_files(&server.data_dir(), &copy);
+    if let Some((cluster, url)) = server.postgres() {
+        fs::write(copy.join("dump.sql"), cluster.dump(url).unwrap()).unwrap();
+    }
     server.start().await;
     copy
 }
@@ -29,6 +32,9 @@ async fn go_back_to(copy: &Path, server: &mut Server) {
     fs::remove_dir_all(server.data_dir()).unwrap();
     fs::create_dir(server.data_dir()).unwrap();
     copy_files(copy, &server.data_dir());
+    if let Some((cluster, url)) = server.postgres() {
+        cluster.sql(url, &fs::read_to_string(copy.join("dump.sql")).unwrap()).unwrap();
+    }
     server.start().await;
 }
 
@@ -39,13 +45,15 @@ pub(crate) async fn keep_only_the_key(server: &mut Server) {
 
 pub(crate) async fn start_with_only_the_key(server: &mut Server) {
     let key = server.data_dir().join("signing.key");
-    let files = fs::read_dir(server.data_dir()).unwrap().map(|file| file.unwrap().path());
-    files.filter(|file| *file != key).for_each(|file| fs::remove_file(file).unwrap());
+    let contents = fs::read(&key).unwrap();
+    server.lose_everything();
+    fs::create_dir(server.data_dir()).unwrap();
+    fs::write(key, contents).unwrap();
     server.start().await;
 }
 
 /// The last words with which a command fails.
-fn complaint(command: &mut Command) -> String {
+pub(crate) fn complaint(command: &mut Command) -> String {
     let output = command.env("WADE_LOG", "error").output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     String::from_utf8(output.stderr).unwrap().lines().last().unwrap().to_owned()

@@ -90,6 +90,11 @@ impl Client {
         answer.is_ok_and(|answer| answer.status == 200)
     }
 
+    /// The status that a load balancer's check gets, if it gets one.
+    pub(crate) async fn readiness(&self) -> Option<u16> {
+        Some(self.try_request(Method::GET, "/_wade/ready", String::new()).await.ok()?.status)
+    }
+
     /// Each request has a connection of its own, so that none is left over from before a restart.
     pub(crate) async fn try_request(
         &self,

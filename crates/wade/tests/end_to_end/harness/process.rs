@@ -18,11 +18,16 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    /// Runs `command` with its output appended to `log`, and waits until `client` is answered.
-    pub(crate) async fn serve(mut command: Command, log: &Path, client: &Client) -> Self {
+    /// Runs `command` with its output appended to `log`.
+    pub(crate) fn spawn(mut command: Command, log: &Path) -> Self {
         let output = File::options().create(true).append(true).open(log).unwrap();
         command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output);
-        let mut process = Self { child: command.spawn().unwrap(), log: log.to_owned() };
+        Self { child: command.spawn().unwrap(), log: log.to_owned() }
+    }
+
+    /// Spawns it, and waits until `client` is answered.
+    pub(crate) async fn serve(command: Command, log: &Path, client: &Client) -> Self {
+        let mut process = Self::spawn(command, log);
         eventually("the server is ready", async || {
             assert_eq!(process.child.try_wait().unwrap(), None, "the server did not start");
             client.is_ready().await.then_some(())
@@ -37,8 +42,12 @@ impl Process {
         peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024
     }
 
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     pub(crate) async fn terminate(self) -> ExitStatus {
-        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        self.signal(Signal::TERM);
         self.exit().await
     }
 

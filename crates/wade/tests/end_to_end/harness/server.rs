@@ -7,8 +7,10 @@ use std::{
 };
 
 use ruma::serde::{Base64, base64::Standard};
+use rustix::process::Signal;
 use serde::Serialize;
 use wade_graph::Identity;
+use wade_lab_postgres::Cluster;
 
 use super::{Client, Port, Process, User, World, eventually};
 
@@ -19,7 +21,7 @@ pub(crate) struct Server {
     client_port: Port,
     federation_port: Port,
     folder: PathBuf,
-    _world: World,
+    world: World,
 }
 
 impl Server {
@@ -33,7 +35,7 @@ impl Server {
             client_port,
             federation_port,
             folder: world.folder(&format!("wade-{}", federation.port())),
-            _world: world.clone(),
+            world: world.clone(),
         };
         server
             .set("server_name", federation)
@@ -46,7 +48,49 @@ impl Server {
             .set("federation.allow_ips", ["127.0.0.1"])
             .set("registration.mode", "open")
             .set("limits.rate_limits", false);
+        server.use_new_schema();
         server
+    }
+
+    /// Another process of the same server, with its own ports and folder. It has not been started.
+    pub(crate) fn second_process(&self) -> Self {
+        let mut second = Self::new(&self.world);
+        for (&name, value) in self.settings.iter().filter(|(name, _)| !name.ends_with(".listen")) {
+            second.set(name, value);
+        }
+        second
+    }
+
+    fn use_new_schema(&mut self) {
+        if let Some(cluster) = self.world.postgres {
+            self.set("storage.url", cluster.new_schema().unwrap());
+        }
+    }
+
+    /// The PostgreSQL server and the URL of its database, unless it is on SQLite.
+    pub(crate) fn postgres(&self) -> Option<(&'static Cluster, &str)> {
+        Some((self.world.postgres?, self.settings.get("storage.url")?.as_str()?))
+    }
+
+    /// Destroys all that it keeps, on either store.
+    pub(crate) fn lose_everything(&mut self) {
+        fs::remove_dir_all(self.data_dir()).unwrap();
+        self.use_new_schema();
+    }
+
+    pub(crate) fn lose_signing_key(&self) {
+        fs::remove_file(self.data_dir().join("signing.key")).unwrap();
+        if let Some((cluster, url)) = self.postgres() {
+            cluster.sql(url, "DELETE FROM wade_secrets WHERE name = 'signing.key'").unwrap();
+        }
+    }
+
+    /// All that it keeps, on either store, for searching.
+    pub(crate) fn stored_text(&self) -> String {
+        let files = fs::read_dir(self.data_dir()).unwrap().map(|file| file.unwrap().path());
+        let files = files.filter(|path| path.is_file()).flat_map(|path| fs::read(path).unwrap());
+        let dump = self.postgres().map(|(cluster, url)| cluster.dump(url).unwrap());
+        dump.unwrap_or_default() + &String::from_utf8_lossy(&Vec::from_iter(files))
     }
 
     /// Takes effect at the next start.
@@ -101,6 +145,21 @@ impl Server {
     pub(crate) async fn start(&mut self) {
         let log = self.folder.join("wade.log");
         self.process = Some(Process::serve(self.command("serve"), &log, &self.client()).await);
+    }
+
+    /// Starts it beside the active process, and waits until it answers that it is not ready.
+    pub(crate) async fn start_as_standby(&mut self) {
+        self.process = Some(Process::spawn(self.command("serve"), &self.folder.join("wade.log")));
+        self.stands_by().await;
+    }
+
+    pub(crate) async fn stands_by(&self) {
+        let is_refusing = async || (self.client().readiness().await == Some(503)).then_some(());
+        eventually("the process stands by", is_refusing).await;
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        self.process.as_ref().expect("the server is running").signal(signal);
     }
 
     pub(crate) async fn started(mut self) -> Self {

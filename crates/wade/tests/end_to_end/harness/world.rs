@@ -8,6 +8,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
 use tempfile::TempDir;
+use wade_lab_postgres::Cluster;
 
 use super::{Gate, Server};
 
@@ -15,7 +16,11 @@ use super::{Gate, Server};
 ///
 /// With `KEEP_TEST_FILES` set, the folder is left behind with every log and database.
 #[derive(Clone)]
-pub(crate) struct World(Arc<TempDir>);
+pub(crate) struct World {
+    folder: Arc<TempDir>,
+    /// Where its servers keep their data, unless that is SQLite.
+    pub postgres: Option<&'static Cluster>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Speaks {
@@ -24,10 +29,20 @@ pub(crate) enum Speaks {
 }
 
 impl World {
+    /// Its servers use PostgreSQL if `TEST_STORE` is `postgres`, and otherwise SQLite.
     pub(crate) fn new() -> Self {
+        if wade_lab_postgres::is_chosen() { Self::on_postgres() } else { Self::on_sqlite() }
+    }
+
+    pub(crate) fn on_postgres() -> Self {
+        Self { postgres: Some(Cluster::shared()), ..Self::on_sqlite() }
+    }
+
+    /// For tests of what only SQLite has, such as its file.
+    pub(crate) fn on_sqlite() -> Self {
         let mut folder = TempDir::with_prefix("wade-test-").unwrap();
         folder.disable_cleanup(env::var_os("KEEP_TEST_FILES").is_some());
-        let world = Self(Arc::new(folder));
+        let world = Self { folder: Arc::new(folder), postgres: None };
 
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Wade's tests");
@@ -91,6 +106,6 @@ impl World {
     }
 
     fn path(&self) -> &Path {
-        self.0.path()
+        self.folder.path()
     }
 }

@@ -33,7 +33,7 @@ impl Crowd {
         let spec = RoomSpec::riverbend_at_scale(1, vec![hub.name().parse().unwrap()], 16);
         let (room, file) = (Room::generate(spec).unwrap(), world.folder("room").join("room.jsonl"));
         room.write(Form::Whole, fs::File::create(&file).unwrap()).unwrap();
-        fs::remove_dir_all(hub.data_dir()).unwrap();
+        hub.lose_everything();
         fs::create_dir(hub.data_dir()).unwrap();
         let key = room.servers()[0].key.to_file_contents();
         fs::write(hub.data_dir().join("signing.key"), key).unwrap();

@@ -157,7 +157,7 @@ async fn a_stripped_copy_that_has_waited_for_its_key_is_not_the_one_that_stays()
     converge(&cleo, &ada, &room).await;
     // The hub has the author's old key, and cannot get its new one.
     author.stop().await;
-    std::fs::remove_file(author.data_dir().join("signing.key")).unwrap();
+    author.lose_signing_key();
     authors_gate.hold("/key/");
     gate.shut_out(author.name());
     author.start().await;

@@ -1,0 +1,132 @@
+//! Copying a whole SQLite database into PostgreSQL, and checking the copy.
+
+use std::{fmt::Write, mem};
+
+use bytes::Bytes;
+use futures_util::SinkExt;
+use sha2::{Digest, Sha256};
+
+use super::{Postgres, dialect::escape, writer::Open};
+use crate::{Error, Result, SqliteFile, Value, schema};
+
+/// How much of a table is in memory on its way in, and on its way back for the check.
+const BYTES_AT_ONCE: usize = 1 << 20;
+const ROWS_AT_ONCE: usize = 512;
+
+/// How far a copy has come. Each row counts twice: when it is copied, and when it is checked.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress<'a> {
+    pub table: &'a str,
+    pub done: u64,
+    pub total: u64,
+}
+
+impl Postgres {
+    /// Replaces the content of every table with that in `source`, whose schema must be up to date.
+    /// It is one transaction, which commits only if every table reads back as it was written.
+    /// Returns the number of rows.
+    pub fn copy_from(
+        &self,
+        source: &SqliteFile,
+        mut report: impl FnMut(Progress<'_>),
+    ) -> Result<u64> {
+        schema::migrate(self)?;
+        let tables = source.tables()?;
+        let rows: u64 = tables.iter().map(|(_, rows)| rows).sum();
+        let mut done = 0;
+        self.0.writer.lock().transaction(|to| {
+            for (table, _) in &tables {
+                let mut count_row = || {
+                    done += 1;
+                    report(Progress { table, done, total: 2 * rows });
+                };
+                let in_table = |error| Error::Failed(format!("table `{table}`: {error}"));
+                let written = write(source, table, to, &mut count_row).map_err(in_table)?;
+                if read_back(table, to, &mut count_row).map_err(in_table)? != written {
+                    return Err(Error::Failed(format!(
+                        "the copy of `{table}` differs from the original"
+                    )));
+                }
+            }
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+}
+
+/// A checksum of a table's rows that does not depend on their order.
+#[derive(Default, PartialEq, Eq)]
+struct Checksum(u128);
+
+impl Checksum {
+    fn add(&mut self, row: &[Value]) {
+        let hash: [u8; 32] = Sha256::digest(crate::value::pack(&row)).into();
+        let half = hash.first_chunk().expect("a hash has 32 bytes");
+        self.0 = self.0.wrapping_add(u128::from_le_bytes(*half));
+    }
+}
+
+fn write(
+    source: &SqliteFile,
+    table: &str,
+    to: &mut Open<'_>,
+    count_row: &mut impl FnMut(),
+) -> Result<Checksum> {
+    let (lease, client) = (to.lease, &to.connection.client);
+    let mut sink = lease.run(async {
+        // The schema's own scripts have put rows into some tables.
+        client.batch_execute(&format!("DELETE FROM \"{table}\"")).await?;
+        Ok(Box::pin(client.copy_in(&format!("COPY \"{table}\" FROM STDIN")).await?))
+    })?;
+    let (mut checksum, mut lines) = (Checksum::default(), String::new());
+    source.each_row(table, |row| {
+        checksum.add(&row);
+        add_line(&mut lines, &row);
+        count_row();
+        if lines.len() >= BYTES_AT_ONCE {
+            lease.run(async { Ok(sink.send(Bytes::from(mem::take(&mut lines))).await?) })?;
+        }
+        Ok(())
+    })?;
+    lease.run(async {
+        sink.send(Bytes::from(lines)).await?;
+        Ok(sink.as_mut().finish().await?)
+    })?;
+    Ok(checksum)
+}
+
+/// Appends a row in the text format of `COPY`.
+fn add_line(lines: &mut String, row: &[Value]) {
+    for (column, value) in row.iter().enumerate() {
+        if column > 0 {
+            lines.push('\t');
+        }
+        match value {
+            Value::Null => lines.push_str("\\N"),
+            Value::Integer(n) => _ = write!(lines, "{n}"),
+            Value::Blob(bytes) => _ = write!(lines, "\\\\x{}", hex::encode(bytes)),
+            Value::Text(text) => escape(text).chars().for_each(|letter| match letter {
+                '\\' | '\t' | '\n' | '\r' => lines.extend(letter.escape_default()),
+                _ => lines.push(letter),
+            }),
+        }
+    }
+    lines.push('\n');
+}
+
+/// Reads the table as the server will, and not through `COPY`, so that no mistake cancels out.
+fn read_back(table: &str, from: &mut Open<'_>, count_row: &mut impl FnMut()) -> Result<Checksum> {
+    let mut run = |sql: &str| from.lease.run(from.connection.run_one(sql, &[]));
+    run(&format!("DECLARE \"{table}\" CURSOR FOR SELECT * FROM \"{table}\""))?;
+    let mut checksum = Checksum::default();
+    loop {
+        let rows = run(&format!("FETCH {ROWS_AT_ONCE} FROM \"{table}\""))?;
+        if rows.is_empty() {
+            return Ok(checksum);
+        }
+        for row in rows {
+            checksum.add(&row);
+            count_row();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The right to write is checked in the database, whatever a process believes about its lease.
+
+use wade_lab_postgres::Cluster;
+
+use super::new_schema;
+use crate::{
+    Database, Error, Result, Transaction,
+    postgres::{Address, Postgres},
+};
+
+fn write(transaction: &mut dyn Transaction) -> Result<()> {
+    transaction.execute("INSERT INTO wade_secrets VALUES ('name', 'secret')", &[])?;
+    transaction.wait()
+}
+
+/// Takes the lease at once, as if the holder's clock had stood still while it ran out.
+fn take_over(url: &str) -> Postgres {
+    Cluster::shared().sql(url, "UPDATE wade_lease SET is_held = false").unwrap();
+    open(url)
+}
+
+fn open(url: &str) -> Postgres {
+    Postgres::open(&Address::new(url, &[]).unwrap()).unwrap()
+}
+
+#[test]
+fn a_database_in_use_is_not_opened_until_it_is_released() {
+    let address = new_schema();
+    let first = Postgres::open(&address).unwrap();
+    assert!(matches!(Postgres::open(&address), Err(Error::NotActive)));
+    drop(first);
+    assert!(Postgres::open(&address).is_ok());
+}
+
+#[test]
+fn a_process_that_has_been_replaced_cannot_commit() {
+    let url = Cluster::shared().new_schema().unwrap();
+    let (old, new) = (open(&url), take_over(&url));
+    assert!(matches!(old.transaction(&mut write), Err(Error::NotActive)));
+    assert_eq!(new.secret("name").unwrap(), None);
+}
+
+#[test]
+fn a_transaction_that_is_open_during_a_takeover_neither_delays_it_nor_commits() {
+    let url = Cluster::shared().new_schema().unwrap();
+    let mut new = None;
+    let outcome = open(&url).transaction(&mut |transaction| {
+        write(transaction)?;
+        new = Some(take_over(&url));
+        Ok(())
+    });
+    assert!(matches!(outcome, Err(Error::NotActive)));
+    assert_eq!(new.unwrap().secret("name").unwrap(), None);
+}
+
+#[test]
+fn a_process_steps_down_when_the_database_has_lost_a_commit() {
+    let url = Cluster::shared().new_schema().unwrap();
+    let postgres = open(&url);
+    postgres.set_secret("lost", "secret").unwrap();
+    Cluster::shared().sql(&url, "UPDATE wade_writer SET last_commit = last_commit - 1").unwrap();
+    assert!(matches!(postgres.transaction(&mut write), Err(Error::NotActive)));
+}

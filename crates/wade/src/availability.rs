@@ -1,0 +1,111 @@
+//! Which of a server's processes answers requests, and what the others say.
+//!
+//! Processes that share a PostgreSQL database compete for its lease. The holder is *active*. The
+//! others *stand by*: they hold nothing in memory, and refuse every request with 503.
+
+use std::{future, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::{
+    Router,
+    extract::{Request, State},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use http::{
+    HeaderValue,
+    header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE},
+};
+use tokio::{task::spawn_blocking, time::sleep};
+use tokio_util::sync::CancellationToken;
+use wade_http::MatrixError;
+use wade_store::{
+    Error,
+    postgres::{Address, Candidate, Lease, Postgres},
+};
+
+use crate::{data_dir::DataDir, listener::Listener, storage::Storage};
+
+/// For a load balancer: 200 from the active process while it can serve, and otherwise 503.
+const READINESS_PATH: &str = "/_wade/ready";
+
+/// How often a standby tries a database that is away.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// Returns once this process has the right to write, and refuses requests until then.
+pub(crate) async fn stand_by(
+    folder: DataDir,
+    address: &Address,
+    listeners: [&Listener; 2],
+) -> Result<Storage> {
+    // Only this first attempt is fatal, since a wrong URL or password is the likely reason.
+    let mut candidate =
+        Candidate::connect(address).with_context(|| format!("cannot use {address}"))?;
+    let refusing = CancellationToken::new();
+    let _until_active = refusing.drop_guard_ref();
+    let mut idle_listeners = Some(listeners);
+    let mut was_reachable = true;
+    loop {
+        let outcome;
+        (outcome, candidate) = spawn_blocking(move || {
+            let lease = candidate.try_acquire();
+            (lease.and_then(|lease| lease.map(Postgres::new).transpose()), candidate)
+        })
+        .await?;
+        match outcome {
+            Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
+            Ok(None) => was_reachable = true,
+            Err(error) => {
+                if std::mem::take(&mut was_reachable) {
+                    tracing::warn!("cannot use {address}: {error}");
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        }
+        if let Some(listeners) = idle_listeners.take() {
+            tracing::info!("standing by until the active process is gone");
+            for listener in listeners {
+                let router = Router::new().fallback(async || refuse(Error::NotActive));
+                tokio::spawn(listener.duplicate()?.serve(router, refusing.clone()));
+            }
+        }
+    }
+}
+
+/// Adds the readiness path to `api`, and lets it answer only while `lease` is valid.
+pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
+    let api = api.route(READINESS_PATH, get(async || ([(CONTENT_TYPE, "application/json")], "{}")));
+    match lease {
+        Some(lease) => api.layer(middleware::from_fn_with_state(lease, answer_if_active)),
+        None => api,
+    }
+}
+
+/// Waits until the lease is gone for good, which without one is never.
+pub(crate) async fn lost(lease: Option<&Lease>) {
+    match lease {
+        Some(lease) => lease.lost().await,
+        None => future::pending().await,
+    }
+}
+
+async fn answer_if_active(State(lease): State<Lease>, request: Request, next: Next) -> Response {
+    let answer = async {
+        lease.confirm().await?;
+        let response = next.run(request).await;
+        // The process may have been paused meanwhile, and another may have taken over.
+        lease.confirm().await.map(|()| response)
+    };
+    tokio::select! {
+        biased;
+        error = lease.lapsed() => refuse(error),
+        response = answer => response.unwrap_or_else(refuse),
+    }
+}
+
+/// The header lets a client in a browser see that it should try again.
+fn refuse(error: Error) -> Response {
+    let header = [(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"))];
+    (header, MatrixError::from(error)).into_response()
+}

@@ -1,0 +1,58 @@
+//! `wade migrate`: moves a stopped server from SQLite to PostgreSQL.
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use wade_store::{Sqlite, SqliteFile, Store, postgres::Progress};
+
+use crate::{
+    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE},
+    settings::Settings,
+    storage::open_postgres,
+};
+
+/// The old database is set aside, so that no server is started on it by mistake.
+const OLD_DATABASE: &str = "migrated.sqlite";
+
+pub(crate) fn migrate(settings: &Settings) -> Result<()> {
+    let address =
+        settings.postgres.as_ref().context("set `storage.url` to the database to move to")?;
+    let path = settings.data_dir.join(Sqlite::FILE);
+    ensure!(path.try_exists()?, "there is no {} to move", path.display());
+    let folder = DataDir::open(&settings.data_dir)?;
+    let cannot_read = || format!("cannot use {}", path.display());
+    // Opening the store brings the schema up to date, and closing it empties SQLite's log.
+    let owner = Store::open_in(folder.path()).and_then(|store| store.owner());
+    if let Some(owner) = owner.with_context(cannot_read)?.filter(|it| *it != settings.server_name) {
+        bail!("{} belongs to {owner}", path.display());
+    }
+    let source = SqliteFile::open(&path).with_context(cannot_read)?;
+
+    let postgres = open_postgres(address)?;
+    ensure!(!postgres.has_owner()?, "{address} already holds a server, and is not overwritten");
+    // These come first, so that a process that finds the server there also finds its key.
+    for name in [SIGNING_KEY_FILE, REGISTRATION_TOKEN_FILE] {
+        if folder.path().join(name).try_exists()? {
+            postgres.set_secret(name, &folder.secret(name, String::new)?)?;
+        }
+    }
+
+    let style = ProgressStyle::with_template("{wide_bar} {percent:>3}%, {eta} left  {msg:24}")?;
+    let bar = ProgressBar::no_length().with_style(style);
+    let mut current = String::new();
+    let copied = postgres.copy_from(&source, |Progress { table, done, total }| {
+        if table != current {
+            table.clone_into(&mut current);
+            bar.set_length(total);
+            bar.set_message(current.clone());
+        }
+        bar.set_position(done);
+    });
+    bar.finish_and_clear();
+    let rows = copied.context("the server was not moved, and is still on SQLite")?;
+
+    drop(source);
+    folder.rename(Sqlite::FILE, OLD_DATABASE)?;
+    println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);
+    println!("{} is no longer used", folder.path().join(OLD_DATABASE).display());
+    Ok(())
+}

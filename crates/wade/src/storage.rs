@@ -1,0 +1,122 @@
+//! Where a server keeps things: in its data folder alone, or in PostgreSQL.
+
+use std::fmt;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use wade_store::{
+    Sqlite, Store,
+    postgres::{Address, Lease, Postgres},
+};
+
+use crate::data_dir::DataDir;
+
+/// No other process uses it for as long as this value lives. It is displayed as its database.
+pub(crate) struct Storage {
+    pub folder: DataDir,
+    postgres: Option<Postgres>,
+}
+
+impl Storage {
+    /// For a command that needs the server to be stopped.
+    pub(crate) fn open(folder: DataDir, postgres: Option<&Address>) -> Result<Self> {
+        match postgres {
+            None => Ok(Self::local(folder)),
+            Some(address) => Self::on_postgres(folder, open_postgres(address)?),
+        }
+    }
+
+    pub(crate) fn local(folder: DataDir) -> Self {
+        Self { folder, postgres: None }
+    }
+
+    pub(crate) fn on_postgres(folder: DataDir, postgres: Postgres) -> Result<Self> {
+        let sqlite = folder.path().join(Sqlite::FILE);
+        let storage = Self { folder, postgres: Some(postgres) };
+        // Starting afresh under the same name and key would look to everybody like a lost disk.
+        ensure!(
+            !sqlite.exists() || storage.has_run()?,
+            "{storage} is empty, and this server is in {}; move it with `wade migrate`",
+            sqlite.display()
+        );
+        Ok(storage)
+    }
+
+    pub(crate) fn open_store(&self) -> wade_store::Result<Store> {
+        match &self.postgres {
+            Some(postgres) => Store::new(postgres.clone()),
+            None => Store::open_in(self.folder.path()),
+        }
+    }
+
+    /// `None` on SQLite, where the lock on the data folder keeps other processes out.
+    pub(crate) fn lease(&self) -> Option<Lease> {
+        self.postgres.as_ref().map(Postgres::lease)
+    }
+
+    /// Whether a server has been started on it before.
+    pub(crate) fn has_run(&self) -> Result<bool> {
+        match &self.postgres {
+            Some(postgres) => postgres.has_owner().with_context(|| self.cannot_use()),
+            None => Ok(self.folder.path().join(Sqlite::FILE).exists()),
+        }
+    }
+
+    /// The secret that the processes share, or else the one in the file `name`, or else a new one.
+    /// A missing file is created, so that the secret also survives the loss of the database.
+    pub(crate) fn secret(&self, name: &str, generate: impl FnOnce() -> String) -> Result<String> {
+        let Some(shared) = self.shared_secret(name)? else {
+            return self.folder.secret(name, generate);
+        };
+        // A standby that is taking over must not fail because of its copy.
+        match self.folder.secret(name, || shared.clone()) {
+            Ok(copy) if copy == shared => {}
+            Ok(_) => tracing::warn!("ignoring the file {name}, which differs from {self}"),
+            Err(error) => tracing::warn!("{error:#}"),
+        }
+        Ok(shared)
+    }
+
+    /// Makes [`Self::secret`] return `secret` in the server's other processes too.
+    pub(crate) fn share_secret(&self, name: &str, secret: &str) -> Result<()> {
+        match &self.postgres {
+            Some(postgres) if self.shared_secret(name)?.is_none() => {
+                postgres.set_secret(name, secret).with_context(|| self.cannot_use())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn shared_secret(&self, name: &str) -> Result<Option<String>> {
+        let secret = self.postgres.as_ref().map_or(Ok(None), |postgres| postgres.secret(name));
+        secret.with_context(|| self.cannot_use())
+    }
+
+    /// What to say before an error of the database.
+    pub(crate) fn cannot_use(&self) -> String {
+        format!("cannot use {self}")
+    }
+}
+
+impl fmt::Display for Storage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.lease() {
+            Some(lease) => lease.address().fmt(f),
+            None => self.folder.path().join(Sqlite::FILE).display().fmt(f),
+        }
+    }
+}
+
+impl Drop for Storage {
+    /// Background tasks may still hold the store, and a standby should not wait for them.
+    fn drop(&mut self) {
+        self.lease().inspect(Lease::release);
+    }
+}
+
+/// Opens the database for a command that needs the server to be stopped.
+pub(crate) fn open_postgres(address: &Address) -> Result<Postgres> {
+    Postgres::open(address).map_err(|error| match error {
+        wade_store::Error::NotActive => anyhow!("{address} is already in use by another process"),
+        error => anyhow!("cannot use {address}: {error}"),
+    })
+}

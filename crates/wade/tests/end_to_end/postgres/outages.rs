@@ -1,0 +1,91 @@
+//! One process, whose database is away, unsafe to reach, or given something hard to keep.
+
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::json;
+use wade_lab_postgres::Cluster;
+
+use super::{
+    proxy::{Fault, Proxy},
+    traffic::Traffic,
+};
+use crate::{
+    disks::complaint,
+    harness::{PASSWORD, Server, World},
+};
+
+#[tokio::test]
+async fn nothing_is_acknowledged_while_the_database_is_away_and_the_server_recovers() {
+    let (cluster, mut server) = (Cluster::new().unwrap(), Server::new(&World::on_sqlite()));
+    server.set("storage.url", cluster.new_schema().unwrap()).start().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+
+    let traffic = Traffic::new(vec![ada.address()], &ada, &room);
+    let faults = async {
+        tokio::task::yield_now().await;
+        cluster.crash().unwrap();
+        let refused = ada.try_say(&room, "Refused").await;
+        assert!(refused.headers.contains_key("retry-after"), "{refused:?}");
+        refused.refused(503, "M_UNKNOWN");
+        server.stands_by().await;
+        cluster.start().unwrap();
+    };
+    let shown = traffic.during(faults).await;
+
+    assert_eq!(ada.history(&room).await, shown);
+    assert!(!shown.contains(&"Refused".to_owned()));
+    assert!(!server.log().contains("starts over"));
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_is_lost_is_found_out() {
+    let mut server = Server::new(&World::on_postgres());
+    let proxy = Proxy::insert(&mut server).await;
+    server.start().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    ada.say(&room, "First").await;
+
+    // PostgreSQL's message that a `COMMIT` is complete.
+    proxy.set(Fault::CloseAt(b"C\0\0\0\x0bCOMMIT\0"));
+    ada.say(&room, "Committed").await;
+    assert!(proxy.is_clear());
+
+    // An event travels in the same round trip as its `COMMIT`.
+    proxy.set(Fault::CloseAt(b"Never arrived"));
+    ada.try_say(&room, "Never arrived").await.refused(503, "M_UNKNOWN");
+    ada.say(&room, "Last").await;
+
+    assert_eq!(ada.history(&room).await, ["First", "Committed", "Last"]);
+    server.stop().await;
+    server.start().await;
+    assert_eq!(ada.history(&room).await, ["First", "Committed", "Last"]);
+}
+
+#[tokio::test]
+async fn the_certificate_of_the_database_is_checked() {
+    let (cluster, world) = (Cluster::new().unwrap(), World::on_sqlite());
+    let mut server = Server::new(&world);
+    server.set("storage.url", cluster.new_schema().unwrap() + "&sslmode=require");
+    assert!(complaint(&mut server.command("serve")).contains("does not support TLS"));
+
+    cluster.enable_tls(&world.certificate(), &world.private_key()).unwrap();
+    cluster.crash().and_then(|()| cluster.start()).unwrap();
+    assert!(complaint(&mut server.command("serve")).contains("UnknownIssuer"));
+
+    server.set("storage.extra_ca", [world.authority()]).start().await;
+    server.user("ada").await;
+}
+
+#[tokio::test]
+async fn a_device_id_that_no_index_can_hold_is_its_senders_error() {
+    let server = World::on_postgres().wade().await;
+    server.user("ada").await;
+    let login = json!({
+        "type": "m.login.password",
+        "identifier": { "type": "m.id.user", "user": "ada" },
+        "password": PASSWORD,
+        "device_id": Alphanumeric.sample_string(&mut rand::rng(), 8192),
+    });
+    server.client().post("/login", login).await.refused(400, "M_INVALID_PARAM");
+}

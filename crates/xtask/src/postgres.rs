@@ -1,0 +1,32 @@
+//! Installs PostgreSQL, and runs the end-to-end tests on it.
+//!
+//! The store's own tests are quick, so every run of them uses both databases.
+
+use anyhow::{Result, ensure};
+use wade_lab_postgres::{HOW_TO_INSTALL, STORE_VARIABLE, find_programs};
+
+use crate::shell::{cargo, command, run, succeeds};
+
+/// These tests choose their own store, so a second run would show nothing new.
+const ON_ONE_STORE: [&str; 4] = ["postgres::", "disks::backups", "disks::damaged", "disks::full"];
+
+/// The tests start their own servers, so only the programs are needed.
+pub(crate) fn install() -> Result<()> {
+    let is_root = || command("id", "-u").output().is_ok_and(|output| output.stdout == b"0\n");
+    if find_programs().is_none() && is_root() && succeeds(&mut command("apt-get", "--version")) {
+        let mut install = command("apt-get", "install --yes --no-install-recommends postgresql");
+        install.env("DEBIAN_FRONTEND", "noninteractive");
+        // If this fails, the check below says what to do.
+        _ = run(&mut command("apt-get", "update")).and_then(|()| run(&mut install));
+    }
+    ensure!(find_programs().is_some(), HOW_TO_INSTALL);
+    Ok(())
+}
+
+pub(crate) fn test(filters: &[String]) -> Result<()> {
+    install()?;
+    // With `--workspace` the features are those of the main test run, so nothing is built again.
+    let mut servers = cargo("test --locked --workspace --test end_to_end --");
+    servers.args(ON_ONE_STORE.iter().flat_map(|name| ["--skip", name])).args(filters);
+    run(servers.env(STORE_VARIABLE, "postgres"))
+}
