@@ -1,0 +1,64 @@
+# The right to write
+
+## The problem
+
+A server that must outlive a machine needs a second process. But a Wade process answers from memory: rooms' heads and
+states, and the commits that are not yet in their own tables. Two writers would give out the same event numbers and stream
+positions. A process that has been replaced would show clients a past, and their syncs would go backwards. On SQLite a lock on the
+data folder prevents both. Between machines nothing did, and a paused process cannot be told from a dead one.
+
+A network adds a third danger, the commit whose answer is lost. Reporting success may lose an event. Reporting failure is
+untrue half of the time, and makes every room in the commit reload itself.
+
+## Options
+
+Only the third was built ("store: run on PostgreSQL, with a standby that takes over and a verified migration").
+
+1. **An advisory lock on the writing connection.** It is the least code, and a killed process is replaced at once. But the lock
+   ends when the database says so, and the holder learns of that later: meanwhile two processes answer. A paused process
+   keeps its lock, and the database's own failover drops it without saying whether somebody else wrote in between.
+2. **A lease with an expiry time in a row.** The time comes from the database's clock, which is another clock after its failover.
+3. **A lease as a counter, and a term that each commit checks.**
+4. **Several active processes,** with rooms spread over them. It needs a shared order of commits and invalidation of every
+   cache, and it does not remove the need for one of the above.
+
+## The choice
+
+Answering and writing are guarded separately, because only writing can be guarded without clocks.
+
+**Writing.** Every transaction begins by updating the one row of `wade_writer`, which succeeds only in the term that the row names. A successor ends any
+transaction that holds the row, writes its own term, and only then loads anything. However long the old process slept, its commit
+either came before that and is seen, or fails.
+
+**A lost answer.** The same row counts commits. The process reconnects, claims the row as a successor would, and reads the count. Claiming waits for the old
+transaction to end, and is itself a commit, so synchronous replicas have the old one too. A count that has gone down shows that the database has lost commits.
+
+**Answering.** The holder adds one to a counter in `wade_lease` twice a second, and may answer for 2.5 s after it *sent* a renewal
+that succeeded. A standby takes over once it has watched the counter stand still for 3 s. Each measures a duration on its own clock. The lease is
+checked before a request and again before its response leaves, which costs no round trip. It is a row of its own, so that a long commit does not delay a renewal.
+
+**Afterwards.** A process that has lost the lease replaces itself with `exec`. No cache, task or thread survives, so none has to be invalidated correctly.
+A standby holds nothing for the same reason: taking over is an ordinary start, which every crash test already covers.
+
+With four senders and a syncing client, on three cores of a heavily loaded machine, from the fault to the next acknowledged message:
+
+| the active process is | time |
+|---|---|
+| killed | 2.88 s, 2.93 s |
+| paused | 2.81 s |
+| cut off from the database | 2.80 s |
+| stopped with SIGTERM | 0.13 s |
+
+These are single runs in a small room. A large server adds its start-up time.
+
+## What failed
+
+- The first design sent `BEGIN`, the check and `COMMIT` in one round trip. Then a delayed packet could commit *after* the process had asked
+  and been told no. The check now has a round trip of its own, so the row is known to be locked before a `COMMIT` is sent. This was found by reasoning, not by a test.
+- Refusing requests the instant that the lease runs out would turn every stall of a lone process into errors. Requests wait for the renewal that is under way.
+
+## Whether it still stands
+
+Yes. Its costs are one round trip for each commit, and 3 s for a lone process that restarts after a crash. Its one assumption about time is that
+a paused machine's monotonic or wall clock shows the pause. If neither does, the process can give stale answers until its next renewal, half a second later, and still cannot write.
+The promotion of a database replica has been reasoned about but not tested.
