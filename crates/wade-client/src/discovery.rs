@@ -10,19 +10,15 @@ use ruma::api::client::discovery::{
     get_supported_versions,
 };
 use wade_graph::RoomVersion;
-use wade_http::{Anyone, MatrixError, Result, Routes};
+use wade_http::{Anyone, MatrixError, Result};
 
-use crate::{Settings, services::Services, session::Session};
+use crate::{session::Session, settings::Settings};
 
 /// The least that lets clients use the `r0` and `v3` paths. They take later versions as a promise
 /// of what is not served here: spaces (v1.2), relations (v1.3), threads (v1.4) and so on.
 const VERSIONS: [&str; 2] = ["r0.6.1", "v1.1"];
 
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(well_known).serve(versions).serve(capabilities)
-}
-
-async fn well_known(
+pub(crate) async fn well_known(
     settings: Arc<Settings>,
     _: Anyone,
     _: discover_homeserver::Request,
@@ -32,7 +28,7 @@ async fn well_known(
     Ok(discover_homeserver::Response::new(HomeserverInfo::new(url)))
 }
 
-async fn versions(
+pub(crate) async fn versions(
     (): (),
     _: Anyone,
     _: get_supported_versions::Request,
@@ -42,7 +38,7 @@ async fn versions(
     Ok(response)
 }
 
-async fn capabilities(
+pub(crate) async fn capabilities(
     settings: Arc<Settings>,
     _: Session,
     _: get_capabilities::Request,

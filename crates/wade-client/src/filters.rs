@@ -8,17 +8,13 @@ use ruma::{
     api::client::filter::{FilterDefinition, create_filter::v3 as create, get_filter::v3 as get},
 };
 use sha2::{Digest, Sha256};
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store};
 
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
 const KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 4096;
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(create).serve(get)
-}
 
 #[derive(Clone)]
 pub(crate) struct Filters {
@@ -63,7 +59,7 @@ impl Filters {
     }
 }
 
-async fn create(
+pub(crate) async fn create(
     filters: Filters,
     session: Session,
     request: create::Request,
@@ -72,7 +68,11 @@ async fn create(
     Ok(create::Response::new(filters.save(&session.user_id, &request.filter).await?))
 }
 
-async fn get(filters: Filters, session: Session, request: get::Request) -> Result<get::Response> {
+pub(crate) async fn get(
+    filters: Filters,
+    session: Session,
+    request: get::Request,
+) -> Result<get::Response> {
     session.require_own(&request.user_id)?;
     Ok(get::Response::new(filters.load(&session.user_id, request.filter_id).await?))
 }

@@ -9,26 +9,17 @@ use ruma::{
     },
 };
 use wade_federation::Remote;
-use wade_http::{Anyone, Json, MatrixError, Result, Routes};
+use wade_http::{Anyone, Json, MatrixError, Result};
 use wade_store::{
     Batch, Store,
     accounts::{Profile, ProfileChange},
 };
 
-use crate::{rooms::Memberships, services::Services, session::Session};
+use crate::{rooms::Memberships, session::Session};
 
 /// Both go into every member event, which must stay far below the size limit.
 const MAX_DISPLAYNAME_CHARS: usize = 256;
 const MAX_AVATAR_URL_BYTES: usize = 1000;
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes
-        .serve(get_profile)
-        .serve(get_displayname)
-        .serve(get_avatar_url)
-        .serve(set_displayname)
-        .serve(set_avatar_url)
-}
 
 #[derive(Clone)]
 pub(crate) struct Profiles {
@@ -73,7 +64,7 @@ impl Profiles {
     }
 }
 
-async fn get_profile(
+pub(crate) async fn get_profile(
     profiles: Profiles,
     _: Anyone,
     request: get_profile::Request,
@@ -81,7 +72,7 @@ async fn get_profile(
     Ok(Json(profiles.get(&request.user_id).await?))
 }
 
-async fn get_displayname(
+pub(crate) async fn get_displayname(
     profiles: Profiles,
     _: Anyone,
     request: get_displayname::Request,
@@ -89,7 +80,7 @@ async fn get_displayname(
     Ok(get_displayname::Response::new(profiles.get(&request.user_id).await?.displayname))
 }
 
-async fn get_avatar_url(
+pub(crate) async fn get_avatar_url(
     profiles: Profiles,
     _: Anyone,
     request: get_avatar_url::Request,
@@ -97,7 +88,7 @@ async fn get_avatar_url(
     Ok(get_avatar_url::Response::new(profiles.get(&request.user_id).await?.avatar_url))
 }
 
-async fn set_displayname(
+pub(crate) async fn set_displayname(
     (profiles, memberships): (Profiles, Memberships),
     session: Session,
     request: set_displayname::Request,
@@ -109,7 +100,7 @@ async fn set_displayname(
     Ok(set_displayname::Response::new())
 }
 
-async fn set_avatar_url(
+pub(crate) async fn set_avatar_url(
     (profiles, memberships): (Profiles, Memberships),
     session: Session,
     request: set_avatar_url::Request,

@@ -1,15 +1,15 @@
 //! Push rules, which clients read before their first sync and evaluate for themselves.
 
 use ruma::{api::client::push::get_pushrules_all::v3 as get_all, push::Ruleset};
-use wade_http::{Result, Routes};
+use wade_http::Result;
 
-use crate::{services::Services, session::Session};
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(get_all)
-}
+use crate::session::Session;
 
 /// Rules cannot be edited yet, so everyone has the specification's defaults.
-async fn get_all((): (), session: Session, _: get_all::Request) -> Result<get_all::Response> {
+pub(crate) async fn get_all(
+    (): (),
+    session: Session,
+    _: get_all::Request,
+) -> Result<get_all::Response> {
     Ok(get_all::Response::new(Ruleset::server_default(&session.user_id)))
 }

@@ -11,13 +11,13 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
-    Settings,
     account::{Accounts, Nonces, PasswordStage},
     filters::Filters,
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, Patience},
     session::Sessions,
+    settings::Settings,
     sync::{Poller, SentMembersCache},
 };
 

@@ -18,7 +18,7 @@ use sha2::{Digest, Sha256};
 use wade_http::{Anyone, Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_store::{Batch, Store, accounts::TokenHash};
 
-use crate::{rate_limit::Limiters, services::Services};
+use crate::rate_limit::Limiters;
 
 const TOKENS_KEPT: usize = 1024;
 
@@ -39,8 +39,11 @@ impl Session {
 
 impl Satisfies<AccessToken> for Session {}
 
-impl Caller<Services> for Session {
-    async fn authenticate(request: &Incoming, services: &Services) -> Result<Self> {
+impl<S: Sync> Caller<S> for Session
+where
+    (Sessions, Arc<Limiters>): FromRef<S>,
+{
+    async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
         })?;
@@ -58,8 +61,11 @@ pub(crate) struct MaybeSession(pub Option<Session>);
 
 impl<Scheme> Satisfies<Scheme> for MaybeSession where Anyone: Satisfies<Scheme> {}
 
-impl Caller<Services> for MaybeSession {
-    async fn authenticate(request: &Incoming, services: &Services) -> Result<Self> {
+impl<S: Sync> Caller<S> for MaybeSession
+where
+    Session: Caller<S>,
+{
+    async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         match AccessToken::extract_authentication(request.http()) {
             Ok(_) => Ok(Self(Some(Session::authenticate(request, services).await?))),
             Err(_) => Ok(Self(None)),

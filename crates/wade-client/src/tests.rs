@@ -1,6 +1,6 @@
 //! Walks the route table, so that a route added tomorrow is tested too.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::body::Body;
 use http::{StatusCode, header};
@@ -8,7 +8,7 @@ use ruma::{owned_server_name, user_id};
 use tempfile::TempDir;
 use tower::ServiceExt;
 use wade_federation::Federation;
-use wade_graph::Identity;
+use wade_graph::{Identity, RoomVersion};
 use wade_http::Route;
 use wade_net::Transport;
 
@@ -62,8 +62,14 @@ impl Api {
             partial_state_wait: Duration::ZERO,
             rate_limits: RateLimits::Off,
         };
-        let routes =
-            routes(Services::new(settings, store.clone(), rooms, remote, directory, encryption));
+        let routes = routes::all(Services::new(
+            settings,
+            store.clone(),
+            rooms,
+            remote,
+            directory,
+            encryption,
+        ));
         let (table, sessions) = (routes.table().to_vec(), Sessions::new(store));
         Self { router: routes.into_router(), table, sessions, _folder: folder }
     }

@@ -56,6 +56,25 @@ impl<S: Send + Sync + 'static> Routes<S> {
         })
     }
 
+    /// Like [`Self::serve`], for a handler that needs more of the request than ruma's type keeps.
+    pub fn serve_with_raw<H, T, C, R, F, A>(self, handler: H) -> Self
+    where
+        H: Fn(T, C, R, Incoming) -> F + Copy + Send + Sync + 'static,
+        T: FromRef<S>,
+        C: Caller<S> + Satisfies<R::Authentication>,
+        R: IncomingRequest,
+        F: Future<Output = Result<A>> + Send,
+        A: Reply,
+    {
+        R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
+            routes.serve_raw(R::METHOD, path, move |state: T, caller: C, incoming: Incoming| {
+                let answer =
+                    incoming.parse().map(|parsed| handler(state, caller, parsed, incoming));
+                async move { answer?.await }
+            })
+        })
+    }
+
     /// Serves a path whose handler parses for itself: ruma does not know it, or it carries fields
     /// of our own.
     pub fn serve_raw<H, T, C, F, A>(

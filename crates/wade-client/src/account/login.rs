@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use http::Method;
 use ruma::{
     OwnedDeviceId,
     api::{
@@ -20,26 +19,15 @@ use ruma::{
     },
 };
 use serde::Deserialize;
-use wade_http::{Anyone, Incoming, MatrixError, Result, Routes};
+use wade_http::{Anyone, Incoming, MatrixError, Result};
 
 use super::Accounts;
 use crate::{
     rate_limit::{Address, Limiters},
-    services::Services,
     session::{Session, Sessions},
 };
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes
-        .serve(login_types)
-        .serve_raw(Method::POST, "/_matrix/client/r0/login", login)
-        .serve_raw(Method::POST, "/_matrix/client/v3/login", login)
-        .serve(logout)
-        .serve(logout_all)
-        .serve(whoami)
-}
-
-async fn login_types(
+pub(crate) async fn login_types(
     (): (),
     _: Anyone,
     _: get_login_types::Request,
@@ -59,7 +47,7 @@ struct Login {
     initial_device_display_name: Option<String>,
 }
 
-async fn login(
+pub(crate) async fn login(
     (accounts, sessions, limiters): (Arc<Accounts>, Sessions, Arc<Limiters>),
     address: Address,
     request: Incoming,
@@ -86,7 +74,7 @@ async fn login(
     Ok(login::Response::new(user_id, started.access_token, started.device_id))
 }
 
-async fn logout(
+pub(crate) async fn logout(
     sessions: Sessions,
     session: Session,
     _: logout::Request,
@@ -95,7 +83,7 @@ async fn logout(
     Ok(logout::Response::new())
 }
 
-async fn logout_all(
+pub(crate) async fn logout_all(
     sessions: Sessions,
     session: Session,
     _: logout_all::Request,
@@ -104,7 +92,11 @@ async fn logout_all(
     Ok(logout_all::Response::new())
 }
 
-async fn whoami((): (), session: Session, _: whoami::Request) -> Result<whoami::Response> {
+pub(crate) async fn whoami(
+    (): (),
+    session: Session,
+    _: whoami::Request,
+) -> Result<whoami::Response> {
     let mut response = whoami::Response::new(session.user_id, false);
     response.device_id = Some(session.device_id);
     Ok(response)

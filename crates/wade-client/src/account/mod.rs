@@ -1,26 +1,20 @@
 //! Accounts: creating them and proving that one is yours.
 
 mod interactive;
-mod login;
+pub(crate) mod login;
 mod passwords;
-mod register;
-mod shared_secret;
+pub(crate) mod register;
+pub(crate) mod shared_secret;
 
 use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store};
 
 use self::passwords::Passwords;
-pub use self::register::Registration;
 pub(crate) use self::{
     interactive::{Interactive, PasswordStage},
     shared_secret::Nonces,
 };
-use crate::services::Services;
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    shared_secret::routes(register::routes(login::routes(routes)))
-}
 
 pub(crate) struct Accounts {
     server_name: OwnedServerName,

@@ -11,7 +11,7 @@ use ruma::api::client::{
     uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
-use wade_http::{Anyone, MatrixError, Result, Routes};
+use wade_http::{Anyone, MatrixError, Result};
 
 use super::{
     Accounts,
@@ -20,18 +20,9 @@ use super::{
 use crate::{
     Settings,
     rate_limit::{Address, Limiters},
-    services::Services,
     session::Sessions,
+    settings::Registration,
 };
-
-/// Who may create an account.
-#[derive(Clone, Debug)]
-pub enum Registration {
-    Closed,
-    /// Whoever knows this token.
-    Token(String),
-    Open,
-}
 
 impl Registration {
     /// The one stage of user-interactive authentication that leads to an account.
@@ -56,11 +47,7 @@ impl Registration {
     }
 }
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(register).serve(availability).serve(check_token)
-}
-
-async fn register(
+pub(crate) async fn register(
     (settings, accounts, sessions, limiters): (
         Arc<Settings>,
         Arc<Accounts>,
@@ -92,7 +79,7 @@ async fn register(
     Ok(Interactive::Done(response))
 }
 
-async fn availability(
+pub(crate) async fn availability(
     (settings, accounts): (Arc<Settings>, Arc<Accounts>),
     _: Anyone,
     request: availability::Request,
@@ -102,7 +89,7 @@ async fn availability(
     Ok(availability::Response::new(true))
 }
 
-async fn check_token(
+pub(crate) async fn check_token(
     (settings, limiters): (Arc<Settings>, Arc<Limiters>),
     address: Address,
     request: check_token::Request,

@@ -7,26 +7,21 @@ use std::{
 };
 
 use hmac::{Hmac, KeyInit, Mac};
-use http::Method;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use ruma::api::error::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha1::Sha1;
-use wade_http::{Anyone, Incoming, Json, MatrixError, Result, Routes};
+use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
 use wade_store::accounts::ProfileChange;
 
 use super::Accounts;
-use crate::{Settings, profile::Profiles, services::Services, session::Sessions};
+use crate::{profile::Profiles, session::Sessions, settings::Settings};
 
-const PATH: &str = "/_synapse/admin/v1/register";
+pub(crate) const PATH: &str = "/_synapse/admin/v1/register";
 const NONCE_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_NONCES: usize = 1024;
-
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve_raw(Method::GET, PATH, nonce).serve_raw(Method::POST, PATH, register)
-}
 
 /// Nonces that have been handed out and not yet used, oldest first.
 #[derive(Default)]
@@ -87,7 +82,7 @@ fn secret(settings: &Settings) -> Result<&str> {
     })
 }
 
-async fn nonce(
+pub(crate) async fn nonce(
     (settings, nonces): (Arc<Settings>, Arc<Nonces>),
     _: Anyone,
     _: Incoming,
@@ -96,7 +91,7 @@ async fn nonce(
     Ok(Json(json!({ "nonce": nonces.issue() })))
 }
 
-async fn register(
+pub(crate) async fn register(
     (settings, nonces, accounts, profiles, sessions): (
         Arc<Settings>,
         Arc<Nonces>,

@@ -1,6 +1,6 @@
 //! Account data ("Client Config" in the specification), and the room tags that are kept in it.
 
-mod tags;
+pub(crate) mod tags;
 
 use http::StatusCode;
 use ruma::{
@@ -15,15 +15,11 @@ use ruma::{
 };
 use serde_json::{Map, value::RawValue};
 use wade_account_data::{AccountData, Key};
-use wade_http::{Json, MatrixError, Result, Routes};
+use wade_http::{Json, MatrixError, Result};
 
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    tags::routes(routes.serve(get_global).serve(set_global).serve(get_in_room).serve(set_in_room))
-}
-
-async fn get_global(
+pub(crate) async fn get_global(
     account_data: AccountData,
     session: Session,
     request: get_global::Request,
@@ -32,7 +28,7 @@ async fn get_global(
     found(account_data.get(&Key::global(&request.user_id, request.event_type)).await?)
 }
 
-async fn get_in_room(
+pub(crate) async fn get_in_room(
     account_data: AccountData,
     session: Session,
     request: get_in_room::Request,
@@ -42,7 +38,7 @@ async fn get_in_room(
     found(account_data.get(&key).await?)
 }
 
-async fn set_global(
+pub(crate) async fn set_global(
     account_data: AccountData,
     session: Session,
     request: set_global::Request,
@@ -53,7 +49,7 @@ async fn set_global(
     Ok(set_global::Response::new())
 }
 
-async fn set_in_room(
+pub(crate) async fn set_in_room(
     account_data: AccountData,
     session: Session,
     request: set_in_room::Request,

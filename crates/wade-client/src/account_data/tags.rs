@@ -2,30 +2,19 @@
 
 use ruma::{
     ID_MAX_BYTES, RoomId,
-    api::{
-        Metadata,
-        client::tag::{create_tag::v3 as create, delete_tag::v3 as delete, get_tags::v3 as get},
-        path_builder::PathBuilder,
-    },
+    api::client::tag::{create_tag::v3 as create, delete_tag::v3 as delete, get_tags::v3 as get},
     events::RoomAccountDataEventType,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use wade_account_data::{AccountData, Key};
-use wade_http::{Incoming, Json, MatrixError, Result, Routes};
+use wade_http::{Incoming, Json, MatrixError, Result};
 
-use crate::{services::Services, session::Session};
-
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    let paths = create::Request::PATH_BUILDER.all_paths();
-    paths.fold(routes.serve(get).serve(delete), |routes, path| {
-        routes.serve_raw(create::Request::METHOD, path, create)
-    })
-}
+use crate::session::Session;
 
 /// Clients may put fields of their own beside `order`, which ruma's type would drop.
 #[derive(Default, Serialize, Deserialize)]
-struct Tags {
+pub(crate) struct Tags {
     tags: Map<String, Value>,
 }
 
@@ -33,7 +22,7 @@ fn key(session: &Session, room: &RoomId) -> Key {
     Key::in_room(&session.user_id, room, RoomAccountDataEventType::Tag)
 }
 
-async fn get(
+pub(crate) async fn get(
     account_data: AccountData,
     session: Session,
     request: get::Request,
@@ -42,12 +31,13 @@ async fn get(
     account_data.get_as(&key(&session, &request.room_id)).await.map(Json)
 }
 
-async fn create(
+pub(crate) async fn create(
     account_data: AccountData,
     session: Session,
+    request: create::Request,
     incoming: Incoming,
 ) -> Result<create::Response> {
-    let (request, info): (create::Request, Map<_, _>) = (incoming.parse()?, incoming.json()?);
+    let info: Map<_, _> = incoming.json()?;
     session.require_own(&request.user_id)?;
     if request.tag.len() > ID_MAX_BYTES {
         return Err(MatrixError::invalid_param("A tag's name may have at most 255 bytes"));
@@ -60,7 +50,7 @@ async fn create(
     Ok(create::Response::new())
 }
 
-async fn delete(
+pub(crate) async fn delete(
     account_data: AccountData,
     session: Session,
     request: delete::Request,

@@ -1,12 +1,4 @@
 //! Finding a room from outside: its summary, and the public directory.
 
-mod published;
-mod summary;
-
-use wade_http::Routes;
-
-use crate::services::Services;
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    summary::routes(published::routes(routes))
-}
+pub(crate) mod published;
+pub(crate) mod summary;

@@ -15,20 +15,15 @@ use ruma::{
 };
 use wade_directory::{Directory, Page, Query};
 use wade_graph::Draft;
-use wade_http::{Anyone, Json, MatrixError, Result, Routes};
+use wade_http::{Anyone, Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 
 use crate::{
     Settings,
-    services::Services,
     session::{MaybeSession, Session},
 };
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(list).serve(search).serve(get_visibility).serve(set_visibility)
-}
-
-async fn list(
+pub(crate) async fn list(
     (directory, settings): (Directory, Arc<Settings>),
     MaybeSession(session): MaybeSession,
     list::Request { server, limit, since, .. }: list::Request,
@@ -40,7 +35,7 @@ async fn list(
     Ok(Json(directory.published(server.as_deref(), query).await?))
 }
 
-async fn search(
+pub(crate) async fn search(
     directory: Directory,
     _: Session,
     search::Request { server, limit, since, filter, room_network, .. }: search::Request,
@@ -49,7 +44,7 @@ async fn search(
     Ok(Json(directory.published(server.as_deref(), query).await?))
 }
 
-async fn get_visibility(
+pub(crate) async fn get_visibility(
     (directory, rooms): (Directory, Rooms),
     _: Anyone,
     request: get_visibility::Request,
@@ -60,7 +55,7 @@ async fn get_visibility(
 }
 
 /// As in Synapse, it is for those who may set the room's canonical alias.
-async fn set_visibility(
+pub(crate) async fn set_visibility(
     (directory, rooms): (Directory, Rooms),
     session: Session,
     request: set_visibility::Request,

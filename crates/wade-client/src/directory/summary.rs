@@ -1,34 +1,29 @@
 //! The summary that a client shows when its user follows a link to a room.
 
-use http::Method;
 use ruma::api::client::room::get_summary::v1 as get_summary;
 use serde::Serialize;
 use wade_directory::{Asker, Directory, Summary};
 use wade_graph::Membership;
-use wade_http::{Incoming, Json, MatrixError, Result, Routes};
+use wade_http::{Incoming, Json, MatrixError, Result};
 
 use crate::{
     rooms::Aliases,
-    services::Services,
     session::{MaybeSession, Session},
 };
 
 /// The second of MSC3266's paths, which ruma does not know and matrix-js-sdk asks first.
-const UNSTABLE_PATH: &str = "/_matrix/client/unstable/im.nheko.summary/summary/{room_id_or_alias}";
-
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(summary).serve_raw(Method::GET, UNSTABLE_PATH, unstable_summary)
-}
+pub(crate) const UNSTABLE_PATH: &str =
+    "/_matrix/client/unstable/im.nheko.summary/summary/{room_id_or_alias}";
 
 #[derive(Serialize)]
-struct Response {
+pub(crate) struct Response {
     #[serde(flatten)]
     summary: Summary,
     #[serde(skip_serializing_if = "Option::is_none")]
     membership: Option<&'static str>,
 }
 
-async fn summary(
+pub(crate) async fn summary(
     (directory, aliases): (Directory, Aliases),
     MaybeSession(session): MaybeSession,
     request: get_summary::Request,
@@ -44,7 +39,7 @@ async fn summary(
     Ok(Json(Response { summary, membership }))
 }
 
-async fn unstable_summary(
+pub(crate) async fn unstable_summary(
     parts: (Directory, Aliases),
     session: MaybeSession,
     request: Incoming,

@@ -10,19 +10,12 @@ use ruma::api::client::backup::{
     get_latest_backup_info::v3 as latest, update_backup_version::v3 as update,
 };
 use wade_encryption::{BackupInfo, Backups};
-use wade_http::{Json, JsonStream, Result, Routes};
+use wade_http::{Json, JsonStream, Result};
 use wade_store::encryption::Selection;
 
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    let routes = routes.serve(create).serve(latest).serve(info).serve(update).serve(delete);
-    let routes = routes.serve(add_all).serve(add_room).serve(add_one);
-    let routes = routes.serve(get_all).serve(get_room).serve(get_one);
-    routes.serve(delete_all).serve(delete_room).serve(delete_one)
-}
-
-async fn create(
+pub(crate) async fn create(
     backups: Backups,
     session: Session,
     request: create::Request,
@@ -30,7 +23,7 @@ async fn create(
     Ok(create::Response::new(backups.create(&session.user_id, request.algorithm.json()).await?))
 }
 
-async fn latest(
+pub(crate) async fn latest(
     backups: Backups,
     session: Session,
     _: latest::Request,
@@ -38,7 +31,7 @@ async fn latest(
     Ok(Json(backups.info(&session.user_id, None).await?))
 }
 
-async fn info(
+pub(crate) async fn info(
     backups: Backups,
     session: Session,
     request: info::Request,
@@ -46,7 +39,7 @@ async fn info(
     Ok(Json(backups.info(&session.user_id, Some(&request.version)).await?))
 }
 
-async fn update(
+pub(crate) async fn update(
     backups: Backups,
     session: Session,
     request: update::Request,
@@ -55,7 +48,7 @@ async fn update(
     Ok(update::Response::new())
 }
 
-async fn delete(
+pub(crate) async fn delete(
     backups: Backups,
     session: Session,
     request: delete::Request,
@@ -64,7 +57,7 @@ async fn delete(
     Ok(delete::Response::new())
 }
 
-async fn add_all(
+pub(crate) async fn add_all(
     backups: Backups,
     session: Session,
     request: add_all::Request,
@@ -72,7 +65,7 @@ async fn add_all(
     Ok(Json(backups.add_keys(&session.user_id, &request.version, request.rooms).await?))
 }
 
-async fn get_all(
+pub(crate) async fn get_all(
     backups: Backups,
     session: Session,
     request: get_all::Request,
@@ -80,7 +73,7 @@ async fn get_all(
     backups.keys(&session.user_id, &request.version, Selection::All).await
 }
 
-async fn delete_all(
+pub(crate) async fn delete_all(
     backups: Backups,
     session: Session,
     request: delete_all::Request,
@@ -89,7 +82,7 @@ async fn delete_all(
     Ok(Json(backups.delete_keys(&session.user_id, &request.version, selection).await?))
 }
 
-async fn add_room(
+pub(crate) async fn add_room(
     backups: Backups,
     session: Session,
     request: add_room::Request,
@@ -98,7 +91,7 @@ async fn add_room(
     Ok(Json(backups.add_keys(&session.user_id, &request.version, rooms).await?))
 }
 
-async fn get_room(
+pub(crate) async fn get_room(
     backups: Backups,
     session: Session,
     request: get_room::Request,
@@ -106,7 +99,7 @@ async fn get_room(
     backups.keys(&session.user_id, &request.version, Selection::Room(request.room_id)).await
 }
 
-async fn delete_room(
+pub(crate) async fn delete_room(
     backups: Backups,
     session: Session,
     request: delete_room::Request,
@@ -115,7 +108,7 @@ async fn delete_room(
     Ok(Json(backups.delete_keys(&session.user_id, &request.version, selection).await?))
 }
 
-async fn add_one(
+pub(crate) async fn add_one(
     backups: Backups,
     session: Session,
     request: add_one::Request,
@@ -125,7 +118,7 @@ async fn add_one(
     Ok(Json(backups.add_keys(&session.user_id, &request.version, rooms).await?))
 }
 
-async fn get_one(
+pub(crate) async fn get_one(
     backups: Backups,
     session: Session,
     request: get_one::Request,
@@ -139,7 +132,7 @@ async fn get_one(
         .await
 }
 
-async fn delete_one(
+pub(crate) async fn delete_one(
     backups: Backups,
     session: Session,
     request: delete_one::Request,

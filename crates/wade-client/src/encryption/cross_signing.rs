@@ -5,19 +5,14 @@ use ruma::api::client::keys::{
 };
 use serde_json::{Value, json};
 use wade_encryption::{Authority, IdentityKeys, NeedsPassword, NewSigningKeys};
-use wade_http::{Json, Result, Routes};
+use wade_http::{Json, Result};
 
 use crate::{
     account::{Interactive, PasswordStage},
-    services::Services,
     session::Session,
 };
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(upload_keys).serve(upload_signatures)
-}
-
-async fn upload_keys(
+pub(crate) async fn upload_keys(
     (keys, stage): (IdentityKeys, PasswordStage),
     Session { user_id, .. }: Session,
     request: upload_keys::Request,
@@ -35,7 +30,7 @@ async fn upload_keys(
     })
 }
 
-async fn upload_signatures(
+pub(crate) async fn upload_signatures(
     keys: IdentityKeys,
     session: Session,
     request: upload_signatures::Request,

@@ -5,15 +5,11 @@ use ruma::api::client::keys::{
 };
 use serde_json::{Value, json};
 use wade_encryption::{ClaimAnswer, IdentityKeys, KeysAnswer, OneTimeKeys};
-use wade_http::{Json, Result, Routes};
+use wade_http::{Json, Result};
 
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(upload).serve(query).serve(claim)
-}
-
-async fn upload(
+pub(crate) async fn upload(
     (identity_keys, one_time_keys): (IdentityKeys, OneTimeKeys),
     Session { user_id, device_id }: Session,
     request: upload::Request,
@@ -26,7 +22,7 @@ async fn upload(
     Ok(Json(json!({ "one_time_key_counts": stock.counts })))
 }
 
-async fn query(
+pub(crate) async fn query(
     keys: IdentityKeys,
     session: Session,
     request: query::Request,
@@ -34,7 +30,7 @@ async fn query(
     Ok(Json(keys.query(&session.user_id, request.device_keys, request.timeout).await?))
 }
 
-async fn claim(
+pub(crate) async fn claim(
     keys: OneTimeKeys,
     _: Session,
     request: claim::Request,

@@ -19,19 +19,15 @@ use serde::Serialize;
 use tokio::sync::{Mutex, MutexGuard};
 use wade_federation::Remote;
 use wade_graph::{Draft, HistoryVisibility};
-use wade_http::{Anyone, Json, MatrixError, Result, Routes};
+use wade_http::{Anyone, Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store, aliases::Alias};
 
 use super::{Patience, find, not_in_room};
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
 /// Enough to join through, where the whole list could be thousands long.
 const MAX_SERVERS: usize = 50;
-
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(get).serve(create).serve(delete).serve(list)
-}
 
 #[derive(Clone)]
 pub(crate) struct Aliases {
@@ -43,7 +39,7 @@ pub(crate) struct Aliases {
 }
 
 #[derive(Serialize)]
-struct Location {
+pub(crate) struct Location {
     room_id: OwnedRoomId,
     servers: Vec<OwnedServerName>,
     /// The servers are then only those that we were told of (ruling 7).
@@ -205,11 +201,15 @@ fn without(mut content: CanonicalJsonObject, alias: &RoomAliasId) -> CanonicalJs
     content
 }
 
-async fn get(aliases: Aliases, _: Anyone, request: get::Request) -> Result<Json<Location>> {
+pub(crate) async fn get(
+    aliases: Aliases,
+    _: Anyone,
+    request: get::Request,
+) -> Result<Json<Location>> {
     Ok(Json(aliases.resolve(&request.room_alias).await?))
 }
 
-async fn create(
+pub(crate) async fn create(
     (aliases, rooms, patience): (Aliases, Rooms, Patience),
     session: Session,
     request: create::Request,
@@ -221,7 +221,7 @@ async fn create(
     Ok(create::Response::new())
 }
 
-async fn delete(
+pub(crate) async fn delete(
     aliases: Aliases,
     session: Session,
     request: delete::Request,
@@ -230,7 +230,7 @@ async fn delete(
     Ok(delete::Response::new())
 }
 
-async fn list(
+pub(crate) async fn list(
     (rooms, store): (Rooms, Store),
     session: Session,
     request: list::Request,

@@ -19,20 +19,16 @@ use serde_json::{Value, json, value::RawValue};
 use wade_directory::Directory;
 use wade_federation::AUTHORISER;
 use wade_graph::{Draft, Membership, RoomVersion};
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
 
 use super::{Aliases, Memberships, content_from, send::check_state_kind};
-use crate::{Settings, services::Services, session::Session};
+use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and judged.
 const MAX_EVENTS: usize = 1000;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(create)
-}
-
-async fn create(
+pub(crate) async fn create(
     (settings, rooms, aliases, directory, memberships): (
         Arc<Settings>,
         Rooms,

@@ -9,14 +9,13 @@ use ruma::api::{
 use serde::Serialize;
 use wade_federation::Remote;
 use wade_graph::{EventIndex, Pdu};
-use wade_http::{Json, JsonStream, MatrixError, Result, Routes};
+use wade_http::{Json, JsonStream, MatrixError, Result};
 use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
 use wade_store::{Moment, Store};
 
 use super::{Patience, not_in_room};
 use crate::{
     reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
-    services::Services,
     session::Session,
 };
 
@@ -24,11 +23,7 @@ const MAX_LIMIT: usize = 1000;
 /// A filter may pass none of what arrives, and the client is owed an answer all the same.
 const MAX_BACKFILLS: usize = 3;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(event).serve(messages)
-}
-
-async fn event(
+pub(crate) async fn event(
     rooms: Rooms,
     session: Session,
     request: event::Request,
@@ -65,7 +60,7 @@ struct Messages {
     state: Option<Listing>,
 }
 
-async fn messages(
+pub(crate) async fn messages(
     (store, rooms, remote, patience): (Store, Rooms, Remote, Patience),
     session: Session,
     request: messages::Request,

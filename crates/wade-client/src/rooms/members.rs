@@ -15,18 +15,13 @@ use ruma::api::client::{
     },
 };
 use wade_graph::{Draft, Membership};
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
 
 use super::{Aliases, Memberships, find, texts};
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    let own = routes.serve(join).serve(join_by_id).serve(knock).serve(leave).serve(forget);
-    own.serve(joined_rooms).serve(invite).serve(kick).serve(ban).serve(unban)
-}
-
-async fn join(
+pub(crate) async fn join(
     (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: join::Request,
@@ -36,7 +31,7 @@ async fn join(
     Ok(join::Response::new(room_id))
 }
 
-async fn join_by_id(
+pub(crate) async fn join_by_id(
     memberships: Memberships,
     session: Session,
     request: join_by_id::Request,
@@ -45,7 +40,7 @@ async fn join_by_id(
     Ok(join_by_id::Response::new(request.room_id))
 }
 
-async fn knock(
+pub(crate) async fn knock(
     (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: knock::Request,
@@ -55,7 +50,7 @@ async fn knock(
     Ok(knock::Response::new(room_id))
 }
 
-async fn leave(
+pub(crate) async fn leave(
     memberships: Memberships,
     session: Session,
     request: leave::Request,
@@ -64,7 +59,7 @@ async fn leave(
     Ok(leave::Response::new())
 }
 
-async fn forget(
+pub(crate) async fn forget(
     memberships: Memberships,
     session: Session,
     request: forget::Request,
@@ -73,7 +68,7 @@ async fn forget(
     Ok(forget::Response::new())
 }
 
-async fn joined_rooms(
+pub(crate) async fn joined_rooms(
     memberships: Memberships,
     session: Session,
     _: joined_rooms::Request,
@@ -81,7 +76,7 @@ async fn joined_rooms(
     Ok(joined_rooms::Response::new(memberships.joined_rooms(&session.user_id).await?))
 }
 
-async fn invite(
+pub(crate) async fn invite(
     (memberships, rooms): (Memberships, Rooms),
     session: Session,
     request: invite::Request,
@@ -95,7 +90,7 @@ async fn invite(
     Ok(invite::Response::new())
 }
 
-async fn kick(
+pub(crate) async fn kick(
     memberships: Memberships,
     session: Session,
     kick::Request { room_id, user_id, reason, .. }: kick::Request,
@@ -105,7 +100,7 @@ async fn kick(
     Ok(kick::Response::new())
 }
 
-async fn ban(
+pub(crate) async fn ban(
     (memberships, rooms): (Memberships, Rooms),
     session: Session,
     ban::Request { room_id, user_id, reason, .. }: ban::Request,
@@ -116,7 +111,7 @@ async fn ban(
     Ok(ban::Response::new())
 }
 
-async fn unban(
+pub(crate) async fn unban(
     memberships: Memberships,
     session: Session,
     unban::Request { room_id, user_id, reason, .. }: unban::Request,

@@ -1,38 +1,24 @@
 //! Making rooms, coming and going, speaking in them and reading them.
 
-mod aliases;
-mod create;
-mod history;
-mod members;
+pub(crate) mod aliases;
+pub(crate) mod create;
+pub(crate) mod history;
+pub(crate) mod members;
 mod memberships;
 mod patience;
-mod preview;
-mod send;
-mod state;
+pub(crate) mod preview;
+pub(crate) mod send;
+pub(crate) mod state;
 
 use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId};
 use serde_json::value::RawValue;
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 
 pub(crate) use self::{aliases::Aliases, memberships::Memberships, patience::Patience};
-use crate::services::Services;
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.
 const MAX_NESTING: usize = 100;
-
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    let areas = [
-        aliases::routes,
-        create::routes,
-        history::routes,
-        members::routes,
-        preview::routes,
-        send::routes,
-        state::routes,
-    ];
-    areas.into_iter().fold(routes, |routes, area| area(routes))
-}
 
 /// A room that is not here gets the same answer as one that is closed to the user.
 async fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {

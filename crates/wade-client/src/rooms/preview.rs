@@ -19,14 +19,13 @@ use serde::Serialize;
 use tokio::time::timeout;
 use wade_directory::Directory;
 use wade_graph::{EventIndex, Prefix, RoomState, Slot};
-use wade_http::{Json, JsonStream, Result, Routes};
+use wade_http::{Json, JsonStream, Result};
 use wade_rooms::{Display, LogEntry, LogIndex, Rooms};
 use wade_store::Store;
 
 use super::{find, not_in_room};
 use crate::{
     reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
-    services::Services,
     session::Session,
 };
 
@@ -35,10 +34,6 @@ const MAX_EVENTS: usize = 20;
 /// link must not cost the download of a whole member list.
 const MAX_MEMBERS: u32 = 1000;
 const MAX_TIMEOUT: Duration = Duration::from_mins(1);
-
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(initial_sync).serve(events)
-}
 
 #[derive(Serialize)]
 struct Preview {
@@ -56,7 +51,7 @@ struct Preview {
 }
 
 #[derive(Serialize)]
-struct Chunk {
+pub(crate) struct Chunk {
     start: Token,
     end: Token,
     chunk: Vec<ClientEvent>,
@@ -76,7 +71,7 @@ impl Chunk {
     }
 }
 
-async fn initial_sync(
+pub(crate) async fn initial_sync(
     (store, rooms, directory): (Store, Rooms, Directory),
     session: Session,
     initial_sync::Request { room_id, .. }: initial_sync::Request,
@@ -123,7 +118,7 @@ fn state_to_show(
     Ok(entries.into_iter().map(|entry| entry.event).collect())
 }
 
-async fn events(
+pub(crate) async fn events(
     (store, rooms): (Store, Rooms),
     session: Session,
     request: events::Request,

@@ -10,17 +10,13 @@ use ruma::{
 };
 use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, Slot};
-use wade_http::{MatrixError, Result, Routes};
+use wade_http::{MatrixError, Result};
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
 use super::{Aliases, Memberships, Patience, content_from, find, texts};
-use crate::{services::Services, session::Session};
+use crate::session::Session;
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(send_message).serve(redact).serve(send_state)
-}
-
-async fn send_message(
+pub(crate) async fn send_message(
     (rooms, patience, remote): (Rooms, Patience, Remote),
     session: Session,
     request: send_message::Request,
@@ -34,7 +30,7 @@ async fn send_message(
     Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
 }
 
-async fn redact(
+pub(crate) async fn redact(
     (rooms, patience): (Rooms, Patience),
     session: Session,
     request: redact::Request,
@@ -50,7 +46,7 @@ async fn redact(
     Ok(redact::Response::new(send(patience, &room, draft, transaction).await?))
 }
 
-async fn send_state(
+pub(crate) async fn send_state(
     (rooms, patience, aliases, memberships): (Rooms, Patience, Aliases, Memberships),
     session: Session,
     request: send_state::Request,

@@ -13,22 +13,17 @@ use ruma::api::{
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot};
-use wade_http::{JsonStream, MatrixError, Result, Routes};
+use wade_http::{JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
 
 use super::{Patience, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
-    services::Services,
     session::Session,
 };
 
-pub(super) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    routes.serve(get_one).serve(get_all).serve(members).serve(joined_members)
-}
-
-async fn get_one(
+pub(crate) async fn get_one(
     (rooms, patience): (Rooms, Patience),
     session: Session,
     request: get_one::Request,
@@ -52,7 +47,7 @@ async fn get_one(
     .await
 }
 
-async fn get_all(
+pub(crate) async fn get_all(
     (rooms, patience): (Rooms, Patience),
     session: Session,
     request: get_all::Request,
@@ -62,7 +57,7 @@ async fn get_all(
     Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
 }
 
-async fn members(
+pub(crate) async fn members(
     (store, rooms, patience): (Store, Rooms, Patience),
     session: Session,
     members::Request { room_id, at, membership, not_membership, .. }: members::Request,
@@ -81,7 +76,7 @@ async fn members(
     Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
 }
 
-async fn joined_members(
+pub(crate) async fn joined_members(
     (rooms, patience): (Rooms, Patience),
     session: Session,
     request: joined_members::Request,

@@ -40,6 +40,7 @@ impl Ask {
         store: &Store,
         filters: &Filters,
         session: Session,
+        request: Request,
         incoming: &Incoming,
     ) -> Result<Self> {
         #[derive(Deserialize)]
@@ -47,7 +48,6 @@ impl Ask {
             #[serde(default, rename = "org.matrix.msc4222.use_state_after")]
             use_state_after: bool,
         }
-        let request: Request = incoming.parse()?;
         let Query(unstable) = Query::<Unstable>::try_from_uri(incoming.http().uri())
             .map_err(MatrixError::invalid_param)?;
         let since =

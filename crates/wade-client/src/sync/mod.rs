@@ -22,10 +22,8 @@ mod user_rooms;
 
 use std::sync::Arc;
 
-use futures_util::future::join_all;
-use ruma::api::{Metadata, client::sync::sync_events::v3::Request, path_builder::PathBuilder};
-use wade_http::{Incoming, JsonStream, Result, Routes};
-use wade_rooms::Rooms;
+use ruma::api::client::sync::sync_events::v3::Request;
+use wade_http::{Incoming, JsonStream, Result};
 use wade_store::Store;
 
 use self::{
@@ -33,23 +31,17 @@ use self::{
     sent_members::SentMembers,
 };
 pub(crate) use self::{poll::Poller, sent_members::SentMembersCache};
-use crate::{filters::Filters, services::Services, session::Session};
+use crate::{filters::Filters, session::Session};
 
-pub(crate) fn routes(routes: Routes<Services>) -> Routes<Services> {
-    let paths = Request::PATH_BUILDER.all_paths();
-    paths.fold(routes, |routes, path| routes.serve_raw(Request::METHOD, path, sync))
-}
-
-async fn sync(
-    (store, rooms, filters, poller, cache): (Store, Rooms, Filters, Poller, SentMembersCache),
+pub(crate) async fn sync(
+    (store, filters, poller, cache): (Store, Filters, Poller, SentMembersCache),
     session: Session,
+    request: Request,
     incoming: Incoming,
 ) -> Result<JsonStream> {
-    let ask = Arc::new(Ask::parse(&store, &filters, session, &incoming).await?);
-    // A client with a token that we accept has seen nothing that we lack. One without may have.
+    let ask = Arc::new(Ask::parse(&store, &filters, session, request, &incoming).await?);
     if ask.since.is_none() {
-        let (known, _) = poller.rooms_of(&ask.session.user_id).await?;
-        join_all(known.by_id.keys().map(|id| rooms.caught_up(id))).await;
+        poller.wait_for_catch_up(&ask.session.user_id).await?;
     }
     let sent = match ask.omits_known_members() {
         true => cache.recall(&ask.session, ask.since),

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
 
+use futures_util::future::join_all;
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
 use wade_store::{
@@ -20,6 +21,8 @@ use crate::{reading::Token, session::Session};
 
 /// A new room is on disk a moment before it can be found.
 const PAUSE_FOR_NEW_ROOM: Duration = Duration::from_millis(2);
+/// Long enough to hear from a peer that is up. A room that takes longer is shown as we have it.
+const MAX_WAIT_FOR_CATCH_UP: Duration = Duration::from_millis(1500);
 /// Enough for 10,000 users in 20 rooms each. Others' rooms are read again at each sync.
 const USER_ROOMS_BYTES: u64 = 128 << 20;
 /// Syncs have readers of their own, so that they delay no login, send or merge.
@@ -74,6 +77,15 @@ impl Poller {
         let device = Subject::Device(session.user_id.clone(), session.device_id.clone());
         let device = self.subscriptions.subscribe([device].into());
         Poll { poller: self, session, device, deadline: Instant::now() + timeout }
+    }
+
+    /// For a first sync only. Just after a start, a room may still be asking its peers whether our
+    /// disk is an old one, and a client without a token may have been shown what we now lack.
+    pub(super) async fn wait_for_catch_up(&self, user: &UserId) -> Result<()> {
+        let (rooms, _) = self.rooms_of(user).await?;
+        let all = join_all(rooms.by_id.keys().map(|id| self.rooms.caught_up(id)));
+        timeout(MAX_WAIT_FOR_CATCH_UP, all).await.ok();
+        Ok(())
     }
 
     /// A user's rooms, and a recent moment at which they were exactly so.

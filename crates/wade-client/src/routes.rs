@@ -1,0 +1,151 @@
+//! Every endpoint of the client API, by module.
+//!
+//! Only here do handlers meet [`Services`]. A handler names the parts that it uses and nothing else,
+//! so no module depends on the others through it.
+
+use http::Method;
+use wade_http::Routes;
+
+use crate::{
+    account, account_data, directory, discovery, encryption, filters, profile, push_rules, rooms,
+    services::Services, sync,
+};
+
+/// Room for an event of 64 KiB written with every character escaped, and for a new room's state.
+const BODY_LIMIT: usize = 1024 * 1024;
+
+type Api = Routes<Services>;
+
+pub(crate) fn all(services: Services) -> Api {
+    let modules = [
+        account,
+        account_data,
+        directory,
+        discovery,
+        encryption,
+        filters,
+        profile,
+        push_rules,
+        rooms,
+        sync,
+    ];
+    modules.into_iter().fold(Routes::new(services, BODY_LIMIT), |routes, module| module(routes))
+}
+
+fn account(routes: Api) -> Api {
+    routes
+        .serve(account::login::login_types)
+        .serve_raw(Method::POST, "/_matrix/client/r0/login", account::login::login)
+        .serve_raw(Method::POST, "/_matrix/client/v3/login", account::login::login)
+        .serve(account::login::logout)
+        .serve(account::login::logout_all)
+        .serve(account::login::whoami)
+        .serve(account::register::register)
+        .serve(account::register::availability)
+        .serve(account::register::check_token)
+        .serve_raw(Method::GET, account::shared_secret::PATH, account::shared_secret::nonce)
+        .serve_raw(Method::POST, account::shared_secret::PATH, account::shared_secret::register)
+}
+
+fn account_data(routes: Api) -> Api {
+    routes
+        .serve(account_data::get_global)
+        .serve(account_data::set_global)
+        .serve(account_data::get_in_room)
+        .serve(account_data::set_in_room)
+        .serve(account_data::tags::get)
+        .serve_with_raw(account_data::tags::create)
+        .serve(account_data::tags::delete)
+}
+
+fn directory(routes: Api) -> Api {
+    routes
+        .serve(directory::published::list)
+        .serve(directory::published::search)
+        .serve(directory::published::get_visibility)
+        .serve(directory::published::set_visibility)
+        .serve(directory::summary::summary)
+        .serve_raw(
+            Method::GET,
+            directory::summary::UNSTABLE_PATH,
+            directory::summary::unstable_summary,
+        )
+}
+
+fn discovery(routes: Api) -> Api {
+    routes.serve(discovery::well_known).serve(discovery::versions).serve(discovery::capabilities)
+}
+
+fn encryption(routes: Api) -> Api {
+    routes
+        .serve(encryption::backups::create)
+        .serve(encryption::backups::latest)
+        .serve(encryption::backups::info)
+        .serve(encryption::backups::update)
+        .serve(encryption::backups::delete)
+        .serve(encryption::backups::add_all)
+        .serve(encryption::backups::add_room)
+        .serve(encryption::backups::add_one)
+        .serve(encryption::backups::get_all)
+        .serve(encryption::backups::get_room)
+        .serve(encryption::backups::get_one)
+        .serve(encryption::backups::delete_all)
+        .serve(encryption::backups::delete_room)
+        .serve(encryption::backups::delete_one)
+        .serve(encryption::cross_signing::upload_keys)
+        .serve(encryption::cross_signing::upload_signatures)
+        .serve(encryption::keys::upload)
+        .serve(encryption::keys::query)
+        .serve(encryption::keys::claim)
+}
+
+fn filters(routes: Api) -> Api {
+    routes.serve(filters::create).serve(filters::get)
+}
+
+fn profile(routes: Api) -> Api {
+    routes
+        .serve(profile::get_profile)
+        .serve(profile::get_displayname)
+        .serve(profile::get_avatar_url)
+        .serve(profile::set_displayname)
+        .serve(profile::set_avatar_url)
+}
+
+fn push_rules(routes: Api) -> Api {
+    routes.serve(push_rules::get_all)
+}
+
+fn rooms(routes: Api) -> Api {
+    routes
+        .serve(rooms::aliases::get)
+        .serve(rooms::aliases::create)
+        .serve(rooms::aliases::delete)
+        .serve(rooms::aliases::list)
+        .serve(rooms::create::create)
+        .serve(rooms::history::event)
+        .serve(rooms::history::messages)
+        .serve(rooms::members::join)
+        .serve(rooms::members::join_by_id)
+        .serve(rooms::members::knock)
+        .serve(rooms::members::leave)
+        .serve(rooms::members::forget)
+        .serve(rooms::members::joined_rooms)
+        .serve(rooms::members::invite)
+        .serve(rooms::members::kick)
+        .serve(rooms::members::ban)
+        .serve(rooms::members::unban)
+        .serve(rooms::preview::initial_sync)
+        .serve(rooms::preview::events)
+        .serve(rooms::send::send_message)
+        .serve(rooms::send::redact)
+        .serve(rooms::send::send_state)
+        .serve(rooms::state::get_one)
+        .serve(rooms::state::get_all)
+        .serve(rooms::state::members)
+        .serve(rooms::state::joined_members)
+}
+
+fn sync(routes: Api) -> Api {
+    routes.serve_with_raw(sync::sync)
+}

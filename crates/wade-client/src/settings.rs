@@ -1,0 +1,31 @@
+//! What the operator has chosen about clients.
+
+use std::time::Duration;
+
+use ruma::OwnedServerName;
+use wade_graph::RoomVersion;
+
+use crate::rate_limit::RateLimits;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub server_name: OwnedServerName,
+    /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
+    pub public_url: Option<String>,
+    pub registration: Registration,
+    /// Whoever knows this may create accounts, whatever `registration` says.
+    pub shared_secret: Option<String>,
+    pub default_room_version: RoomVersion,
+    /// How long a request that needs full state waits for it before it is refused.
+    pub partial_state_wait: Duration,
+    pub rate_limits: RateLimits,
+}
+
+/// Who may create an account.
+#[derive(Clone, Debug)]
+pub enum Registration {
+    Closed,
+    /// Whoever knows this token.
+    Token(String),
+    Open,
+}
