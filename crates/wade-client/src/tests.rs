@@ -7,7 +7,8 @@ use http::{StatusCode, header};
 use ruma::{owned_server_name, user_id};
 use tempfile::TempDir;
 use tower::ServiceExt;
-use wade_federation::Federation;
+use wade_edus::{EduHandlers, EduQueue};
+use wade_federation::{Features, Federation};
 use wade_graph::{Identity, RoomVersion};
 use wade_http::Route;
 use wade_net::Transport;
@@ -49,9 +50,22 @@ impl Api {
         let directory =
             Directory::new(server_name.clone(), store.clone(), rooms.clone(), transport.clone());
         let encryption = Encryption::new(server_name.clone(), store.clone(), transport.clone());
+        let features = Features {
+            edu_queue: EduQueue::open(store.clone()).await.unwrap(),
+            edu_handlers: EduHandlers::default(),
+            directory: directory.clone(),
+            encryption: encryption.clone(),
+        };
         let (spool, conduct) = (folder.path(), Default::default());
-        let federation =
-            Federation::start(identity, store.clone(), rooms.clone(), transport, spool, conduct);
+        let federation = Federation::start(
+            identity,
+            store.clone(),
+            rooms.clone(),
+            transport,
+            features,
+            spool,
+            conduct,
+        );
         let remote = federation.await.unwrap().remote();
         let settings = Settings {
             server_name,

@@ -3,6 +3,7 @@
 //! All that is kept is a cursor for each peer in each room. The [`Machine`] decides; this driver
 //! gives it the time and the news, and carries out its effects. In a large room we send little
 //! ourselves: the [relay](crate::gossip) reaches the Wade servers, and others [`carry`] to the rest.
+//! EDUs share each peer's turns and back-off with events, and wait in their own [`EduQueue`].
 
 mod delegates;
 mod doubts;
@@ -31,6 +32,7 @@ use tokio::{
     task::JoinHandle,
     time,
 };
+use wade_edus::EduQueue;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Rooms, Status};
@@ -61,19 +63,21 @@ pub struct Parts {
     pub gossip: Gossip,
     pub rosters: Rosters,
     pub inbox: Inbox,
+    pub edus: EduQueue,
 }
 
 impl Delivery {
     /// Resumes from the cursors in the store. The depot is for what others have us deliver.
     pub async fn start(parts: Parts) -> wade_store::Result<(Self, DelegateService)> {
-        let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox } = parts;
+        let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox, edus } = parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
         let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
         tokio::spawn(follow(rooms.clone(), gossip, delegates.clone(), inputs.clone()));
+        tokio::spawn(follow_edus(edus.clone(), inputs.clone()));
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
-            sender: Arc::new(Sender::new(us, rooms.clone(), transport.clone(), digests)),
+            sender: Arc::new(Sender::new(us, rooms.clone(), transport.clone(), digests, edus)),
             delegates: delegates.clone(),
             consignments: FuturesOrdered::new(),
             last_queued: None,
@@ -115,6 +119,10 @@ async fn follow(rooms: Rooms, gossip: Gossip, delegates: Delegates, inputs: mpsc
             }
         }
     }
+}
+
+async fn follow_edus(edus: EduQueue, inputs: mpsc::Sender<Input>) {
+    while inputs.send(Input::Edus(edus.awaiting_delivery().await)).await.is_ok() {}
 }
 
 struct Driver {

@@ -1,4 +1,4 @@
-//! `PUT /send`, put together from events that are canonical JSON already.
+//! `PUT /send`, put together from events or EDUs that are canonical JSON already.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
+use wade_edus::{Bundle, Edu};
 use wade_net::{Limits, Transport};
 
 /// The specification's limit for a transaction.
@@ -32,11 +33,21 @@ impl Transaction {
         pdus: impl IntoIterator<Item = &'a RawValue>,
     ) -> Self {
         let pdus = Vec::from_iter(pdus.into_iter().map(RawValue::get)).join(",");
-        let id = Base64::<UrlSafe, _>::new(&Sha256::digest(&pdus)[..18]).encode();
-        let now = MilliSecondsSinceUnixEpoch::now().get();
-        let opening = format!(r#"{{"origin":"{origin}","origin_server_ts":{now},"pdus":["#);
-        let body = [&opening, &pdus, "]}"].concat().into();
-        Self { target: format!("/_matrix/federation/v1/send/{id}"), body }
+        let digest = Sha256::digest(&pdus);
+        Self::with_digest(&digest, ["{", &origin_fields(origin), r#","pdus":["#, &pdus, "]}"])
+    }
+
+    /// A transaction of EDUs alone.
+    pub(crate) fn of_edus(origin: &ServerName, bundle: &Bundle) -> Self {
+        let edus = Vec::from_iter(bundle.edus().map(Edu::json)).join(",");
+        let digest = Sha256::new().chain_update(bundle.identity()).chain_update(&edus).finalize();
+        let parts = [r#"{"edus":["#, &edus, "],", &origin_fields(origin), r#","pdus":[]}"#];
+        Self::with_digest(&digest, parts)
+    }
+
+    fn with_digest(digest: &[u8], body: [&str; 5]) -> Self {
+        let id = Base64::<UrlSafe, _>::new(&digest[..18]).encode();
+        Self { target: format!("/_matrix/federation/v1/send/{id}"), body: body.concat().into() }
     }
 
     /// With one more `name=value` in its query, where it is signed too.
@@ -51,6 +62,11 @@ impl Transaction {
     ) -> Result<Response<Bytes>, wade_net::Error> {
         transport.put_canonical(peer, &self.target, self.body, LIMITS).await
     }
+}
+
+fn origin_fields(origin: &ServerName) -> String {
+    let now = MilliSecondsSinceUnixEpoch::now().get();
+    format!(r#""origin":"{origin}","origin_server_ts":{now}"#)
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@
 pub(crate) mod about;
 mod chunk;
 mod delegation;
+mod directory;
+mod encryption;
 mod events;
 mod feed;
 pub(crate) mod gate;
@@ -32,6 +34,9 @@ use wade_delivery::{
     outbound::{DelegateService, Delivery},
     repair::Repair,
 };
+use wade_directory::Directory;
+use wade_edus::EduHandlers;
+use wade_encryption::{IdentityKeys, OneTimeKeys};
 use wade_keys::KeyRing;
 use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
@@ -70,6 +75,10 @@ macro_rules! parts {
 }
 
 parts! {
+    directory: Directory,
+    edu_handlers: EduHandlers,
+    identity_keys: IdentityKeys,
+    one_time_keys: OneTimeKeys,
     snapshots: Snapshots,
     delegation: Delegation,
     delivery: Delivery,
@@ -117,6 +126,11 @@ impl Api {
             .serve(keys::own_keys)
             .serve(keys::query_one)
             .serve(keys::query_many)
+            .serve(directory::hierarchy)
+            .serve(directory::list)
+            .serve(directory::search)
+            .serve(encryption::claim)
+            .serve(encryption::query)
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)

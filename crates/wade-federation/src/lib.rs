@@ -18,6 +18,9 @@ use wade_delivery::{
     repair::Repair,
     roster::Rosters,
 };
+use wade_directory::Directory;
+use wade_edus::{EduHandlers, EduQueue};
+use wade_encryption::Encryption;
 use wade_graph::Identity;
 use wade_keys::KeyRing;
 use wade_keys::verify::Verifier;
@@ -59,6 +62,14 @@ pub struct Settings {
     pub relay_above: usize,
 }
 
+/// The features that are not about rooms' events, and that other servers take part in.
+pub struct Features {
+    pub edu_queue: EduQueue,
+    pub edu_handlers: EduHandlers,
+    pub directory: Directory,
+    pub encryption: Encryption,
+}
+
 /// This server's part in the federation.
 #[derive(Clone)]
 pub struct Federation {
@@ -74,6 +85,7 @@ impl Federation {
         store: Store,
         rooms: Rooms,
         transport: Transport,
+        features: Features,
         spool_folder: &Path,
         settings: Settings,
     ) -> wade_store::Result<Self> {
@@ -165,11 +177,16 @@ impl Federation {
             gossip: gossip.clone(),
             rosters,
             inbox: inbox.clone(),
+            edus: features.edu_queue,
         };
         let (delivery, delegate_service) = Delivery::start(parts).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
             api: Api {
+                directory: features.directory,
+                edu_handlers: features.edu_handlers,
+                identity_keys: features.encryption.identity_keys,
+                one_time_keys: features.encryption.one_time_keys,
                 snapshots,
                 delegation,
                 delivery,

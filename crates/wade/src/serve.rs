@@ -8,8 +8,9 @@ use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
 use wade_directory::Directory;
+use wade_edus::{EduHandlers, EduQueue};
 use wade_encryption::Encryption;
-use wade_federation::Federation;
+use wade_federation::{Features, Federation};
 use wade_net::Transport;
 use wade_rooms::Rooms;
 
@@ -83,11 +84,20 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
     let us = &identity.server_name;
     let directory = Directory::new(us.clone(), store.clone(), rooms.clone(), transport.clone());
     let encryption = Encryption::new(us.clone(), store.clone(), transport.clone());
+    let edu_queue = EduQueue::open(store.clone()).await.with_context(|| storage.cannot_use())?;
+    let edu_handlers = EduHandlers::default();
+    let features = Features {
+        edu_queue: edu_queue.clone(),
+        edu_handlers: edu_handlers.clone(),
+        directory: directory.clone(),
+        encryption: encryption.clone(),
+    };
     let federation = Federation::start(
         identity.clone(),
         store.clone(),
         rooms.clone(),
         transport,
+        features,
         storage.folder.path(),
         conduct,
     )

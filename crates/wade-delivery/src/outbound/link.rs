@@ -93,13 +93,17 @@ impl Link {
             return None;
         }
         self.phase = Phase::Queued;
+        Some(self.queue(now))
+    }
+
+    pub(super) fn queue(&self, now: Instant) -> Queue {
         let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + STAYS_WARM);
-        Some(match self.failing_since {
+        match self.failing_since {
             Some(_) if !self.is_alive => Queue::Failing,
             None if is_recent(self.answered) && is_recent(self.conversed) => Queue::Close,
             None if is_recent(self.answered) => Queue::Warm,
             _ => Queue::Cold,
-        })
+        }
     }
 
     pub(super) fn is_free(&self, now: Instant) -> bool {
@@ -108,6 +112,11 @@ impl Link {
             Phase::BackingOff { until, .. } => until <= now,
             Phase::Queued | Phase::Sending => false,
         }
+    }
+
+    /// Whether a batch of events has failed and is to be repeated.
+    pub(super) fn has_batch(&self) -> bool {
+        !self.batch.is_empty()
     }
 
     pub(super) fn is_failing(&self) -> bool {

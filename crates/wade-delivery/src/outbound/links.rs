@@ -31,17 +31,23 @@ pub(super) struct Intervals {
     pub(super) failing: Duration,
 }
 
-/// The two are never mixed, lest a peer's distaste for another's event cost it one of ours.
+/// These are never mixed, so that a peer which refuses another server's event, or an EDU, still
+/// gets our own events.
 #[derive(Debug)]
 pub(super) enum Contents {
     Own(Batch),
     Carried(Vec<Share>),
+    /// Whatever is next in the queue of EDUs.
+    Edus,
 }
 
 pub(super) struct Links {
     peers: HashMap<OwnedServerName, Peer>,
     /// Indexed by [`Queue`].
     queues: [Paced<OwnedServerName>; 4],
+    /// Peers without an open connection that are owed only EDUs. One change of a device list may
+    /// add thousands, which must not delay the events of the others.
+    edus_only: Paced<OwnedServerName>,
     resting: BTreeSet<(Instant, OwnedServerName)>,
 }
 
@@ -51,15 +57,25 @@ struct Peer {
     /// Rooms in which it may be owed something, each once, the longest waiting first.
     due: VecDeque<OwnedRoomId>,
     shares: VecDeque<Share>,
-    /// Our own events and those that we carry take turns.
+    has_edus: bool,
+    is_in_edus_only: bool,
+    /// Every other transaction may have our own events. The rest alternate in the same way
+    /// between the events that we carry and EDUs.
     was_sent_our_own: bool,
+    edus_went_after_shares: bool,
+    is_sending_edus: bool,
     wronged: Option<Instant>,
 }
 
 impl Links {
     pub(super) fn new(Intervals { warm, cold, failing }: Intervals, now: Instant) -> Self {
         let queues = [warm, warm, cold, failing].map(|interval| Paced::new(interval, now));
-        Self { peers: HashMap::new(), queues, resting: BTreeSet::new() }
+        Self {
+            peers: HashMap::new(),
+            queues,
+            edus_only: Paced::new(cold * 2, now),
+            resting: BTreeSet::new(),
+        }
     }
 
     /// Whether a peer is failing, or has lately lacked what a delegate said it had.
@@ -82,6 +98,11 @@ impl Links {
         if !due.contains(room) {
             due.push_back(room.clone());
         }
+        self.enqueue(now, name);
+    }
+
+    pub(super) fn owe_edus(&mut self, now: Instant, name: OwnedServerName) {
+        self.peers.entry(name.clone()).or_default().has_edus = true;
         self.enqueue(now, name);
     }
 
@@ -118,42 +139,70 @@ impl Links {
                 }
             }
         }
+        while let Some(name) = self.edus_only.pop(now) {
+            let Some(peer) = self.peers.get_mut(&name) else { continue };
+            peer.is_in_edus_only = false;
+            // Events may have put it in another queue meanwhile.
+            if peer.link.is_free(now)
+                && let Some(contents) = peer.start(now, |room| owed(room, &name))
+            {
+                return Some((name, contents));
+            }
+        }
         None
     }
 
     pub(super) fn wake_at(&self) -> Option<Instant> {
         let backoff_ends = self.resting.first().map(|(until, _)| *until);
-        self.queues.iter().filter_map(Paced::wake_at).chain(backoff_ends).min()
+        self.queues
+            .iter()
+            .chain([&self.edus_only])
+            .filter_map(Paced::wake_at)
+            .chain(backoff_ends)
+            .min()
     }
 
     pub(super) fn end(&mut self, now: Instant, name: &OwnedServerName, outcome: Outcome) -> Ending {
         let Some(peer) = self.peers.get_mut(name) else { return Ending::default() };
         let ending = peer.link.end(now, outcome);
+        let was_sending_edus = mem::take(&mut peer.is_sending_edus);
         if let Some(until) = ending.backoff_until {
+            peer.has_edus |= was_sending_edus;
             peer.shares.clear();
             self.resting.insert((until, name.clone()));
-        } else if !peer.due.is_empty() || !peer.shares.is_empty() {
+        } else if peer.is_owed_events() || peer.has_edus {
             self.enqueue(now, name.clone());
         }
         ending
     }
 
     fn enqueue(&mut self, now: Instant, name: OwnedServerName) {
-        let queue: Option<Queue> = self.peers.get_mut(&name).and_then(|p| p.link.queue_up(now));
-        if let Some(queue) = queue {
+        let Some(peer) = self.peers.get_mut(&name).filter(|peer| peer.link.is_free(now)) else {
+            return;
+        };
+        if peer.link.queue(now) == Queue::Cold && !peer.is_owed_events() {
+            if !mem::replace(&mut peer.is_in_edus_only, true) {
+                self.edus_only.push(name);
+            }
+        } else if let Some(queue) = peer.link.queue_up(now) {
             self.queues[queue as usize].push(name);
         }
     }
 }
 
 impl Peer {
+    fn is_owed_events(&self) -> bool {
+        self.link.has_batch() || !self.due.is_empty() || !self.shares.is_empty()
+    }
+
     fn start(
         &mut self,
         now: Instant,
         mut owed: impl FnMut(&OwnedRoomId) -> Option<Range<OutboxIndex>>,
     ) -> Option<Contents> {
         self.shares.retain(|share| !share.has_expired(now));
-        let gives_way = mem::take(&mut self.was_sent_our_own) && !self.shares.is_empty();
+        let gives_way =
+            mem::take(&mut self.was_sent_our_own) && (!self.shares.is_empty() || self.has_edus);
         let pack = |mut room_left| {
             let mut batch = Batch::new();
             while room_left > 0
@@ -171,6 +220,13 @@ impl Peer {
             self.was_sent_our_own = true;
             return Some(Contents::Own(batch));
         }
+        if self.has_edus && (self.shares.is_empty() || !self.edus_went_after_shares) {
+            (self.has_edus, self.is_sending_edus, self.edus_went_after_shares) =
+                (false, true, true);
+            self.link.start_without_a_batch();
+            return Some(Contents::Edus);
+        }
+        self.edus_went_after_shares = false;
         let mut pdus = 0;
         let fitting = self.shares.iter().take_while(|share| {
             pdus += share.payload().len();

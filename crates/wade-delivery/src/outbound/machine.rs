@@ -34,6 +34,8 @@ const INQUIRY_BACKOFF: Duration = Duration::from_mins(10);
 
 pub(super) enum Input {
     Room(OwnedRoomId, News),
+    /// EDUs wait for these peers.
+    Edus(BTreeSet<OwnedServerName>),
     /// The transaction that was in flight to a peer has ended.
     Ended(OwnedServerName, Outcome),
     /// A peer made an authenticated request of us.
@@ -105,6 +107,7 @@ impl Machine {
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);
             }
+            Input::Edus(peers) => peers.into_iter().for_each(|peer| self.links.owe_edus(now, peer)),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),
             Input::Alive(peer) => self.links.showed_life(peer),
             Input::Saved(id) => {

@@ -1,4 +1,4 @@
-//! Turning events into a transaction, and the peer's answer into an outcome.
+//! Turning events or EDUs into a transaction, and the peer's answer into an outcome.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use http::StatusCode;
 use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
+use wade_edus::{Bundle, EduQueue};
 use wade_graph::Event;
 use wade_net::{Refusal, Transport};
 use wade_resync::cross_check::digests::Digests;
@@ -26,6 +27,7 @@ pub(super) struct Sender {
     rooms: Rooms,
     transport: Transport,
     digests: Digests,
+    edus: EduQueue,
     pub(super) stretches: Stretches,
     bytes: Semaphore,
 }
@@ -36,16 +38,50 @@ impl Sender {
         rooms: Rooms,
         transport: Transport,
         digests: Digests,
+        edus: EduQueue,
     ) -> Self {
         let (stretches, bytes) = (Stretches::new(), Semaphore::new(MAX_BYTES_IN_FLIGHT));
-        Self { origin, rooms, transport, digests, stretches, bytes }
+        Self { origin, rooms, transport, digests, edus, stretches, bytes }
     }
 
     pub(super) async fn send(&self, peer: &ServerName, contents: Contents) -> Outcome {
         match contents {
             Contents::Own(batch) => self.send_own(peer, batch).await,
             Contents::Carried(shares) => self.send_carried(peer, shares).await,
+            Contents::Edus => self.send_edus(peer).await.unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot use the queue of EDUs");
+                Outcome::Failed { retry_after: None }
+            }),
         }
+    }
+
+    /// EDUs that the peer refuses together are tried singly. One that it refuses alone is dropped,
+    /// or it would block all the others for ever.
+    async fn send_edus(&self, peer: &ServerName) -> wade_store::Result<Outcome> {
+        let bundle = self.edus.next(peer).await?;
+        match self.send_bundle(peer, &bundle).await {
+            failed @ Outcome::Failed { .. } => return Ok(failed),
+            Outcome::Indigestible if bundle.edus().len() > 1 => {
+                for single in bundle.split() {
+                    if let failed @ Outcome::Failed { .. } = self.send_bundle(peer, &single).await {
+                        return Ok(failed);
+                    }
+                    self.edus.remove(peer, &single).await?;
+                }
+            }
+            Outcome::Taken | Outcome::Indigestible => self.edus.remove(peer, &bundle).await?,
+        }
+        Ok(Outcome::Taken)
+    }
+
+    async fn send_bundle(&self, peer: &ServerName, bundle: &Bundle) -> Outcome {
+        if bundle.edus().len() == 0 {
+            return Outcome::Taken;
+        }
+        let _memory =
+            self.bytes.acquire_many(bundle.edus().map(|edu| edu.json().len() as u32).sum()).await;
+        let answer = Transaction::of_edus(&self.origin, bundle).send(&self.transport, peer).await;
+        answer.map_or_else(|error| failure(peer, &error), |_| Outcome::Taken)
     }
 
     async fn send_carried(&self, peer: &ServerName, shares: Vec<Share>) -> Outcome {
@@ -107,7 +143,7 @@ fn bytes_of<'a>(pdus: impl Iterator<Item = &'a RawValue>) -> u32 {
 
 fn failure(peer: &ServerName, error: &wade_net::Error) -> Outcome {
     if error.refusal().is_some_and(is_about_the_body) {
-        tracing::warn!(%peer, %error, "a peer cannot take some of our events");
+        tracing::warn!(%peer, %error, "a peer refuses the body of a transaction");
         return Outcome::Indigestible;
     }
     tracing::debug!(%peer, %error, "a transaction failed");

@@ -45,6 +45,10 @@ fn sent(peer: &str, range: Range<u32>) -> Vec<Sent> {
     vec![(peer.to_owned(), vec![("!room".to_owned(), range)])]
 }
 
+fn sent_edus(peer: &str) -> Vec<Sent> {
+    vec![(peer.to_owned(), Vec::new())]
+}
+
 impl Story {
     fn new() -> Self {
         Self::restarted(Vec::new())
@@ -86,6 +90,11 @@ impl Story {
         self.wait(Duration::ZERO)
     }
 
+    fn edus(&mut self, peers: &[&str]) -> Vec<Sent> {
+        self.machine.handle(self.now, Input::Edus(peers.iter().copied().map(name).collect()));
+        self.wait(Duration::ZERO)
+    }
+
     fn answer(&mut self, peer: &str, outcome: Outcome) -> Vec<Sent> {
         self.machine.handle(self.now, Input::Ended(name(peer), outcome));
         self.wait(10 * MILLISECOND)
@@ -105,6 +114,7 @@ impl Story {
                         batch.iter().map(|(id, r)| (id.to_string(), r.start.0..r.end.0));
                     sent.push((peer.to_string(), stretches.collect()));
                 }
+                Some(Effect::Send(peer, Contents::Edus)) => sent.extend(sent_edus(peer.as_str())),
                 Some(other) => self.others.push(other),
                 None => match self.machine.wake_at().filter(|at| *at <= deadline) {
                     Some(at) => self.now = at,
@@ -309,4 +319,27 @@ fn what_the_gossip_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
     first.sort_by_key(|(peer, _)| peer.clone());
     assert_eq!(first, [sent("a", 2..5), sent("b", 2..4)].concat());
     assert_eq!(story.answer("b", Taken), []);
+}
+
+#[test]
+fn edus_take_turns_with_events_and_are_tried_again_after_a_failure() {
+    let mut story = Story::new();
+    story.outbox(1, &["a"]);
+    story.outbox(200, &["a"]);
+    assert_eq!(story.edus(&["a"]), []);
+    assert_eq!(story.answer("a", Taken), sent_edus("a"));
+    assert_eq!(story.answer("a", FAILED), []);
+    assert_eq!(story.wait(SECOND), sent("a", 1..51));
+    assert_eq!(story.answer("a", Taken), sent_edus("a"));
+    assert_eq!(story.answer("a", Taken), sent("a", 51..101));
+    assert_eq!(story.answer("a", Taken), sent("a", 101..151));
+}
+
+#[test]
+fn an_event_does_not_wait_behind_edus_for_thousands_of_peers() {
+    let mut story = Story::new();
+    let peers = Vec::from_iter((0..2400).map(|number| format!("peer{number}")));
+    story.edus(&Vec::from_iter(peers.iter().map(String::as_str)));
+    assert_eq!(story.outbox(1, &["peer999"]), sent("peer999", 0..1));
+    assert_eq!(story.answer("peer999", Taken)[..1], sent_edus("peer999"));
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use ruma::api::federation::transactions::send_transaction_message::v1 as send;
+use ruma::{api::federation::transactions::send_transaction_message::v1 as send, serde::Raw};
 use serde_json::json;
 use wade_delivery::inbound::Inbox;
+use wade_edus::{EduHandlers, MAX_EDUS};
 use wade_http::{Json, MatrixError};
 use wade_protocol::digest::Landmark;
 use wade_resync::cross_check::digests::{Digests, Receipt};
@@ -13,12 +14,11 @@ use wade_rooms::Error;
 use super::peer::PeerAt;
 
 const MAX_PDUS: usize = 50;
-const MAX_EDUS: usize = 100;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Takes the transaction, and then compares state digests if its sender asks for that.
 pub(crate) async fn send(
-    (inbox, digests): (Inbox, Digests),
+    (inbox, edu_handlers, digests): (Inbox, EduHandlers, Digests),
     PeerAt(peer, landmark): PeerAt,
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
@@ -31,6 +31,8 @@ pub(crate) async fn send(
         Error::Store(error) => error.into(),
         error => MatrixError::internal(error),
     })?;
+    // After the events, since an EDU may be about a user whose join is among them.
+    edu_handlers.dispatch(&peer.0, request.edus.into_iter().map(Raw::into_json).collect()).await?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);
     let digest = match landmark.filter(was_taken) {
         Some(landmark) => digests.compare(&peer.0, landmark).await?,

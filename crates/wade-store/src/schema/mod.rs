@@ -18,6 +18,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("published_rooms.sql"),
     include_str!("encryption.sql"),
     include_str!("long_transactions.sql"),
+    include_str!("outgoing_edus.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

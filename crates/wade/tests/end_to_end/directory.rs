@@ -101,3 +101,25 @@ async fn clients_find_the_server_through_well_known() {
     let found = server.client().get("/.well-known/matrix/client").await.ok();
     assert_eq!(found["m.homeserver"]["base_url"], "https://matrix.example.org");
 }
+
+#[tokio::test]
+async fn another_server_gives_its_summaries_and_its_directory() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let options = json!({ "visibility": "public", "name": "Lobby", "room_alias_name": "lobby" });
+    ada.create_room(options).await;
+    let private = ada.create_room(json!({})).await;
+
+    let lobby = format!("{SUMMARY}/{}", escape(&format!("#lobby:{}", hub.name())));
+    let summary = bob.get(&lobby).await.ok();
+    assert_eq!((&summary["name"], &summary["join_rule"]), (&json!("Lobby"), &json!("public")));
+    other.client().get(&lobby).await.refused(404, "M_NOT_FOUND");
+    bob.get(&format!("{SUMMARY}/{private}?via={}", hub.name())).await.refused(404, "M_NOT_FOUND");
+
+    let directory = format!("/publicRooms?server={}", hub.name());
+    assert_eq!(texts(&bob.get(&directory).await.ok()["chunk"], "/name"), ["Lobby"]);
+    let found =
+        bob.post(&directory, json!({ "filter": { "generic_search_term": "absent" } })).await;
+    assert_eq!(found.ok()["chunk"], json!([]));
+}

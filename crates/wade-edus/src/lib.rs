@@ -1,0 +1,15 @@
+//! EDUs: what servers tell each other outside any room's graph.
+//!
+//! A feature puts its EDUs into the [`EduQueue`], from which delivery takes them, and registers
+//! with the [`EduHandlers`], to which incoming transactions are passed. So delivery knows no
+//! feature, and no feature knows delivery. This crate never looks inside an EDU's content.
+
+mod edu;
+mod handlers;
+mod queue;
+
+pub use self::{
+    edu::{Edu, MAX_EDU_BYTES, MAX_EDUS},
+    handlers::EduHandlers,
+    queue::{Bundle, Durable, EduQueue},
+};

@@ -1,0 +1,201 @@
+//! The EDUs that wait for each destination.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use tokio::{sync::Notify, time::Instant};
+use wade_store::{
+    Batch, Result, Store, StreamPosition,
+    edus::{EduKey, NewEdu},
+};
+
+use crate::{Edu, MAX_EDUS};
+
+/// What may wait on behalf of one user. Beyond it their oldest EDUs are dropped, which are those
+/// for servers that have been away the longest. Refusing new ones would let a few dead servers
+/// silence the user in every encrypted room.
+const MAX_COST_PER_USER: u64 = 64 << 20;
+/// Added to each EDU's length, so that the quota also bounds their number.
+const COST_PER_EDU: u64 = 1024;
+/// A transaction takes no further EDU once it has this much, to pass proxies with a limit of 1 MiB.
+const BUNDLE_BYTES: usize = 512 * 1024;
+/// An EDU that is not durable is no longer news after this.
+const TRANSIENT_LIFETIME: Duration = Duration::from_secs(30);
+
+/// An EDU that is kept on disk, and repeated until its destination acknowledges it.
+#[derive(Clone, Debug)]
+pub struct Durable {
+    pub destination: OwnedServerName,
+    /// If given, the EDU replaces any that waits for the same destination with the same subject.
+    pub subject: Option<String>,
+    pub edu: Edu,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct EduQueue {
+    store: Store,
+    waiting: Arc<Mutex<Waiting>>,
+    added: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// The destinations that delivery has yet to be told of.
+    unreported: BTreeSet<OwnedServerName>,
+    transient: HashMap<OwnedServerName, VecDeque<(Instant, Edu)>>,
+}
+
+/// The EDUs of one transaction.
+#[derive(Debug, Default)]
+pub struct Bundle {
+    /// Those that are durable have their place in the queue.
+    edus: Vec<(Option<EduKey>, Edu)>,
+    /// Makes a bundle with transient EDUs unlike any other.
+    nonce: u64,
+}
+
+impl EduQueue {
+    /// Resumes with what is on disk.
+    pub async fn open(store: Store) -> Result<Self> {
+        let destinations = store.read(Store::edu_destinations).await?;
+        let queue = Self { store, waiting: Arc::default(), added: Arc::default() };
+        queue.report(destinations);
+        Ok(queue)
+    }
+
+    /// Commits `batch` together with `edus`, which are sent on behalf of the local user `sender`.
+    pub async fn commit(
+        &self,
+        mut batch: Batch,
+        sender: &UserId,
+        edus: Vec<Durable>,
+    ) -> Result<StreamPosition> {
+        let mut added = 0;
+        for (number, Durable { destination, subject, edu }) in (0..).zip(&edus) {
+            let (subject, json) = (subject.as_deref(), edu.json());
+            let cost = json.len() as u64 + COST_PER_EDU;
+            batch.queue_edu(NewEdu { destination, number, subject, sender, cost, json });
+            added += cost;
+        }
+        if added > 0 {
+            self.make_room(&mut batch, sender.to_owned(), added).await?;
+        }
+        let outcome = self.store.commit(batch).await;
+        // Even a commit that fails may have reached the disk.
+        self.report(edus.into_iter().map(|edu| edu.destination));
+        outcome
+    }
+
+    /// Sends `edu` once, if that can be done soon. It is lost in an outage or a restart.
+    pub fn send_once(&self, destinations: impl IntoIterator<Item = OwnedServerName>, edu: &Edu) {
+        let (destinations, expiry) =
+            (Vec::from_iter(destinations), Instant::now() + TRANSIENT_LIFETIME);
+        let mut waiting = self.waiting.lock();
+        for destination in &destinations {
+            let edus = waiting.transient.entry(destination.clone()).or_default();
+            if edus.len() == MAX_EDUS {
+                edus.pop_front();
+            }
+            edus.push_back((expiry, edu.clone()));
+        }
+        drop(waiting);
+        self.report(destinations);
+    }
+
+    /// Waits for destinations that may have more to be sent. For one caller only.
+    pub async fn awaiting_delivery(&self) -> BTreeSet<OwnedServerName> {
+        loop {
+            let destinations = mem::take(&mut self.waiting.lock().unreported);
+            if !destinations.is_empty() {
+                return destinations;
+            }
+            self.added.notified().await;
+        }
+    }
+
+    /// What to send next. Its durable EDUs come again until they are [removed](Self::remove).
+    pub async fn next(&self, destination: &ServerName) -> Result<Bundle> {
+        let name = destination.to_owned();
+        let durable =
+            self.store.read(move |store| store.queued_edus(&name, MAX_EDUS as u32)).await?;
+        let mut transient = self.waiting.lock().transient.remove(destination).unwrap_or_default();
+        transient.retain(|(expiry, _)| Instant::now() < *expiry);
+        let nonce = if transient.is_empty() { 0 } else { rand::random() };
+
+        let durable = durable.into_iter().map(|(key, json)| (Some(key), Edu(json.into())));
+        let mut all = durable.chain(transient.into_iter().map(|(_, edu)| (None, edu)));
+        let (mut edus, mut bytes) = (Vec::new(), 0);
+        while edus.len() < MAX_EDUS && bytes < BUNDLE_BYTES {
+            let Some((key, edu)) = all.next() else { return Ok(Bundle { edus, nonce }) };
+            bytes += edu.json().len();
+            edus.push((key, edu));
+        }
+        all.filter(|(key, _)| key.is_none())
+            .for_each(|(_, edu)| self.send_once([destination.to_owned()], &edu));
+        self.report([destination.to_owned()]);
+        Ok(Bundle { edus, nonce })
+    }
+
+    /// Ends the sending of `bundle`, which `destination` has taken or will never take.
+    pub async fn remove(&self, destination: &ServerName, bundle: &Bundle) -> Result<()> {
+        let mut batch = Batch::default();
+        bundle
+            .edus
+            .iter()
+            .filter_map(|(key, _)| *key)
+            .for_each(|key| batch.remove_edu(destination, key));
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn make_room(&self, batch: &mut Batch, sender: OwnedUserId, mut cost: u64) -> Result<()> {
+        let user = sender.clone();
+        let earlier = self.store.read(move |store| store.edu_costs(&user)).await?;
+        let first_too_many = earlier.into_iter().find(|(_, more)| {
+            cost += more;
+            cost > MAX_COST_PER_USER
+        });
+        if let Some((position, _)) = first_too_many {
+            tracing::warn!(%sender, "too much waits for unreachable servers, so the oldest EDUs are dropped");
+            batch.remove_edus_of(&sender, position);
+        }
+        Ok(())
+    }
+
+    fn report(&self, destinations: impl IntoIterator<Item = OwnedServerName>) {
+        self.waiting.lock().unreported.extend(destinations);
+        self.added.notify_one();
+    }
+}
+
+impl Bundle {
+    pub fn edus(&self) -> impl ExactSizeIterator<Item = &Edu> {
+        self.edus.iter().map(|(_, edu)| edu)
+    }
+
+    /// The same for a bundle that is repeated, and different for a later one with equal EDUs. A
+    /// transaction's ID covers it, or its receiver would take the later one for a repeat.
+    pub fn identity(&self) -> String {
+        let keys = self.edus.iter().filter_map(|(key, _)| *key);
+        let keys = keys.map(|EduKey { position, number }| format!("{}.{number},", position.0));
+        keys.chain([self.nonce.to_string()]).collect()
+    }
+
+    /// A bundle for each EDU.
+    pub fn split(self) -> impl Iterator<Item = Self> {
+        let Self { edus, nonce } = self;
+        (0..).zip(edus).map(move |(n, edu)| Self { edus: vec![edu], nonce: nonce.wrapping_add(n) })
+    }
+}

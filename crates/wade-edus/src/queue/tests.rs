@@ -1,0 +1,102 @@
+use ruma::{server_name, user_id};
+use tempfile::TempDir;
+
+use super::*;
+
+fn peer() -> &'static ServerName {
+    server_name!("peer.test")
+}
+
+fn durable(subject: Option<&str>, text: &str) -> Durable {
+    let edu = Edu::new("test", &text).unwrap();
+    Durable { destination: peer().to_owned(), subject: subject.map(Into::into), edu }
+}
+
+async fn open(folder: &TempDir) -> EduQueue {
+    EduQueue::open(Store::open_in(folder.path()).unwrap()).await.unwrap()
+}
+
+async fn add(queue: &EduQueue, edus: Vec<Durable>) {
+    queue.commit(Batch::default(), user_id!("@ada:a.test"), edus).await.unwrap();
+}
+
+fn texts(bundle: &Bundle) -> Vec<String> {
+    let parse = |edu: &Edu| serde_json::from_str::<serde_json::Value>(edu.json()).unwrap();
+    bundle.edus().map(|edu| parse(edu)["content"].as_str().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn only_durable_edus_outlast_a_restart_and_they_come_until_removed() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    add(&queue, vec![durable(None, "first"), durable(None, "second")]).await;
+    queue.send_once([peer().to_owned()], &durable(None, "typing").edu);
+    drop(queue);
+
+    let queue = open(&folder).await;
+    assert!(queue.awaiting_delivery().await.contains(peer()));
+    let (bundle, again) = (queue.next(peer()).await.unwrap(), queue.next(peer()).await.unwrap());
+    assert_eq!(texts(&bundle), ["first", "second"]);
+    assert_eq!(bundle.identity(), again.identity());
+    queue.remove(peer(), &bundle).await.unwrap();
+    assert_eq!(queue.next(peer()).await.unwrap().edus().len(), 0);
+}
+
+#[tokio::test]
+async fn an_edu_that_replaces_one_in_flight_is_still_sent() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    add(&queue, vec![durable(Some("ada"), "old")]).await;
+    let in_flight = queue.next(peer()).await.unwrap();
+    for text in ["newer", "newest"] {
+        add(&queue, vec![durable(Some("ada"), text)]).await;
+    }
+    queue.remove(peer(), &in_flight).await.unwrap();
+    assert_eq!(texts(&queue.next(peer()).await.unwrap()), ["newest"]);
+}
+
+#[tokio::test]
+async fn equal_edus_that_are_sent_twice_are_not_taken_for_a_repeat() {
+    let folder = TempDir::new().unwrap();
+    let (queue, mut identities) = (open(&folder).await, BTreeSet::new());
+    for is_durable in [true, true, false, false] {
+        match is_durable {
+            true => add(&queue, vec![durable(None, "same")]).await,
+            false => queue.send_once([peer().to_owned()], &durable(None, "same").edu),
+        }
+        let bundle = queue.next(peer()).await.unwrap();
+        queue.remove(peer(), &bundle).await.unwrap();
+        assert!(identities.insert(bundle.identity()));
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_goes_in_order_in_transactions_of_the_allowed_size() {
+    let folder = TempDir::new().unwrap();
+    let (queue, mut sent) = (open(&folder).await, Vec::new());
+    let all = Vec::from_iter((0..250).map(|number| number.to_string()));
+    add(&queue, all.iter().map(|text| durable(None, text)).collect()).await;
+    for size in [100, 100, 50] {
+        assert!(queue.awaiting_delivery().await.contains(peer()));
+        let bundle = queue.next(peer()).await.unwrap();
+        assert_eq!(bundle.edus().len(), size);
+        sent.extend(texts(&bundle));
+        queue.remove(peer(), &bundle).await.unwrap();
+    }
+    assert_eq!(sent, all);
+}
+
+#[tokio::test]
+async fn a_user_over_the_quota_loses_their_own_oldest_edus_and_nobody_elses() {
+    let folder = TempDir::new().unwrap();
+    let queue = open(&folder).await;
+    queue
+        .commit(Batch::default(), user_id!("@bob:a.test"), vec![durable(None, "Bob's")])
+        .await
+        .unwrap();
+    add(&queue, vec![durable(None, "oldest")]).await;
+    let flood = vec![durable(None, &"x".repeat(63 * 1024 - 30)); 1024];
+    add(&queue, flood).await;
+    let queued = texts(&queue.next(peer()).await.unwrap());
+    assert!(queued[0] == "Bob's" && queued[1].starts_with('x'));
+}

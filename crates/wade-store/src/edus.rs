@@ -1,0 +1,75 @@
+//! The EDUs that wait to be sent to other servers.
+
+use ruma::{OwnedServerName, ServerName, UserId};
+
+use crate::{Batch, Result, Store, StreamPosition, value::params};
+
+/// An EDU's place in its destination's queue: the batch that added it, and its number in that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct EduKey {
+    pub position: StreamPosition,
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct NewEdu<'e> {
+    pub destination: &'e ServerName,
+    /// Unique among the batch's EDUs for this destination.
+    pub number: u32,
+    pub subject: Option<&'e str>,
+    pub sender: &'e UserId,
+    pub cost: u64,
+    pub json: &'e str,
+}
+
+impl Store {
+    pub fn edu_destinations(&self) -> Result<Vec<OwnedServerName>> {
+        self.values("SELECT DISTINCT destination FROM outgoing_edus", params![])
+    }
+
+    /// Oldest first.
+    pub fn queued_edus(
+        &self,
+        destination: &ServerName,
+        limit: u32,
+    ) -> Result<Vec<(EduKey, String)>> {
+        let sql = "SELECT position, number, json FROM outgoing_edus WHERE destination = ?1
+                   ORDER BY position, number LIMIT ?2";
+        let edu = |(position, number, json)| (EduKey { position, number }, json);
+        Ok(self.rows(sql, params![destination, limit])?.into_iter().map(edu).collect())
+    }
+
+    /// What is left of the cost of each batch in which `sender` queued EDUs, newest first.
+    pub fn edu_costs(&self, sender: &UserId) -> Result<Vec<(StreamPosition, u64)>> {
+        let sql = "SELECT position, CAST(SUM(cost) AS BIGINT) FROM outgoing_edus WHERE sender = ?1
+                   GROUP BY position ORDER BY position DESC";
+        self.rows(sql, params![sender])
+    }
+}
+
+impl Batch {
+    pub fn queue_edu(&mut self, edu: NewEdu<'_>) {
+        let NewEdu { destination, number, subject, sender, cost, json } = edu;
+        if let Some(subject) = subject {
+            let sql = "DELETE FROM outgoing_edus WHERE destination = ?1 AND subject = ?2";
+            self.push(sql, params![destination, subject]);
+        }
+        self.push_at_position(
+            "INSERT INTO outgoing_edus VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)",
+            params![destination, number, subject, sender, cost, json],
+        );
+    }
+
+    pub fn remove_edu(&mut self, destination: &ServerName, key: EduKey) {
+        self.push(
+            "DELETE FROM outgoing_edus WHERE destination = ?1 AND position = ?2 AND number = ?3",
+            params![destination, key.position, key.number],
+        );
+    }
+
+    /// Removes the EDUs that `sender` queued at or before `position`.
+    pub fn remove_edus_of(&mut self, sender: &UserId, position: StreamPosition) {
+        let sql = "DELETE FROM outgoing_edus WHERE sender = ?1 AND position <= ?2";
+        self.push(sql, params![sender, position]);
+    }
+}
