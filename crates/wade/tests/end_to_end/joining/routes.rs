@@ -15,6 +15,7 @@ use ruma::{
             prepare_leave_event,
         },
         query::get_room_information,
+        space::get_hierarchy,
     },
     uint,
 };
@@ -40,19 +41,26 @@ enum Conduct {
 }
 
 /// The starts of the paths that never read a room's state.
-const UNRELATED: [&str; 15] = [
+const UNRELATED: &[&str] = &[
     "/.well-known/",
     "/account/",
     "/capabilities",
     "/createRoom",
     "/invite/",
+    "/keys/claim",
+    "/keys/device_signing/",
+    "/keys/query",
+    "/keys/signatures/",
+    "/keys/upload",
     "/login",
     "/logout",
     "/profile/",
     "/pushrules/",
     "/query/profile",
     "/register",
-    "/user/{user_id}/filter",
+    "/room_keys/",
+    "/user/keys/",
+    "/user/{user_id}/",
     "/version",
     "/_matrix/key/",
     "/_synapse/admin/v1/register",
@@ -81,6 +89,7 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
     let visitor = async || newcomer.user(&format!("v{}", rand::random::<u32>())).await;
     let within = |path: &str| format!("/rooms/{room}/{path}");
+    let listing = format!("/directory/list/room/{room}");
     let spare = format!("/directory/room/{}", escape(&alias.replace('#', "#spare")));
 
     Some(match route.replace("/rooms/{room_id}/", "").as_str() {
@@ -103,6 +112,17 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Flagged, bob.get(&format!("/directory/room/{}", escape(alias))).await)
         }
 
+        "GET /room_summary/{room_id_or_alias}"
+        | "GET /im.nheko.summary/rooms/{room_id_or_alias}/summary"
+        | "GET /im.nheko.summary/summary/{room_id_or_alias}" => {
+            (Flagged, bob.get(&format!("/_matrix/client/v1/room_summary/{room}")).await)
+        }
+        "GET /publicRooms" => (Flagged, bob.get("/publicRooms").await),
+        "POST /publicRooms" => (Flagged, bob.post("/publicRooms", nothing).await),
+        "GET initialSync" => (Flagged, bob.get(&within("initialSync")).await),
+
+        "GET /directory/list/room/{room_id}" => (Same, bob.get(&listing).await),
+        "GET /events" => (Same, bob.get(&format!("/events?room_id={room}")).await),
         "GET /joined_rooms" => (Same, bob.get("/joined_rooms").await),
         "GET aliases" => (Same, bob.get(&within("aliases")).await),
         "GET event/{event_id}" => (Same, bob.event(room, message).await),
@@ -112,6 +132,9 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
 
         "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
+        "PUT /directory/list/room/{room_id}" => {
+            (Acts, bob.put(&listing, json!({ "visibility": "public" })).await)
+        }
         "PUT redact/{event_id}/{txn_id}" => {
             let oops = bob.say(room, "Oops").await;
             (Acts, bob.put(&within(&format!("redact/{oops}/{}", escape(&oops))), nothing).await)
@@ -175,6 +198,8 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             let (id, pdu) = signed("leave");
             (Refused, stranger.ask(us, create_leave_event::v2::Request::new(room, id, pdu)).await)
         }
+
+        "GET /hierarchy" => (Flagged, peer.ask(us, get_hierarchy::v1::Request::new(room)).await),
 
         "GET /event" => (Same, peer.ask(us, get_event::v1::Request::new(id)).await),
         "GET /event_auth" => {
@@ -291,6 +316,7 @@ async fn scene(world: &World, hub: &Server, ada: &User, room: &str) -> Scene {
 
     let alias = format!("#workshop:{}", newcomer.name());
     bob.put(&format!("/directory/room/{}", escape(&alias)), json!({ "room_id": room })).await.ok();
+    bob.put(&format!("/directory/list/room/{room}"), json!({ "visibility": "public" })).await.ok();
     let message = bob.say(room, "Hello").await;
     let news = pen.message("News", &message);
     let template = stranger.make_join(room, hub.name()).await.ok();
@@ -318,7 +344,9 @@ async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_wou
         let is_right = match conduct {
             Refused if status == 404 => body["error"] == "This server is still joining the room",
             Refused => body["errcode"].as_str().is_some_and(|code| code.ends_with("PARTIAL_STATE")),
-            Flagged => is_flagged(&body) || is_flagged(&body["rooms"]["join"][&room]),
+            Flagged => [&body, &body["rooms"]["join"][&room], &body["room"], &body["chunk"][0]]
+                .into_iter()
+                .any(is_flagged),
             Acts => status == 200,
             Same => {
                 to_compare.push(route);
