@@ -11,6 +11,7 @@
 mod catch_up;
 mod driver;
 mod machine;
+mod merge;
 mod round;
 mod schedule;
 #[cfg(test)]

@@ -372,9 +372,20 @@ impl Room {
         self.writer.call(move |engine| engine.refute_join(event)).await
     }
 
-    /// Takes peers' word that an event which was presumed past has no descendants.
-    pub async fn affirm_head(&self, event: EventIndex) -> Result<()> {
-        self.writer.call(move |engine| engine.affirm_head(event)).await
+    /// Sends a dummy event that cites the heads, in the name of one of our members who may send.
+    pub async fn merge_heads(&self) -> Result<OwnedEventId> {
+        self.caught_up().await;
+        self.writer.call(|engine| engine.merge_heads(MilliSecondsSinceUnixEpoch::now())).await
+    }
+
+    /// Has our next [merge](Self::merge_heads) cite an event that is a head for `witness` and not
+    /// for us. Until then it does not count in our state.
+    pub async fn add_uncounted_head(
+        &self,
+        head: EventIndex,
+        witness: OwnedServerName,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.add_uncounted_head(head, &witness)).await
     }
 
     /// Extends a stay's history with those events of `history` that continue it.

@@ -25,6 +25,8 @@ pub struct Status {
     pub local_members: u32,
     /// Accepted events with no accepted descendant, oldest first.
     pub heads: Vec<EventIndex>,
+    /// See [`crate::Room::add_uncounted_head`].
+    pub uncounted_heads: Vec<EventIndex>,
     /// Where this stay began. Little from before it is ever wanted.
     pub join_boundary: JoinBoundary,
     /// The resident of this stay, and then the other servers that its first user named.

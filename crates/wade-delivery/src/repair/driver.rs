@@ -13,6 +13,7 @@ use wade_rooms::{LogIndex, Result, Room, View};
 use super::{
     Claim, Shared,
     machine::{Input, MAX_FOLLOWING, Machine, Outcome, Peers, RoundKind},
+    merge,
     round::Round,
 };
 
@@ -29,6 +30,7 @@ impl Driver {
     pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<Claim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
+        tokio::spawn(merge::merge_lasting_forks(room.clone(), shared.clone()));
         let driver =
             Self { room, shared, machine, rounds: JoinSet::new(), passed_on: HashMap::new() };
         tokio::spawn(driver.run(claims));

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Event, EventIndex};
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_resync::{
@@ -33,7 +33,6 @@ const MAX_PAGES: usize = 2000;
 const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
 const MAX_FETCHED_HEADS: usize = 8;
-const MAX_VOUCHERS: usize = 3;
 /// Once one of its users is back, the state brings the others.
 const MAX_REMINDED: usize = 4;
 
@@ -50,11 +49,11 @@ pub(super) struct Round {
 /// A peer's heads, sorted by what they are to us.
 struct Difference {
     lacking: Vec<OwnedEventId>,
-    /// Only those that are at least as deep as each of our heads that it does not name, and so are
-    /// ancestors of none. A peer that is merely behind has old heads too (journal/106).
-    presumed_past: Vec<Arc<Event>>,
-    /// The depth that this takes.
-    depth_to_reach: u64,
+    /// Those that we have and do not count.
+    below_join: Vec<Arc<Event>>,
+    /// Whether it names every head of ours. Only then is an old head news: otherwise the peer may
+    /// just be behind.
+    has_all_ours: bool,
 }
 
 impl Round {
@@ -75,8 +74,10 @@ impl Round {
             self.fetch(self.difference(&heads).await?).await?;
             difference = self.difference(&heads).await?;
         }
-        for event in difference.presumed_past.iter().take(MAX_FETCHED_HEADS) {
-            self.verify_head(event).await?;
+        if self.is_to_be_cited(&difference).await? {
+            for head in difference.below_join.iter().take(MAX_FETCHED_HEADS) {
+                self.room.add_uncounted_head(head.index, self.peer.clone()).await?;
+            }
         }
         Ok(match job {
             RoundKind::PushToPlain(stretch) => self.push(&heads, stretch).await?,
@@ -158,23 +159,16 @@ impl Round {
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
         let heads = heads.to_vec();
         let sort = move |view: &View| {
-            let mut depth_to_reach = 0;
-            for &ours in view.status().heads.iter().take(MAX_HEADS) {
-                let ours = view.event(ours)?;
-                if !heads.iter().any(|theirs| theirs == ours.id()) {
-                    depth_to_reach = depth_to_reach.max(ours.depth());
-                }
-            }
-            let (mut lacking, mut presumed_past) = (Vec::new(), Vec::new());
+            let has_all_ours = view.head_ids(MAX_HEADS)?.iter().all(|ours| heads.contains(ours));
+            let (mut lacking, mut below_join) = (Vec::new(), Vec::new());
             for head in heads {
                 match view.head_status(&head)? {
                     HeadStatus::Known => {}
                     HeadStatus::Lacking => lacking.push(head),
-                    HeadStatus::PresumedPast(event) => presumed_past.push(event),
+                    HeadStatus::BelowJoin(event) => below_join.push(event),
                 }
             }
-            presumed_past.retain(|event| event.depth() >= depth_to_reach);
-            Ok(Difference { lacking, presumed_past, depth_to_reach })
+            Ok(Difference { lacking, below_join, has_all_ours })
         };
         self.room.read(sort).await
     }
@@ -208,6 +202,7 @@ impl Round {
 
     /// Gets the heads themselves. The room then wants their parents like those of any event.
     async fn fetch(&self, difference: Difference) -> Result<()> {
+        let wants_old = self.is_to_be_cited(&difference).await?;
         for head in difference.lacking.into_iter().take(MAX_FETCHED_HEADS) {
             let question = Question::Event(head, Copies::Any);
             let mut events = match self.source(&self.peer).ask(question).await {
@@ -215,8 +210,8 @@ impl Round {
                 Err(failure) if failure.refusal().is_some() => continue,
                 Err(failure) => return Err(failure),
             };
-            let (horizon, depth) = (self.room.status().join_boundary, difference.depth_to_reach);
-            events.retain(|event| event.depth() >= depth || !horizon.is_after(event));
+            let boundary = self.room.status().join_boundary;
+            events.retain(|event| wants_old || !boundary.is_after(event));
             if !events.is_empty() {
                 self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
             }
@@ -224,29 +219,13 @@ impl Round {
         Ok(())
     }
 
-    /// To make a head of an old event changes the state, so it takes the word of a witness. That of
-    /// the event's own server will do only if it is one, or if none answers (ruling 9).
-    async fn verify_head(&self, event: &Event) -> Result<()> {
-        let (witnesses, us) = (Witnesses::of(&self.room).await?, &self.shared.us);
-        // The others may all have joined after it, and be waiting for each other's word.
-        if witnesses.all().any(|witness| *witness == self.peer) {
-            return Ok(self.room.affirm_head(event.index).await?);
-        }
-        let own = event.sender().server_name().to_owned();
-        let others = witnesses.all().filter(|&server| server != us && *server != own);
-        let mut is_answered = false;
-        for voucher in others.take(MAX_VOUCHERS).chain(Some(&own).filter(|&own| own != us)) {
-            if is_answered && *voucher == own {
-                break;
-            }
-            let Ok(answer) = self.source(voucher).heads(us).await else { continue };
-            is_answered = true;
-            let Difference { presumed_past, .. } = self.difference(&answer.heads).await?;
-            if presumed_past.iter().any(|head| head.index == event.index) {
-                return Ok(self.room.affirm_head(event.index).await?);
-            }
-        }
-        Ok(())
+    /// Whether we are to cite the peer's heads from before our join, since it may never merge them
+    /// itself. Our user will sign that, so it takes the word of a witness.
+    async fn is_to_be_cited(&self, difference: &Difference) -> Result<bool> {
+        let has_more = !difference.lacking.is_empty() || !difference.below_join.is_empty();
+        Ok(has_more
+            && difference.has_all_ours
+            && Witnesses::of(&self.room).await?.all().any(|witness| *witness == self.peer))
     }
 
     /// Pushes events that nobody can place. No answer to any question shows who has them.

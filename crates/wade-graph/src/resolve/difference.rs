@@ -10,10 +10,11 @@ use crate::{EventIndex, Graph};
 ///
 /// Walks down from the conflicted events, newest first, noting which inputs reach each event,
 /// and stops once everything left is reached by all. What the unconflicted state reaches is
-/// reached by all.
+/// reached by all, and so is whatever is shallower than `common_below`.
 pub(super) fn auth_difference<G: Graph>(
     graph: &G,
     conflict: &Conflict<'_>,
+    common_below: u64,
 ) -> Result<Vec<EventIndex>, G::Error> {
     let mut frontier = Frontier::default();
     conflict.holdings().for_each(|(event, inputs)| frontier.reach(event, inputs));
@@ -21,15 +22,16 @@ pub(super) fn auth_difference<G: Graph>(
     let mut unconflicted = UnconflictedChain { graph, conflict, known: HashMap::new() };
     let mut difference = Vec::new();
     while let Some((event, mut inputs)) = frontier.pop() {
+        let popped = graph.event(event)?;
         // A conflicted event is replayed either way, so the search is spared for it.
         if !inputs.is_full() && !conflicted.contains(&event) {
-            if unconflicted.contains(event)? {
+            if popped.depth() < common_below || unconflicted.contains(event)? {
                 inputs.insert_range(..);
             } else {
                 difference.push(event);
             }
         }
-        graph.event(event)?.auth.iter().for_each(|&cited| frontier.reach(cited, &inputs));
+        popped.auth.iter().for_each(|&cited| frontier.reach(cited, &inputs));
     }
     Ok(difference)
 }

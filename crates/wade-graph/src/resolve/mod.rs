@@ -40,6 +40,20 @@ pub fn resolve<G: Graph>(
     version: RoomVersion,
     states: &[State],
 ) -> Result<Resolution, G::Error> {
+    resolve_partial(graph, version, states, 0)
+}
+
+/// [`resolve`] for states that omit the members from before a join at `join_depth`.
+///
+/// The omitted members' auth chains are common to all the states, and hold nearly every old auth
+/// event. Without them an old event, such as a join rule that has long been replaced, would seem
+/// to be in the auth difference and be replayed. So what is shallower than the join is left out.
+pub fn resolve_partial<G: Graph>(
+    graph: &G,
+    version: RoomVersion,
+    states: &[State],
+    join_depth: u64,
+) -> Result<Resolution, G::Error> {
     // Oldest first, so that of several equal states everyone comes to use the same root.
     let mut sorted = states.to_vec();
     sorted.sort_unstable();
@@ -56,7 +70,7 @@ pub fn resolve<G: Graph>(
 
     let conflict = Conflict::between(graph, &distinct)?;
     let mut full_conflicted_set = conflict.events();
-    full_conflicted_set.extend(difference::auth_difference(graph, &conflict)?);
+    full_conflicted_set.extend(difference::auth_difference(graph, &conflict, join_depth)?);
     if version.resolution().consider_conflicted_state_subgraph {
         full_conflicted_set.extend(difference::conflicted_subgraph(graph, &conflict.events())?);
     }

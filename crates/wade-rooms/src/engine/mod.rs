@@ -51,7 +51,10 @@ pub(crate) use self::{
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
-    send::local::create_event,
+    send::{
+        local::create_event,
+        merge::{is_dummy, moderators_in},
+    },
 };
 pub use self::{
     backfill::{
@@ -74,8 +77,6 @@ pub(crate) struct Engine {
     bridges: Saved<Bridges>,
     skips: Saved<Option<Skips>>,
     last_sent: Saved<LastSentByUser>,
-    /// That of the deepest event which began an earlier stay.
-    earlier_depth: Saved<u64>,
     /// `Some` exactly while the state is partial.
     partial: Saved<Option<PartialJoin>>,
     supplied: Saved<SuppliedAt>,
@@ -147,7 +148,6 @@ impl Engine {
             behind: Saved::load(&cache, "behind")?,
             bridges: Saved::load(&cache, "bridges")?,
             skips: Saved::load(&cache, "leaps")?,
-            earlier_depth: Saved::load(&cache, "earlier depth")?,
             last_sent: Saved::load(&cache, "partings")?,
             supplied: Saved::load(&cache, SUPPLIED_FIELD)?,
             unchecked: Saved::load(&cache, "unchecked anchors")?,
@@ -230,7 +230,6 @@ impl Engine {
         self.bridges.save(cache, batch);
         self.skips.save(cache, batch);
         self.last_sent.save(cache, batch);
-        self.earlier_depth.save(cache, batch);
         self.partial.save(cache, batch);
         self.supplied.save(cache, batch);
         self.unchecked.save(cache, batch);
@@ -260,6 +259,7 @@ impl Engine {
             log_end: self.progress.log_end,
             local_members: self.local_members,
             heads: self.heads.indexes().collect(),
+            uncounted_heads: self.heads.uncounted().collect(),
             join_boundary: self.progress.join_boundary,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,

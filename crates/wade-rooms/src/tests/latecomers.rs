@@ -11,9 +11,9 @@ use super::{
     model::{FOUNDER, Model, draft, member, message, reissued, topic},
     server::Server,
 };
-use crate::{Arrival, Display, HeadStatus, History, LogIndex};
+use crate::{Arrival, Display, History, LogIndex};
 
-const ADA: &str = "@ada:newcomer";
+pub(super) const ADA: &str = "@ada:newcomer";
 pub(super) const MALLORY: &str = "@mallory:rogue";
 
 /// A room in which Mallory is a moderator.
@@ -261,13 +261,6 @@ fn an_ancestor_that_was_dated_after_our_join_is_not_shown_after_what_its_sender_
     assert_eq!(server.shown(Display::Live).last(), Some(&new));
 }
 
-fn affirm(server: &mut Server, model: &Model, head: &OwnedEventId) {
-    while let HeadStatus::PresumedPast(event) = server.view().head_status(head).unwrap() {
-        server.engine.affirm_head(event.index).unwrap();
-        server.resync(model);
-    }
-}
-
 #[test]
 fn a_branch_with_fast_and_slow_clocks_on_it_has_one_head() {
     let mut model = room();
@@ -282,7 +275,7 @@ fn a_branch_with_fast_and_slow_clocks_on_it_has_one_head() {
     [&early, &late].into_iter().for_each(|id| server.push(&model, id));
     server.resync(&model);
 
-    affirm(&mut server, &model, &late);
+    server.cite_on_a_witnesses_word(&mut model, &late);
     tie_loose_ends(&mut server, &model);
 
     let heads = BTreeSet::from_iter(server.view().head_ids(10).unwrap());
@@ -306,17 +299,17 @@ fn an_ancestor_of_our_join_does_not_stay_a_head_on_a_peers_word() {
             scroll_back(&mut server, &model);
         }
 
-        server.engine.affirm_head(server.view().find(&old).unwrap().unwrap().index).unwrap();
-        server.resync(&model);
+        server.cite_on_a_witnesses_word(&mut model, &old);
         tie_loose_ends(&mut server, &model);
 
         let heads = server.view().head_ids(10).unwrap();
         assert_eq!(heads, model.heads(), "{is_scrolled_first} {distance}");
+        server.assert_agrees(&model);
     }
 }
 
 #[test]
-fn a_head_of_an_earlier_stay_that_the_resident_lacked_can_be_raised() {
+fn a_head_from_before_a_rejoin_that_the_resident_lacked_is_merged_on_a_witnesses_word() {
     let mut model = room();
     model.add(model.levels(FOUNDER, json!({ADA: 50})));
     let mut server = ada_joins(&mut model);
@@ -328,7 +321,7 @@ fn a_head_of_an_earlier_stay_that_the_resident_lacked_can_be_raised() {
     server.join(&model, &join);
     server.resync(&model);
 
-    affirm(&mut server, &model, &leave);
+    server.cite_on_a_witnesses_word(&mut model, &leave);
     server.restart();
 
     server.assert_agrees(&model);

@@ -190,8 +190,9 @@ fn a_postdated_event_from_before_an_earlier_stay_is_no_head() {
     assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
 }
 
+/// By its depth it is a head, so what we have wrongly resolved is merged for everybody.
 #[test]
-fn nor_is_one_that_is_deeper_than_our_return_through_a_resident_far_behind() {
+fn one_that_is_deeper_than_our_return_through_a_resident_far_behind_is_merged() {
     let mut model = room();
     let heard = model.heads();
     chatter(&mut model);
@@ -207,8 +208,10 @@ fn nor_is_one_that_is_deeper_than_our_return_through_a_resident_far_behind() {
 
     server.push(&model, &old);
     server.resync(&model);
+    server.merge_any_fork(&mut model);
 
     assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
+    server.assert_agrees(&model);
 }
 
 #[test]
@@ -218,10 +221,10 @@ fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
     let heard = [leaves(&mut server, &mut model, ADA)];
     returns(&mut server, &mut model, &heard);
 
-    for old in [&last_event, &model[&join[0]].event.prev_events()[0]] {
-        server.engine.affirm_head(server.view().find(old).unwrap().unwrap().index).unwrap();
-    }
     server.resync(&model);
+    for old in [last_event, model[&join[0]].event.prev_events()[0].clone()] {
+        server.cite_on_a_witnesses_word(&mut model, &old);
+    }
 
     assert_eq!(server.view().head_ids(10).unwrap(), model.heads());
 }
@@ -230,11 +233,13 @@ fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
 fn a_branch_of_an_earlier_stay_counts_though_peers_have_only_its_beginning() {
     let (mut server, mut model, heard) = under_full_state();
     let last_event = says(&mut server, &mut model, ADA);
-    leaves(&mut server, &mut model, ADA);
+    let leave = leaves(&mut server, &mut model, ADA);
     returns(&mut server, &mut model, &heard);
-
-    server.engine.affirm_head(server.view().find(&last_event).unwrap().unwrap().index).unwrap();
     server.resync(&model);
+
+    // The witness names the rest once it has had it from us.
+    server.cite_on_a_witnesses_word(&mut model, &last_event);
+    server.cite_on_a_witnesses_word(&mut model, &leave);
 
     assert_eq!(server.view().head_ids(10).unwrap().len(), model.heads().len());
     server.assert_agrees(&model);

@@ -173,6 +173,27 @@ impl Server {
         Ok(model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact)))
     }
 
+    /// Does what repair does when a witness has all our heads and `head` too.
+    pub(super) fn cite_on_a_witnesses_word(&mut self, model: &mut Model, head: &EventId) {
+        let index = self.view().find(head).unwrap().unwrap().index;
+        // The first time, the state there may still have to be fetched.
+        for _ in 0..2 {
+            self.engine.add_uncounted_head(index, ruma::server_name!("hub")).unwrap();
+            self.resync(model);
+        }
+        self.merge_any_fork(model);
+    }
+
+    /// Does what repair does when the heads have stayed as they are for a while.
+    pub(super) fn merge_any_fork(&mut self, model: &mut Model) -> Option<OwnedEventId> {
+        self.view().fork().unwrap()?;
+        model.clock += 10;
+        let merge = self.engine.merge_heads(MilliSecondsSinceUnixEpoch(model.clock.into()));
+        self.run();
+        let event = self.view().find(&merge.ok()?).unwrap().unwrap();
+        Some(model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact)))
+    }
+
     /// Answers every want, but tells no state.
     pub(super) fn fetch_all(&mut self, model: &Model) {
         while let Some((id, _)) = self.engine.status().missing.get_min() {

@@ -9,7 +9,7 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
 use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use crate::{JoinBoundary, Result, View};
 
@@ -21,11 +21,11 @@ const MOST_TRACED: usize = 32_768;
 /// How far one of a peer's heads has come here.
 #[derive(Clone, Debug)]
 pub enum HeadStatus {
-    /// It is among the news of this stay.
+    /// We have added it to the graph since our join, as a possible head.
     Known,
     Lacking,
-    /// It seems older than our join and so is presumed to have descendants, which the peer denies.
-    PresumedPast(Arc<Event>),
+    /// We have it and do not count it as a head, since it may be an ancestor of our join.
+    BelowJoin(Arc<Event>),
 }
 
 /// What a peer has, and which of the rest it can use.
@@ -86,6 +86,18 @@ impl View {
         Ok(heads.iter().map(|hash| hash.event_id()).collect())
     }
 
+    /// The heads, counted or not, if their states differ.
+    pub fn fork(&self) -> Result<Option<Vec<Arc<Event>>>> {
+        let (mut heads, mut digests) = (Vec::new(), HashSet::new());
+        for &head in self.status.heads.iter().chain(&self.status.uncounted_heads) {
+            if let Some(result) = self.meta(head)?.under_full_state {
+                digests.insert(result.after.digest(self)?);
+                heads.push(self.event(head)?);
+            }
+        }
+        Ok((digests.len() > 1).then_some(heads))
+    }
+
     /// Events at growing distances from the end of the log. A peer that has none of our heads
     /// finds among them about where our histories part.
     pub fn milestones(&self) -> Result<Vec<OwnedEventId>> {
@@ -106,12 +118,12 @@ impl View {
         let Some(event) = self.find(id)? else { return Ok(HeadStatus::Lacking) };
         let meta = self.meta(event.index)?;
         let participation = LogIndex::start_of(self.status.log_end.participation());
-        let is_news = meta.log_index.is_some_and(|log_index| log_index >= participation)
-            && !meta.presumed_past;
+        let is_news =
+            meta.log_index.is_some_and(|log_index| log_index >= participation) && !meta.below_join;
         Ok(if is_news || self.status.heads.contains(&event.index) {
             HeadStatus::Known
         } else if meta.log_index.is_some() || self.status.join_boundary.is_after(&event) {
-            HeadStatus::PresumedPast(event)
+            HeadStatus::BelowJoin(event)
         } else {
             HeadStatus::Lacking
         })
@@ -195,7 +207,7 @@ impl View {
                 continue;
             }
             let meta = self.meta(row.event)?;
-            let is_fit = !meta.presumed_past && !meta.is_rejected();
+            let is_fit = !self.is_history(&event, &meta) && !meta.is_rejected();
             let Some(state) = meta.state_before().filter(|_| is_fit) else { continue };
             let visibility = match last {
                 Some((same, visibility)) if same == state => visibility,
@@ -235,6 +247,11 @@ impl View {
         Ok(self.meta(event)?.log_index.filter(|&log_index| log_index >= participation))
     }
 
+    /// Whether it seems to have been sent before our join, so that others have long had it.
+    fn is_history(&self, event: &Event, meta: &EventMeta) -> bool {
+        meta.below_join && self.status.join_boundary.is_after(event)
+    }
+
     fn worth_passing_on(
         &self,
         index: EventIndex,
@@ -242,7 +259,7 @@ impl View {
     ) -> Result<Option<Arc<Event>>> {
         let (event, meta) = (self.event(index)?, self.meta(index)?);
         let is_worth = !peer.join_boundary.is_after(&event)
-            && !meta.presumed_past
+            && !self.is_history(&event, &meta)
             && !meta.is_rejected()
             && self.server_may_see(peer.server, &event)?;
         is_worth.then(|| Ok(self.shown(event)?.event)).transpose()

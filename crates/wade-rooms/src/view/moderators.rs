@@ -1,11 +1,20 @@
 //! The servers that a room's own rules already trust with it (ruling 9).
 
-use ruma::{OwnedServerName, events::StateEventType};
-use wade_graph::{AuthEvents, Membership, Slot};
+use ruma::{OwnedServerName, OwnedUserId};
+use wade_graph::{Membership, Slot};
 
-use crate::{Result, View};
+use crate::{Result, View, engine::moderators_in};
 
 impl View {
+    /// Whether one of our own users may ban.
+    pub fn has_local_moderator(&self) -> Result<bool> {
+        Ok(self.moderators()?.iter().any(|user| user.server_name() == self.status.us))
+    }
+
+    fn moderators(&self) -> Result<Vec<OwnedUserId>> {
+        moderators_in(self, self.version(), self.status.confirmed_state)
+    }
+
     /// Up to `limit` other servers with a member who may ban, the most powerful first, and those
     /// that are known to be in the room before any other.
     ///
@@ -14,10 +23,7 @@ impl View {
     pub fn moderators_servers(&self, limit: usize) -> Result<Vec<OwnedServerName>> {
         let status = self.status();
         let state = status.confirmed_state;
-        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
-        let levels = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
-        let mut moderators =
-            Vec::from_iter(levels.collect::<Result<AuthEvents>>()?.moderators(self.version()));
+        let mut moderators = self.moderators()?;
         moderators.sort_by_key(|user| !status.destinations.contains(user.server_name()));
         let mut servers = Vec::<OwnedServerName>::new();
         for user in moderators {

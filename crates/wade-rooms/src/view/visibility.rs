@@ -10,7 +10,7 @@ use ruma::{
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
 use wade_store::rooms::{Display, LogIndex, MembershipRecord};
 
-use crate::{LogEntry, Result, View};
+use crate::{LogEntry, Result, View, engine::is_dummy};
 
 /// The state that tells someone outside a room what it is.
 const PREVIEW: [StateEventType; 7] = [
@@ -56,7 +56,7 @@ impl View {
         entry: &LogEntry,
     ) -> Result<bool> {
         let event = &entry.event;
-        if self.is_void_redaction(event)? {
+        if is_dummy(event) || self.is_void_redaction(event)? {
             return Ok(false);
         }
         let state = match self.meta(event.index)?.state_before() {

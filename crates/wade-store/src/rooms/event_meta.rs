@@ -17,9 +17,9 @@ pub struct EventMeta {
     pub fails_auth_events: bool,
     /// The state before it according to a peer, for an event whose parents we do not follow.
     pub supplied_state: Option<State>,
-    /// It looks older than our join, so it may well have descendants that we do not hold. It
-    /// counts through its descendants, never as a head.
-    pub presumed_past: bool,
+    /// It is shallower than our join, so it may have descendants that we do not have. It counts in
+    /// the state through its descendants, and never as a head.
+    pub below_join: bool,
     /// The judgement under partial state. It is kept beside the final one, so that the room can
     /// go on using partial states until the last provisional event is settled.
     pub provisional: Option<Provisional>,

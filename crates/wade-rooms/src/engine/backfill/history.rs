@@ -11,7 +11,12 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::{ancestry::Ancestry, authorize::BackfillVerdict, redaction::LevelsInForce};
+use super::{
+    ancestry::Ancestry,
+    authorize::BackfillVerdict,
+    join_boundary::JoinBoundary,
+    redaction::{Levels, LevelsInForce},
+};
 use crate::Result;
 use crate::engine::{Engine, saved::Saved};
 
@@ -31,6 +36,8 @@ pub struct Gap {
     /// The state before that event, as far as visibility for our own users goes.
     state: State,
     ancestry: Ancestry,
+    /// Where the participation before this one began. Older history belongs in its gap.
+    previous: JoinBoundary,
 }
 
 /// A peer's answer, all of which is held.
@@ -65,6 +72,7 @@ impl Engine {
     pub(crate) fn open_gap(
         &mut self,
         participation: u32,
+        previous: JoinBoundary,
         first: &Event,
         state: State,
     ) -> Result<()> {
@@ -72,15 +80,24 @@ impl Engine {
         let in_force = self.levels_in(state)?;
         let (gap, levels) = self.gap(participation)?;
         levels.reach(&frontier, in_force);
-        **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first) };
+        **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first), previous };
         Ok(())
     }
 
-    /// What lies behind an edge need not be behind our join, and then no other way leads to it.
-    pub(crate) fn widen_gap(&mut self, boundary_event: &Event) -> Result<()> {
+    /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
+    pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
         let in_force = self.levels_in(self.progress.state)?;
-        let (gap, levels) = self.gap(self.progress.log_end.participation())?;
-        for id in boundary_event.prev_events() {
+        self.add_to_frontier(self.progress.log_end.participation(), event.prev_events(), in_force)
+    }
+
+    fn add_to_frontier(
+        &mut self,
+        participation: u32,
+        ids: &[OwnedEventId],
+        in_force: Levels,
+    ) -> Result<()> {
+        let (gap, levels) = self.gap(participation)?;
+        for id in ids {
             if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
                 levels.reach(std::slice::from_ref(id), in_force);
                 gap.frontier.push(id.clone());
@@ -89,18 +106,9 @@ impl Engine {
         Ok(())
     }
 
-    /// `event` is taken for news on the word of its clock alone.
-    pub(crate) fn verify_date(&mut self, event: &Event) -> Result<()> {
-        let (gap, _) = self.gap(self.progress.log_end.participation())?;
-        if !gap.ancestry.will_reach(event) {
-            gap.ancestry.reach(event);
-        }
-        Ok(())
-    }
-
     /// Has history fetched back to the last stay, or as far as any is fetched unasked.
     pub(crate) fn request_recent_history(&mut self) -> Result<()> {
-        self.gap(self.progress.log_end.participation())?.0.ancestry.reach_all();
+        self.gap(self.progress.log_end.participation())?.0.ancestry.want_all();
         Ok(())
     }
 
@@ -108,7 +116,7 @@ impl Engine {
         let participation = self.progress.log_end.participation();
         self.gaps.get(&participation).is_some_and(|(gap, _)| {
             let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
-            fetched < MOST_UNASKED && gap.ancestry.leaves_doubt(&gap.frontier)
+            fetched < MOST_UNASKED && gap.ancestry.needs_more(&gap.frontier)
         })
     }
 
@@ -151,10 +159,10 @@ impl Engine {
             let row = self.row_of(event.index)?.filter(|row| row.display != Display::Hidden);
             // Either an earlier stay or an earlier backfill has shown it, and all before it.
             let is_done = row.is_some_and(|row| row.log_index < LogIndex::start_of(participation));
-            if participation == self.progress.log_end.participation() {
-                self.depose(&event)?;
-            }
-            if !is_done && !self.came_as_news(&event, participation)? {
+            if !is_done && gap.previous.is_after(&event) {
+                let in_force = levels.at(&self.buffer, &event)?;
+                self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
+            } else if !is_done && !self.came_as_news(&event, participation)? {
                 let display = match self.authorize_backfilled(&mut backfill_auth, &event)? {
                     BackfillVerdict::Good => Display::Quiet,
                     BackfillVerdict::Bad => Display::Hidden,
@@ -214,7 +222,7 @@ impl Engine {
     /// An edge can cite anything. What the stay itself has judged is not for backfill to revise.
     fn came_as_news(&mut self, event: &Event, participation: u32) -> Result<bool> {
         let (meta, start) = (self.buffer.meta(event.index)?, LogIndex::start_of(participation));
-        Ok(!meta.presumed_past
+        Ok(!meta.below_join
             && meta.log_index.is_some_and(|log_index| log_index >= start)
             && self.buffer.log_row(start)?.is_some_and(|first| event.index >= first.event))
     }

@@ -1,10 +1,11 @@
-//! How far back we follow parents.
+//! The join boundary, which decides how far back we follow parents and what a sync shows.
 
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
 use wade_graph::Pdu;
 
-/// Where our stay began; by default, before everything. Both halves are senders' claims, so a lie costs time and never a verdict.
+/// The depth and time of our join. The default is before everything. Both are only claims, so they
+/// must never decide a verdict or a head.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct JoinBoundary {
     pub depth: u64,
@@ -12,7 +13,7 @@ pub struct JoinBoundary {
 }
 
 impl JoinBoundary {
-    /// That of a stay which begins with `join`.
+    /// The boundary of a server whose participation begins with `join`.
     pub fn at(join: &Pdu) -> Self {
         Self { depth: join.depth(), time: Some(join.origin_server_ts()) }
     }
@@ -23,7 +24,12 @@ impl JoinBoundary {
         self.time = self.time.max(Some(event.origin_server_ts()));
     }
 
-    /// Whether the event is from before the stay. Depth alone does not say: a server that lags
+    /// The join bears the time of our own clock. If that is slow, its parents know better.
+    pub(crate) fn correct_time_by(&mut self, parent: &Pdu) {
+        self.time = self.time.max(Some(parent.origin_server_ts()));
+    }
+
+    /// Whether the event seems older than the join. Depth alone does not say: a server that lags
     /// behind goes on making shallow events long after our join, and we are owed those.
     pub fn is_after(&self, event: &Pdu) -> bool {
         event.depth() < self.depth && Some(event.origin_server_ts()) < self.time

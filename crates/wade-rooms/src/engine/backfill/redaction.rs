@@ -21,7 +21,7 @@ pub(crate) fn too_late_field(redaction: EventIndex) -> String {
 }
 
 /// A power-level event, or the time before the first.
-type Levels = Option<EventIndex>;
+pub(super) type Levels = Option<EventIndex>;
 
 impl Engine {
     /// Whether it is a redaction that the levels which it cites allow against anyone's events.
@@ -61,6 +61,11 @@ impl LevelsInForce {
                 .and_modify(|known| *known = levels.min(*known))
                 .or_insert(levels);
         }
+    }
+
+    /// The levels in force when `event` came.
+    pub(crate) fn at(&self, buffer: &WriteBuffer, event: &Event) -> Result<Levels> {
+        self.0.get(event.id()).map_or_else(|| cited_levels(buffer, event), |&levels| Ok(levels))
     }
 
     /// Gives the levels in force when `event` came, and hands them on to its parents.

@@ -83,6 +83,7 @@ impl Engine {
         self.record_last_sent()?;
         let last_participation = self.outcome_of_last_join(state)?;
         self.begin_participation(&join, state)?;
+        *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();
         let outbox_start = self.progress.outbox_end;
@@ -138,8 +139,7 @@ impl Engine {
         let participation = self.progress.log_end.participation() + 1;
         self.carry_sender_order_into(participation)?;
         self.progress.log_end = LogIndex::start_of(participation);
-        *self.earlier_depth = self.progress.join_boundary.depth.max(*self.earlier_depth);
-        self.progress.join_boundary = JoinBoundary::at(first);
+        let previous = std::mem::replace(&mut self.progress.join_boundary, JoinBoundary::at(first));
         self.progress.floor = self.progress.log_end;
         self.progress.outbox_floor = self.progress.outbox_end;
         (self.progress.reauth_start, self.reauth) = (None, None);
@@ -157,7 +157,7 @@ impl Engine {
         if !first.prev_events().is_empty() {
             self.record_skip(first);
         }
-        self.open_gap(participation, first, state)
+        self.open_gap(participation, previous, first, state)
     }
 
     /// Asks for whatever a resync still needs, at the join and again after each restart.
@@ -186,8 +186,12 @@ impl Engine {
             return Ok(());
         }
         for parent in join.prev_events() {
+            let found = self.buffer.find_meta(parent)?;
+            if let Some((index, _)) = found {
+                self.progress.join_boundary.correct_time_by(&*self.buffer.event(index)?);
+            }
             // After a short absence we may know the state there already.
-            if self.buffer.find_meta(parent)?.is_none_or(|(_, s)| s.under_full_state.is_none()) {
+            if found.is_none_or(|(_, s)| s.under_full_state.is_none()) {
                 self.request_parent(parent, &join, &resident)?;
             }
         }

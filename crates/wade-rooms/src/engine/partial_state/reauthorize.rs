@@ -13,7 +13,7 @@ use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
 
 use crate::Result;
 use crate::engine::{
-    Engine,
+    Engine, is_dummy,
     receive::{
         authorize::{AuthMode, Basis},
         heads::{Author, Behind, Heads, Predecessors},
@@ -174,7 +174,7 @@ impl Engine {
         if meta.log_index > Some(row.log_index) {
             return Ok(());
         }
-        let counts = auth_result.verdict == Verdict::Accepted && !meta.presumed_past;
+        let counts = auth_result.verdict == Verdict::Accepted && !meta.below_join;
         if counts || reauth.behind.contains(&event.hash()) {
             if counts
                 && self.claims_power_to_redact(&event)?
@@ -287,7 +287,9 @@ impl Engine {
 
     /// Its successors have been shown, so it is too late for the sync timeline.
     fn reinstate(&mut self, event: EventIndex) -> Result<()> {
-        if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden) {
+        if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
+            && !is_dummy(&*self.buffer.event(event)?)
+        {
             self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Giving an event its place: a judgement, a row in the log, and perhaps a say in the state.
+//! Adding an event to the graph: it is authorized, gets a row in the log, and may become a head.
 
 use wade_graph::{Event, EventIndex};
 use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
@@ -8,8 +8,10 @@ use super::{
     heads::{Author, Predecessors},
     intake::Arrival,
 };
-use crate::Result;
-use crate::engine::Engine;
+use crate::{
+    Result,
+    engine::{Engine, is_dummy},
+};
 
 impl Engine {
     pub(crate) fn add_to_graph(
@@ -22,7 +24,6 @@ impl Engine {
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
-        let is_from_history = self.is_from_history(event)?;
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         let is_shown =
             auth_result.verdict == Verdict::Accepted && !self.soft_fails(event, auth_result)?;
@@ -31,26 +32,20 @@ impl Engine {
         if display == Display::Live {
             self.record_shown(event, log_index)?;
         }
-        let may_be_past = self.may_be_past(event, arrival);
-        let is_doubtful = (may_be_past || event.depth() < self.progress.join_boundary.depth)
-            && !self.follows_news(event)?;
-        let presumed_past = is_from_history || is_doubtful && may_be_past;
-        if is_doubtful && !presumed_past {
-            self.verify_date(event)?;
-        }
-        if (presumed_past || self.is_boundary_event(event))
+        let below_join = self.is_below_join(event)?;
+        if (below_join || self.is_boundary_event(event))
             && !self.is_join_parent(event)
             && self.parents(mode, event)?.is_none()
         {
             self.widen_gap(event)?;
         }
         if self.claims_power_to_redact(event)? {
-            // No review weighs an old one again, so it is not held to levels that may be forged.
-            let confirmed = self.partial.as_ref().filter(|_| presumed_past).map(|p| p.confirmed);
+            // Re-authorization does not weigh these again, so use levels that cannot be forged.
+            let confirmed = self.partial.as_ref().filter(|_| below_join).map(|p| p.confirmed);
             self.weigh_redaction(event, self.levels_in(confirmed.unwrap_or(self.progress.state))?)?;
         }
-        self.buffer.amend(event.index, |meta| meta.presumed_past = presumed_past)?;
-        if auth_result.verdict == Verdict::Accepted && !presumed_past {
+        self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
+        if auth_result.verdict == Verdict::Accepted && !below_join {
             self.advance_heads(
                 event,
                 Basis { state: auth_result.after, provenance: basis.provenance },
@@ -66,76 +61,54 @@ impl Engine {
             self.check_bridges_from(event.hash())?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
-        tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, presumed_past, "placed an event");
+        tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");
         self.pending.in_graph(event.id());
         self.adrift.remove(event);
         Ok(auth_result)
     }
 
-    fn may_be_past(&self, event: &Event, arrival: Arrival) -> bool {
-        let is_from_a_peer = self.pending.get(event.id()).is_some();
-        // What nobody offered as news goes by depth alone, since a fast clock can date an ancestor
-        // of our join after it.
-        // So does what may be behind an earlier stay, since backfill stops there.
-        is_from_a_peer && (self.is_boundary_event(event) || event.depth() < *self.earlier_depth)
-            || arrival == Arrival::Fetched && event.depth() < self.progress.join_boundary.depth
-    }
-
-    /// Backfill or an earlier stay has had it, so it is no news whatever it claims.
-    fn is_from_history(&mut self, event: &Event) -> Result<bool> {
-        let log_index = self.buffer.meta(event.index)?.log_index;
-        Ok(log_index.is_some_and(|log_index| {
-            log_index < LogIndex::start_of(self.progress.log_end.participation())
-        }) && event.depth() < self.progress.join_boundary.depth
-            && self.pending.get(event.id()).is_some())
-    }
-
-    /// Then it is no ancestor of our join, whatever it claims.
-    fn follows_news(&mut self, event: &Event) -> Result<bool> {
-        let participation = LogIndex::start_of(self.progress.log_end.participation());
-        for parent in event.prev_events() {
-            if let Some((_, parent)) = self.buffer.find_meta(parent)?
-                && parent.log_index.is_some_and(|log_index| log_index >= participation)
-                && !parent.presumed_past
-            {
-                return Ok(!self.is_join_parent(event));
-            }
-        }
-        Ok(false)
-    }
-
-    /// Check 6. Under partial state it is skipped, since a false ban would hide events for good.
-    fn soft_fails(&mut self, event: &Event, auth_result: AuthResult) -> Result<bool> {
-        let mut current = self.progress.state;
-        if self.mode() != AuthMode::Full || current == auth_result.before {
+    /// Whether `event` may be an ancestor of our join, and so may have descendants that we will
+    /// never see. Such an event is not a head, and counts only once a later event cites it.
+    ///
+    /// No clock enters this and it is never revised. So a server with a shallower join has every
+    /// head that we have, and can [merge](crate::Room::merge_heads) those that we leave out.
+    fn is_below_join(&mut self, event: &Event) -> Result<bool> {
+        if self.is_join_parent(event) {
+            return Ok(true);
+        } else if event.depth() >= self.progress.join_boundary.depth {
             return Ok(false);
         }
-        // Its sender may have joined on a branch that our heads say nothing of. Synapse likewise
-        // merges in the state that it was told across a gap.
-        if self.crosses_boundary(event)? {
-            let merge = [current, auth_result.before].into_iter().collect();
-            current = self.resolve_if_cheap(&merge)?.unwrap_or(current);
+        // Depth is only a claim. The child of a possible head is a possible head itself.
+        let join = LogIndex::start_of(self.progress.log_end.participation());
+        for parent in event.prev_events() {
+            if let Some((_, parent)) = self.buffer.find_meta(parent)?
+                && parent.log_index.is_some_and(|row| row >= join)
+                && !parent.below_join
+            {
+                return Ok(false);
+            }
         }
-        Ok(self.check_at(AuthMode::Full, event, &event.auth, current)?.is_err())
+        Ok(true)
     }
 
+    /// Whether the state before `event` may have changes that none of our heads had.
     pub(crate) fn crosses_boundary(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
-            if self.buffer.find_meta(parent)?.is_some_and(|(_, parent)| parent.presumed_past) {
+            if self.buffer.find_meta(parent)?.is_some_and(|(_, parent)| parent.below_join) {
                 return Ok(true);
             }
         }
         Ok(self.buffer.meta(event.index)?.supplied_state.is_some())
     }
 
-    /// An event that follows its parents is in order. The rest is about those that may not.
+    /// Where an accepted event is shown. A sync timeline gets it only if it would be in order there.
     fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
-        // Backfill will show it where it belongs.
-        if self.precedes_join(event) {
+        // What came with the join's answer is history, and backfill will show it where it belongs.
+        if is_dummy(event) || self.precedes_join(event) {
             return Ok(Display::Hidden);
         }
         let is_history = self.progress.join_boundary.is_after(event) && arrival == Arrival::Fetched;
-        // Our join is news even if the resident put it behind the user's last words.
+        // Our own join is always shown, even if it is shallower than the user's earlier events.
         let is_late = is_history
             || self.behind.contains(&event.hash())
             || self.is_lost_and_overtaken(event)
@@ -144,7 +117,7 @@ impl Engine {
         Ok(if is_late { Display::Quiet } else { Display::Live })
     }
 
-    /// Adds a row to the log, and says how it is shown: no event is shown twice (ruling 6).
+    /// Adds a row to the log, and says how it is shown: no event is shown twice.
     fn append(&mut self, event: EventIndex, display: Display) -> Result<Display> {
         let earlier = self.row_of(event)?;
         let display = match earlier.map(|row| row.display) {

@@ -189,7 +189,19 @@ impl Engine {
             states.push(in_graph.0.after);
             provenance = provenance.max(in_graph.1);
         }
-        Ok(Some(Parents { states: states.into_iter().collect(), provenance }))
+        Ok(Some(Parents { states: self.merge_in(mode, states), provenance }))
+    }
+
+    pub(crate) fn merge_in(
+        &self,
+        mode: AuthMode,
+        states: impl IntoIterator<Item = State>,
+    ) -> Merge {
+        let merge = Merge::from_iter(states);
+        match mode {
+            AuthMode::Provisional { .. } => merge.partial_since(self.progress.join_boundary.depth),
+            AuthMode::Full => merge,
+        }
     }
 
     /// The state before an event, from its parents, whatever it costs.

@@ -1,4 +1,6 @@
-//! The heads: accepted events with no accepted descendant, soft-failed ones included (ruling 3).
+//! The heads, which the specification calls forward extremities: accepted events that have no
+//! accepted descendant. Soft-failed ones are included, so that the state does not depend on the
+//! order in which events arrive.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -23,9 +25,15 @@ const CROWD: usize = 128;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Heads {
-    tips: BTreeMap<EventIndex, (State, Provenance)>,
+    states: BTreeMap<EventIndex, (State, Provenance)>,
     /// Citing these makes an event descend from every earlier event of our own users.
     own: BTreeSet<EventIndex>,
+    /// Events that a witness has as heads and that we do not count, since they may be ancestors
+    /// of our join. Our next merge cites them. After a restart the witness names them again.
+    #[serde(skip)]
+    uncounted: BTreeSet<EventIndex>,
+    /// The depth of our join while the states are partial, and otherwise zero.
+    partial_since: u64,
 }
 
 /// The parents of accepted edges. If one is placed later, it is not a head.
@@ -59,7 +67,7 @@ impl Predecessors {
             }) {
                 Some((index, meta)) if seen.insert(index) => {
                     found.in_graph.push(index);
-                    if mode.rejects(&meta) || meta.presumed_past {
+                    if mode.rejects(&meta) || meta.below_join {
                         unvisited.extend(parents(&*buffer.event(index)?));
                     }
                 }
@@ -79,23 +87,30 @@ pub(crate) enum Author {
 }
 
 impl Heads {
+    /// For the states that follow from a partial join at `depth`.
+    pub(crate) fn partial_since(depth: u64) -> Self {
+        Self { partial_since: depth, ..Self::default() }
+    }
+
     pub(crate) fn indexes(&self) -> impl Iterator<Item = EventIndex> {
-        self.tips.keys().copied()
+        self.states.keys().copied()
     }
 
     /// How many more there may be before they are a crowd.
     pub(crate) fn vacancies(&self) -> usize {
-        CROWD.saturating_sub(self.tips.len())
+        CROWD.saturating_sub(self.states.len())
     }
 
     pub(crate) fn merge(&self) -> Merge {
-        self.tips.values().map(|&(state, _)| state).collect()
+        Merge::from_iter(self.states.values().map(|&(state, _)| state))
+            .partial_since(self.partial_since)
     }
 
     /// Notes that an accepted event follows `predecessors`.
     pub(crate) fn supersede(&mut self, predecessors: &Predecessors) {
         for index in &predecessors.in_graph {
-            self.tips.remove(index);
+            self.states.remove(index);
+            self.uncounted.remove(index);
         }
     }
 
@@ -106,12 +121,27 @@ impl Heads {
         author: Author,
         predecessors: &Predecessors,
     ) {
-        self.tips.insert(event, (after.state, after.provenance));
+        self.states.insert(event, (after.state, after.provenance));
         let follows_own = predecessors.in_graph.iter().any(|index| self.own.contains(index));
         if author == Author::Ours || follows_own && after.provenance == Provenance::Join {
             self.own.retain(|index| !predecessors.in_graph.contains(index));
             self.own.insert(event);
         }
+    }
+
+    pub(crate) fn uncounted(&self) -> impl Iterator<Item = EventIndex> {
+        self.uncounted.iter().copied()
+    }
+
+    pub(crate) fn add_uncounted(&mut self, event: EventIndex) {
+        if !self.states.contains_key(&event) && self.uncounted.len() < USUAL_PARENTS {
+            self.uncounted.insert(event);
+        }
+    }
+
+    /// The parents for a dummy event.
+    pub(crate) fn to_merge(&self) -> Vec<EventIndex> {
+        self.uncounted().chain(self.to_cite()).take(MAX_PARENTS).collect()
     }
 
     /// The least that a new event can cite, which merges no fork.
@@ -120,13 +150,13 @@ impl Heads {
         if own.is_empty() { self.to_cite().into_iter().take(1).collect() } else { own }
     }
 
-    /// The parents for a new event. It cites no guess that the resident has not built on: if nobody
-    /// could tell us the state there, the event would be lost with it (ruling 5).
+    /// The parents for a new event. It cites nothing that rests on an assumed state, unless the
+    /// resident has built on it: if nobody could supply that state, our event would be lost too.
     pub(crate) fn to_cite(&self) -> Vec<EventIndex> {
         let firm =
-            || self.tips.iter().filter(|(_, (_, provenance))| *provenance == Provenance::Join);
-        let mut states = HashSet::new();
-        let distinct = firm().rev().filter(|(_, (state, _))| states.insert(*state));
+            || self.states.iter().filter(|(_, (_, provenance))| *provenance == Provenance::Join);
+        let mut seen = HashSet::new();
+        let distinct = firm().rev().filter(|(_, (state, _))| seen.insert(*state));
         let needed = self.own.iter().rev().chain(distinct.map(|(index, _)| index));
         // The newest keep the conversation in order, and the oldest keep the heads few.
         let useful = firm().rev().take(USUAL_PARENTS / 2).chain(firm()).map(|(index, _)| index);

@@ -8,7 +8,9 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use ruma::OwnedEventId;
-use wade_graph::{Event, EventIndex, Graph, Node, NodeId, Resolution, State, resolve};
+use wade_graph::{
+    Event, EventIndex, Graph, Node, NodeId, Resolution, RoomVersion, State, resolve_partial,
+};
 
 use crate::engine::{Engine, buffer::WriteBuffer};
 use crate::{Error, Result, cache::ReadCache, scratch::Scratch};
@@ -22,16 +24,27 @@ const READS_AT_ONCE: u32 = if cfg!(test) { 150 } else { 3000 };
 const READS_DURING_REAUTH: u32 = if cfg!(test) { 200 } else { 30_000 };
 const RUNNING_AT_ONCE: usize = 2;
 
-/// States to be resolved, sorted and distinct.
+/// States to be resolved, sorted and distinct. If they are partial, with the depth of our join.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Merge(Vec<State>);
+pub(crate) struct Merge(Vec<State>, u64);
+
+impl Merge {
+    /// Marks the states as partial: see [`resolve_partial`].
+    pub(crate) fn partial_since(self, join_depth: u64) -> Self {
+        Self(self.0, join_depth)
+    }
+
+    fn resolve<G: Graph>(&self, graph: &G, version: RoomVersion) -> Result<Resolution, G::Error> {
+        resolve_partial(graph, version, &self.0, self.1)
+    }
+}
 
 impl FromIterator<State> for Merge {
     fn from_iter<I: IntoIterator<Item = State>>(states: I) -> Self {
         let mut states = Vec::from_iter(states);
         states.sort_unstable();
         states.dedup();
-        Self(states)
+        Self(states, 0)
     }
 }
 
@@ -49,7 +62,7 @@ struct Edition(Arc<()>);
 impl MergeJob {
     /// The work itself, for any thread. The states must have been committed.
     pub(crate) fn work_out(&self, cache: &ReadCache) -> Result<Resolution> {
-        resolve(&Scratch::over(cache), cache.version, &self.merge.0)
+        self.merge.resolve(&Scratch::over(cache), cache.version)
     }
 }
 
@@ -112,7 +125,7 @@ impl Engine {
             return Ok(known);
         }
         let metered = Metered { buffer: &self.buffer, reads_left: Cell::new(reads) };
-        match resolve(&metered, self.version, &merge.0) {
+        match merge.resolve(&metered, self.version) {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),
             Err(Stop::Failed(error)) => Err(error),
@@ -122,7 +135,7 @@ impl Engine {
     pub(crate) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
         match self.merges.known(merge) {
             Some(state) => Ok(state),
-            None => self.remember(merge, resolve(&self.buffer, self.version, &merge.0)?),
+            None => self.remember(merge, merge.resolve(&self.buffer, self.version)?),
         }
     }
 

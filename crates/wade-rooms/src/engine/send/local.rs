@@ -12,6 +12,7 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
+use super::merge::is_dummy;
 use crate::engine::{
     Engine,
     receive::{
@@ -121,7 +122,8 @@ impl Engine {
         let mode = self.mode();
         let metas = parents.iter().map(|&parent| self.buffer.meta(parent));
         let metas = metas.collect::<Result<Vec<_>>>()?;
-        Ok(metas.iter().filter_map(|s| Some(mode.auth_result(s)?.0.after)).collect())
+        Ok(self
+            .merge_in(mode, metas.iter().filter_map(|meta| Some(mode.auth_result(meta)?.0.after))))
     }
 
     fn state_after(&mut self, parents: &[EventIndex]) -> Result<State> {
@@ -129,7 +131,7 @@ impl Engine {
         self.resolve_now(&merge)
     }
 
-    fn build_after(
+    pub(super) fn build_after(
         &mut self,
         parents: &[EventIndex],
         draft: &Draft,
@@ -235,7 +237,9 @@ impl Engine {
         }
         let event = self.store_outlier(event)?;
         self.adopt_orphans(&event)?;
-        self.record_signed(&event);
+        if !is_dummy(&event) {
+            self.record_signed(&event);
+        }
         self.add_to_graph(&event, basis, Arrival::Pushed)?;
         self.record_sent(&event, basis.state)?;
         self.push_out(&event)?;

@@ -2,4 +2,5 @@
 
 pub(super) mod announce;
 pub(super) mod local;
+pub(super) mod merge;
 pub(super) mod rejoin;

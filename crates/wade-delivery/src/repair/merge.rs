@@ -1,0 +1,134 @@
+//! Merging a fork that lasts.
+//!
+//! Servers with the same events can still count different heads, because each leaves out what is
+//! shallower than its own join. The next message would settle that, but the room may be silent. So
+//! when the heads' states go on differing, one server sends a dummy event that cites them all.
+//! Every server with full state is ready to, and they wait different times so that few do.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time;
+use wade_graph::{Event, EventIndex};
+use wade_rooms::{Error, Result, Room, Status};
+
+use super::{Shared, driver::peers_of, machine::RIPENING};
+
+/// Long enough for the room's own traffic to merge the fork, and for a repair round to end.
+const AUTHORS_WAIT: Duration = Duration::from_secs(5);
+const MODERATORS_WAIT: Duration = Duration::from_secs(15);
+const OTHERS_WAIT_AT_LEAST: Duration = Duration::from_secs(30);
+const OTHERS_WAIT_AT_MOST: Duration = Duration::from_mins(5);
+/// A fork has two authors at least. They draw from this much more, so that one is usually first.
+const SPREAD: Duration = Duration::from_secs(3);
+
+/// What a server has to do with a fork.
+#[derive(Clone, Copy)]
+enum Role {
+    /// It made one of the heads.
+    Author,
+    Moderator,
+    Other,
+}
+
+pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
+    loop {
+        let status = room.until(may_merge).await;
+        match merge_if_it_lasts(&room, &shared).await {
+            Ok(true) => {}
+            // Either there is no fork or none of our users may send, until something changes.
+            Ok(false) | Err(Error::Unauthorized(_)) => {
+                room.until(|now| now.state != status.state || heads(now).ne(heads(&status))).await;
+            }
+            Err(error) => {
+                tracing::warn!(room = %room.id(), "a fork was not merged: {error}");
+                time::sleep(AUTHORS_WAIT).await;
+            }
+        }
+    }
+}
+
+/// Says whether there was a fork, whoever merged it.
+async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<bool> {
+    let Some(fork) = room.read(|view| view.fork()).await? else { return Ok(false) };
+    let lasts = async |time| {
+        let is_uncited = |head: EventIndex| fork.iter().any(|event| event.index == head);
+        let merged =
+            room.until(|status| heads(status).count() < 2 || !heads(status).any(is_uncited));
+        time::timeout(time, merged).await.is_err()
+    };
+    // In a busy room no fork lasts this long, which spares us the rest.
+    if !lasts(AUTHORS_WAIT).await {
+        return Ok(true);
+    }
+    let peers = peers_of(room, shared).await?;
+    let servers = 1 + peers.wade.len() + peers.plain.len();
+    let wait = wait(role(room, &fork).await?, servers, rand::random());
+    // A plain peer expects no event that it cannot account for so soon.
+    let wait = if peers.plain.is_empty() { wait } else { wait + RIPENING };
+    if lasts(wait - AUTHORS_WAIT).await
+        && may_merge(&room.status())
+        && room.read(|view| view.fork()).await?.is_some()
+    {
+        let event = room.merge_heads().await?;
+        tracing::info!(room = %room.id(), %event, "merged a lasting fork");
+    }
+    Ok(true)
+}
+
+fn may_merge(status: &Status) -> bool {
+    status.is_comparable() && status.is_steady && heads(status).count() > 1
+}
+
+fn heads(status: &Status) -> impl Iterator<Item = EventIndex> {
+    status.heads.iter().chain(&status.uncounted_heads).copied()
+}
+
+async fn role(room: &Room, fork: &[Arc<Event>]) -> Result<Role> {
+    let us = room.status().us;
+    Ok(if fork.iter().any(|head| head.sender().server_name() == us) {
+        Role::Author
+    } else if room.read(|view| view.has_local_moderator()).await? {
+        Role::Moderator
+    } else {
+        Role::Other
+    })
+}
+
+/// How long one of `servers` waits, having drawn `lot` from 0 to 1.
+///
+/// The others' waits are spread exponentially, as in multicast feedback suppression: nearly all are
+/// long, so the first server's merge has reached the rest before the second server's turn.
+fn wait(role: Role, servers: usize, lot: f64) -> Duration {
+    match role {
+        Role::Author => AUTHORS_WAIT + SPREAD.mul_f64(lot),
+        Role::Moderator => MODERATORS_WAIT + SPREAD.mul_f64(lot),
+        Role::Other => {
+            let servers = servers as f64;
+            let share = (lot * servers).ln_1p() / servers.ln_1p();
+            OTHERS_WAIT_AT_LEAST + (OTHERS_WAIT_AT_MOST - OTHERS_WAIT_AT_LEAST).mul_f64(share)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn among_thousands_of_servers_about_one_merges_a_fork_that_its_authors_have_left() {
+        const SERVERS: usize = 2400;
+        const FORKS: usize = 200;
+        let (mut rng, spreading) = (StdRng::seed_from_u64(1), Duration::from_secs(1));
+        let merges = (0..FORKS).map(|_| {
+            let waits =
+                Vec::from_iter((0..SERVERS).map(|_| wait(Role::Other, SERVERS, rng.random())));
+            let first = *waits.iter().min().unwrap();
+            assert!(waits.iter().all(|wait| *wait <= OTHERS_WAIT_AT_MOST));
+            waits.iter().filter(|wait| **wait < first + spreading).count()
+        });
+        let merges: usize = merges.sum();
+        assert!(merges <= FORKS * 12 / 10, "{merges} merges for {FORKS} forks");
+    }
+}

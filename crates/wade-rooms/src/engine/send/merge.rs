@@ -1,0 +1,87 @@
+//! Merging a fork with a dummy event.
+//!
+//! A server does not count a branch that is shallower than its join, and Synapse does not count
+//! one that it has soft-failed. An event that cites every head is deeper than all of them, so
+//! everybody counts it. The repair loop decides when one is due.
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId, ServerName, events::StateEventType,
+};
+use wade_graph::{AuthEvents, Draft, EventIndex, Graph, Membership, Pdu, RoomVersion, Slot, State};
+use wade_store::rooms::Verdict;
+
+use crate::{Arrival, Error, NeededAs, Result, engine::Engine};
+
+/// The type that Synapse gives the events with which it merges heads, and hides from its clients.
+const DUMMY_EVENT: &str = "org.matrix.dummy_event";
+
+/// How many of our members are tried as the sender, beside our moderators.
+const MAX_SENDERS: usize = 8;
+
+/// Whether it is a dummy event, which no client is shown.
+pub(crate) fn is_dummy(event: &Pdu) -> bool {
+    event.state_key().is_none() && event.type_name() == DUMMY_EVENT
+}
+
+/// The users who may ban according to `state`, the most powerful first.
+pub(crate) fn moderators_in<G: Graph>(
+    graph: &G,
+    version: RoomVersion,
+    state: State,
+) -> Result<Vec<OwnedUserId>, G::Error> {
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let levels = slots.into_iter().filter_map(|slot| state.event(graph, slot).transpose());
+    Ok(Vec::from_iter(levels.collect::<Result<AuthEvents, _>>()?.moderators(version)))
+}
+
+impl Engine {
+    /// See [`crate::Room::merge_heads`].
+    pub(crate) fn merge_heads(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<OwnedEventId> {
+        let parents = self.heads.to_merge();
+        let mut refusal = Error::invalid("this server has no member in the room");
+        for sender in self.possible_senders()? {
+            let (kind, content) = (DUMMY_EVENT.into(), Default::default());
+            let draft = Draft { sender, kind, state_key: None, content };
+            match self.build_after(&parents, &draft, now).and_then(|event| self.admit(event)) {
+                Err(error @ Error::Unauthorized(_)) => refusal = error,
+                outcome => return outcome.map(|event| event.id().to_owned()),
+            }
+        }
+        Err(refusal)
+    }
+
+    /// Our moderators come first, since in some rooms nobody else may send.
+    fn possible_senders(&self) -> Result<Vec<OwnedUserId>> {
+        let state = self.progress.state;
+        let mut senders = moderators_in(&self.buffer, self.version, state)?;
+        senders.retain(|user| user.server_name() == self.identity.server_name);
+        let enough = senders.len() + MAX_SENDERS;
+        for entry in state.entries(&self.buffer, self.local_prefix()) {
+            let entry = entry?;
+            if senders.len() == enough {
+                break;
+            } else if entry.membership == Some(Membership::Join) {
+                senders.push(self.buffer.event(entry.event)?.sender().to_owned());
+            }
+        }
+        Ok(senders)
+    }
+
+    /// See [`crate::Room::add_uncounted_head`].
+    pub(crate) fn add_uncounted_head(
+        &mut self,
+        head: EventIndex,
+        witness: &ServerName,
+    ) -> Result<()> {
+        match self.buffer.meta(head)?.under_full_state {
+            Some(result) if result.verdict == Verdict::Accepted => self.heads.add_uncounted(head),
+            Some(_) => {}
+            // We can cite it only once we know the state there. The witness will name it again.
+            None => {
+                let event = self.stored_as_received(head)?;
+                self.pending.add(event, witness, NeededAs::Parent, Arrival::Fetched);
+            }
+        }
+        Ok(())
+    }
+}

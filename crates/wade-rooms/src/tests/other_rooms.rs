@@ -1,0 +1,89 @@
+//! Joining rooms with an unusual past, and joining with a wrong clock.
+
+use std::slice;
+
+use serde_json::json;
+use wade_graph::RoomVersion;
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, draft, member, message},
+};
+use crate::Display;
+
+#[test]
+fn a_newcomer_keeps_its_join_in_a_room_that_was_once_closed() {
+    for version in [RoomVersion::V10, RoomVersion::V12] {
+        let mut model = Model::new(version, 1);
+        let rule = |rule| draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule}));
+        model.add(rule("invite"));
+        for user in [MALLORY, "@bob:far"] {
+            model.add(member(FOUNDER, user, "invite"));
+            model.add(member(user, user, "join"));
+        }
+        model.add(rule("public"));
+        chatter(&mut model);
+        let beside = model.heads();
+        let mut server = ada_joins(&mut model);
+        let start = model.order.len();
+        model.add_after(member(MALLORY, MALLORY, "leave"), &beside, &[]);
+
+        follow(&mut server, &model, start);
+
+        assert_eq!(server.engine.status().local_members, 1, "{version:?}");
+        server.send(&mut model, message(ADA, "Hello")).unwrap();
+        server.resync(&model);
+        server.assert_agrees(&model);
+    }
+}
+
+#[test]
+fn a_newcomer_whose_clock_is_slow_shows_news_without_fetching_the_past() {
+    let mut model = room();
+    let slow_clock = model.clock;
+    (0..10).for_each(|_| chatter(&mut model));
+    let (fork, clock) = (model.heads(), model.clock);
+    let beside = model.sign_after(message(MALLORY, "Beside the join"), &fork, &[]);
+    chatter(&mut model);
+    model.clock = slow_clock;
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    model.clock = clock + 1000;
+    model.adopt(beside);
+    let news = model.add(message(FOUNDER, "News"));
+
+    follow(&mut server, &model, model.order.len() - 1);
+
+    assert!(server.shown(Display::Live).ends_with(slice::from_ref(&news)));
+    assert!(server.view().find(&fork[0]).unwrap().is_none());
+}
+
+/// The branch leaves the trunk before the first join and meets it before the second, so it leads
+/// the second backfill past the first participation.
+#[test]
+fn after_a_rejoin_history_is_in_its_real_order() {
+    let mut model = room();
+    chatter(&mut model);
+    let (fork, old) = (model.heads(), model.order.clone());
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let first = server.send(&mut model, message(ADA, "First time")).unwrap();
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    model.add_after(message(MALLORY, "From a lagging server"), &fork, &[]);
+    let meanwhile = model.add(message(FOUNDER, "Meanwhile"));
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.resync(&model);
+
+    server.store_outliers(&model, model.order.clone());
+    for participation in [2, 1] {
+        server.engine.backfill(participation, &model.history()).unwrap();
+        server.run();
+    }
+
+    let shown = server.shown(Display::Quiet);
+    assert_eq!(shown.len(), model.order.len());
+    let expected = [old, vec![first, meanwhile, join]].concat();
+    assert_eq!(Vec::from_iter(shown.into_iter().filter(|id| expected.contains(id))), expected);
+}

@@ -1,0 +1,50 @@
+//! A message is hidden because its sender was removed, and never because our state is behind.
+
+use serde_json::json;
+
+use super::{
+    latecomers::{ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, draft, member, message},
+};
+use crate::Display;
+
+const BOB: &str = "@bob:lagging";
+
+/// Bob joins through a server that lags behind, and speaks. Meanwhile the founder does `things`.
+/// Says whether a newcomer, which does not count Bob's branch, shows his message.
+fn is_shown_after(things: impl Fn(&mut Model)) -> bool {
+    let mut model = room();
+    chatter(&mut model);
+    let fork = model.heads();
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    things(&mut model);
+    follow(&mut server, &model, start);
+    let (state, start) = (server.engine.status().state, model.order.len());
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = model.add_after(message(BOB, "Hello"), &[join], &[]);
+
+    follow(&mut server, &model, start);
+    server.resync(&model);
+
+    assert_eq!(server.engine.status().state, state);
+    server.shown(Display::Live).contains(&hello)
+}
+
+#[test]
+fn a_message_is_shown_though_our_state_does_not_have_its_senders_join_yet() {
+    assert!(is_shown_after(|_| {}));
+}
+
+#[test]
+fn it_is_hidden_if_its_sender_was_banned_meanwhile() {
+    assert!(!is_shown_after(|model| drop(model.add(member(FOUNDER, BOB, "ban")))));
+}
+
+#[test]
+fn it_is_hidden_if_the_room_was_closed_meanwhile() {
+    let closing = || draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
+    assert!(!is_shown_after(|model| drop(model.add(closing()))));
+}
