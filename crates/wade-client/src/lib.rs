@@ -9,6 +9,7 @@ mod directory;
 mod discovery;
 mod encryption;
 mod filters;
+mod lookups;
 mod profile;
 mod push_rules;
 mod rate_limit;
@@ -30,10 +31,7 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::services::Services;
-pub use self::{
-    rate_limit::RateLimits,
-    settings::{Registration, Settings},
-};
+pub use self::settings::{Registration, Settings};
 
 pub fn router(
     settings: Settings,

@@ -8,14 +8,17 @@ use ruma::{
         set_display_name::v3 as set_displayname,
     },
 };
-use wade_federation::Remote;
-use wade_http::{Anyone, Json, MatrixError, Result};
+use wade_http::{Json, MatrixError, Result};
 use wade_store::{
     Batch, Store,
     accounts::{Profile, ProfileChange},
 };
 
-use crate::{rooms::Memberships, session::Session};
+use crate::{
+    lookups::{Enquirer, Lookups},
+    rooms::Memberships,
+    session::Session,
+};
 
 /// Both go into every member event, which must stay far below the size limit.
 const MAX_DISPLAYNAME_CHARS: usize = 256;
@@ -25,20 +28,17 @@ const MAX_AVATAR_URL_BYTES: usize = 1000;
 pub(crate) struct Profiles {
     server_name: OwnedServerName,
     store: Store,
-    remote: Remote,
+    lookups: Lookups,
 }
 
 impl Profiles {
-    pub(crate) fn new(server_name: OwnedServerName, store: Store, remote: Remote) -> Self {
-        Self { server_name, store, remote }
+    pub(crate) fn new(server_name: OwnedServerName, store: Store, lookups: Lookups) -> Self {
+        Self { server_name, store, lookups }
     }
 
-    pub(crate) async fn get(&self, user_id: &UserId) -> Result<Profile> {
+    pub(crate) async fn get(&self, enquirer: Enquirer, user_id: &UserId) -> Result<Profile> {
         if user_id.server_name() != self.server_name {
-            let fields = self.remote.profile(user_id, None).await?;
-            let text = |name| Some(fields.get(name)?.as_str()?.to_owned());
-            let avatar_url = text("avatar_url").map(Into::into);
-            return Ok(Profile { displayname: text("displayname"), avatar_url });
+            return self.lookups.profile(enquirer, user_id).await;
         }
         let user_id = user_id.to_owned();
         let profile = self.store.read(move |store| store.profile(&user_id)).await?;
@@ -66,26 +66,26 @@ impl Profiles {
 
 pub(crate) async fn get_profile(
     profiles: Profiles,
-    _: Anyone,
+    enquirer: Enquirer,
     request: get_profile::Request,
 ) -> Result<Json<Profile>> {
-    Ok(Json(profiles.get(&request.user_id).await?))
+    Ok(Json(profiles.get(enquirer, &request.user_id).await?))
 }
 
 pub(crate) async fn get_displayname(
     profiles: Profiles,
-    _: Anyone,
+    enquirer: Enquirer,
     request: get_displayname::Request,
 ) -> Result<get_displayname::Response> {
-    Ok(get_displayname::Response::new(profiles.get(&request.user_id).await?.displayname))
+    Ok(get_displayname::Response::new(profiles.get(enquirer, &request.user_id).await?.displayname))
 }
 
 pub(crate) async fn get_avatar_url(
     profiles: Profiles,
-    _: Anyone,
+    enquirer: Enquirer,
     request: get_avatar_url::Request,
 ) -> Result<get_avatar_url::Response> {
-    Ok(get_avatar_url::Response::new(profiles.get(&request.user_id).await?.avatar_url))
+    Ok(get_avatar_url::Response::new(profiles.get(enquirer, &request.user_id).await?.avatar_url))
 }
 
 pub(crate) async fn set_displayname(

@@ -11,9 +11,6 @@ use crate::{
     services::Services, sync,
 };
 
-/// Room for an event of 64 KiB written with every character escaped, and for a new room's state.
-const BODY_LIMIT: usize = 1024 * 1024;
-
 type Api = Routes<Services>;
 
 pub(crate) fn all(services: Services) -> Api {
@@ -29,7 +26,7 @@ pub(crate) fn all(services: Services) -> Api {
         rooms,
         sync,
     ];
-    modules.into_iter().fold(Routes::new(services, BODY_LIMIT), |routes, module| module(routes))
+    modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
 }
 
 fn account(routes: Api) -> Api {

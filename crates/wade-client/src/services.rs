@@ -13,6 +13,7 @@ use wade_store::Store;
 use crate::{
     account::{Accounts, Nonces, PasswordStage},
     filters::Filters,
+    lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, Patience},
@@ -70,12 +71,13 @@ impl Services {
     ) -> Self {
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         let accounts = Arc::new(Accounts::new(us.clone(), store.clone()));
+        let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
         Self {
             account_data: AccountData::new(store.clone()),
             password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
             accounts,
-            aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), remote.clone()),
+            aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), lookups.clone()),
             backups: encryption.backups,
             directory,
             identity_keys: encryption.identity_keys,
@@ -86,7 +88,7 @@ impl Services {
             nonces: Arc::default(),
             patience,
             poller: Poller::start(&store, rooms.clone()),
-            profiles: Profiles::new(us.clone(), store.clone(), remote.clone()),
+            profiles: Profiles::new(us.clone(), store.clone(), lookups),
             remote,
             rooms,
             sent_members: SentMembersCache::default(),

@@ -15,7 +15,8 @@ use ruma::{
     },
 };
 use sha2::{Digest, Sha256};
-use wade_http::{Anyone, Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_limits::{Payer, sizes};
 use wade_store::{Batch, Store, accounts::TokenHash};
 
 use crate::rate_limit::Limiters;
@@ -43,6 +44,9 @@ impl<S: Sync> Caller<S> for Session
 where
     (Sessions, Arc<Limiters>): FromRef<S>,
 {
+    const NEEDS_BODY: bool = false;
+    const BODY_LIMIT: usize = sizes::USER_REQUEST;
+
     async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
         let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
@@ -54,22 +58,9 @@ where
         }
         Ok(session)
     }
-}
 
-/// The caller of a public endpoint that says more to those who are logged in.
-pub(crate) struct MaybeSession(pub Option<Session>);
-
-impl<Scheme> Satisfies<Scheme> for MaybeSession where Anyone: Satisfies<Scheme> {}
-
-impl<S: Sync> Caller<S> for MaybeSession
-where
-    Session: Caller<S>,
-{
-    async fn authenticate(request: &Incoming, services: &S) -> Result<Self> {
-        match AccessToken::extract_authentication(request.http()) {
-            Ok(_) => Ok(Self(Some(Session::authenticate(request, services).await?))),
-            Err(_) => Ok(Self(None)),
-        }
+    fn payer(&self, _: &S) -> Option<Payer> {
+        Some(Payer::User(self.user_id.clone()))
     }
 }
 

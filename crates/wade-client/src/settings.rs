@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use ruma::OwnedServerName;
 use wade_graph::RoomVersion;
-
-use crate::rate_limit::RateLimits;
+use wade_limits::RateLimits;
 
 #[derive(Clone, Debug)]
 pub struct Settings {

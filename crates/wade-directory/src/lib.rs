@@ -9,7 +9,8 @@ mod summary;
 
 use ruma::{OwnedServerName, RoomId, ServerName, api::federation::space::get_hierarchy};
 use wade_http::{MatrixError, Result};
-use wade_net::Transport;
+use wade_limits::sizes;
+use wade_net::{Limits, Transport};
 use wade_rooms::{Room, Rooms};
 use wade_store::Store;
 
@@ -72,7 +73,8 @@ impl Directory {
             asked.push(server);
             let mut request = get_hierarchy::v1::Request::new(id.to_owned());
             request.suggested_only = true;
-            match self.transport.send(server, request).await {
+            match self.transport.send_within(server, request, Limits::up_to(sizes::ROOM_LIST)).await
+            {
                 Ok(answer) if answer.room.summary.room_id == id => {
                     return Some(answer.room.summary.into());
                 }

@@ -14,6 +14,8 @@ use ruma::{
 };
 use serde::Serialize;
 use wade_http::{MatrixError, Result};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_store::{Batch, Store};
 
 use crate::{Directory, Summary};
@@ -119,13 +121,19 @@ impl Directory {
         let (chunk, next_batch, prev_batch, total) = if filter.is_empty() {
             let mut request = get_public_rooms::v1::Request::new();
             (request.limit, request.since, request.room_network) = (limit, since, network);
-            let page = self.transport.send(server, request).await?;
+            let page = self
+                .transport
+                .send_within(server, request, Limits::up_to(sizes::ROOM_LIST))
+                .await?;
             (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
         } else {
             let mut request = get_public_rooms_filtered::v1::Request::new();
             (request.limit, request.since, request.room_network) = (limit, since, network);
             request.filter = filter;
-            let page = self.transport.send(server, request).await?;
+            let page = self
+                .transport
+                .send_within(server, request, Limits::up_to(sizes::ROOM_LIST))
+                .await?;
             (page.chunk, page.next_batch, page.prev_batch, page.total_room_count_estimate)
         };
         let chunk = chunk.into_iter().map(summary).collect();

@@ -6,6 +6,8 @@ use futures_util::{StreamExt, stream};
 use ruma::{OwnedServerName, OwnedUserId, UserId};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_net::{FederationRequest, Transport};
 
 use crate::limits;
@@ -51,7 +53,11 @@ impl Peers {
         let asking = by_server.into_iter().map(|(server, users)| {
             let (transport, request) = (self.transport.clone(), request(users));
             async move {
-                let answer = timeout_at(deadline, transport.send(&server, request)).await;
+                let answer = timeout_at(
+                    deadline,
+                    transport.send_within(&server, request, Limits::up_to(sizes::DEVICE_KEYS)),
+                )
+                .await;
                 (server, answer.unwrap_or(Err(wade_net::Error::TimedOut)))
             }
         });

@@ -41,7 +41,7 @@ use wade_keys::KeyRing;
 use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
-use self::{about::Delegation, membership::Resident};
+use self::{about::Delegation, membership::Resident, peer::Callers};
 pub(crate) use self::{key_hints::KeyHintCache, large_answer::Streams, read_limiter::ReadLimiter};
 
 use std::sync::Arc;
@@ -49,11 +49,9 @@ use std::sync::Arc;
 use axum::{extract::FromRef, http::Method};
 use wade_graph::Identity;
 use wade_http::Routes;
+use wade_limits::sizes;
 use wade_rooms::Rooms;
 use wade_store::Store;
-
-/// A full transaction of the largest events and EDUs, with room to spare.
-const MAX_BODY_BYTES: usize = 200 * 65_536;
 
 const SEND_JOIN_V1: &str = "/_matrix/federation/v1/send_join/{room_id}/{event_id}";
 const SEND_LEAVE_V1: &str = "/_matrix/federation/v1/send_leave/{room_id}/{event_id}";
@@ -79,6 +77,7 @@ parts! {
     edu_handlers: EduHandlers,
     identity_keys: IdentityKeys,
     one_time_keys: OneTimeKeys,
+    callers: Callers,
     snapshots: Snapshots,
     delegation: Delegation,
     delivery: Delivery,
@@ -120,30 +119,34 @@ impl FromRef<Api> for Resident {
 impl Api {
     pub(crate) fn routes(self) -> Routes<Self> {
         let extension_mode = self.extension_mode;
-        let routes = Routes::new(self, MAX_BODY_BYTES)
+        let routes = Routes::new(self)
+            .with_body_limit(sizes::TRANSACTION, |routes| routes.serve(send::send))
+            .with_body_limit(sizes::KEY_QUERY, |routes| routes.serve(keys::query_many))
+            .with_body_limit(sizes::EVENT_REQUEST, |routes| {
+                routes
+                    .serve(invite::invite)
+                    .serve(membership::send_join)
+                    .serve_raw(Method::PUT, SEND_JOIN_V1, membership::send_join_v1)
+                    .serve(membership::send_leave)
+                    .serve_raw(Method::PUT, SEND_LEAVE_V1, membership::send_leave_v1)
+                    .serve(membership::send_knock)
+            })
             .serve(about::version)
             .serve(about::well_known)
             .serve(keys::own_keys)
             .serve(keys::query_one)
-            .serve(keys::query_many)
             .serve(directory::hierarchy)
             .serve(directory::list)
             .serve(directory::search)
-            .serve(encryption::claim)
-            .serve(encryption::query)
+            .with_body_limit(sizes::KEY_QUERY, |routes| {
+                routes.serve(encryption::claim).serve(encryption::query)
+            })
             .serve(events::event)
             .serve(events::missing_events)
             .serve(events::backfill)
-            .serve(send::send)
-            .serve(invite::invite)
             .serve(membership::make_join)
-            .serve(membership::send_join)
-            .serve_raw(Method::PUT, SEND_JOIN_V1, membership::send_join_v1)
             .serve(membership::make_leave)
-            .serve(membership::send_leave)
-            .serve_raw(Method::PUT, SEND_LEAVE_V1, membership::send_leave_v1)
             .serve(membership::make_knock)
-            .serve(membership::send_knock)
             .serve(query::directory)
             .serve(query::profile)
             .serve(state::state)
@@ -151,7 +154,7 @@ impl Api {
             .serve(state::event_auth);
         match extension_mode {
             ExtensionMode::Extended => routes
-                .serve(delegation::carry)
+                .with_body_limit(sizes::TRANSACTION, |routes| routes.serve(delegation::carry))
                 .serve(heads::heads)
                 .serve(heads::missed)
                 .serve(state::states)

@@ -36,7 +36,7 @@ use wade_resync::{
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::api::{Api, KeyHintCache, ReadLimiter, Streams, about::Delegation};
+use self::api::{Api, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers};
 pub use self::{
     membership::Remote,
     restricted::{AUTHORISER, vouch_for},
@@ -187,6 +187,7 @@ impl Federation {
                 edu_handlers: features.edu_handlers,
                 identity_keys: features.encryption.identity_keys,
                 one_time_keys: features.encryption.one_time_keys,
+                callers: Callers::new(rooms.clone()),
                 snapshots,
                 delegation,
                 delivery,

@@ -19,6 +19,8 @@ use ruma::{
 };
 use wade_delivery::inbound::joins::Joins;
 use wade_graph::{Identity, Pdu};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_resync::{
     failure::{Failure, RemoteError},
     peer_client::PeerClients,
@@ -65,7 +67,11 @@ impl Remote {
     ) -> Result<get_room_information::v1::Response, RemoteError> {
         let server = alias.server_name();
         let request = get_room_information::v1::Request::new(alias.to_owned());
-        let answer = self.peer_clients.transport.send(server, request).await;
+        let answer = self
+            .peer_clients
+            .transport
+            .send_within(server, request, Limits::up_to(sizes::SERVER_LIST))
+            .await;
         let mut answer = answer.map_err(Failure::at(server))?;
         // It has just shown that it is up, which is more than we know of the others.
         answer.servers.sort_by_key(|listed| listed != server);

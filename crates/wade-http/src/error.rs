@@ -7,6 +7,7 @@ use http::{StatusCode, header};
 use ruma::api::error::ErrorCode;
 use serde_json::{Map, Value};
 use wade_graph::Malformed;
+use wade_limits::Exceeded;
 
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
@@ -104,6 +105,13 @@ impl fmt::Display for MatrixError {
 }
 
 impl std::error::Error for MatrixError {}
+
+impl From<Exceeded> for MatrixError {
+    fn from(exceeded: Exceeded) -> Self {
+        let message = format!("Too many requests: {exceeded}");
+        Self { message, ..Self::limit_exceeded(exceeded.retry_after) }
+    }
+}
 
 impl From<wade_store::Error> for MatrixError {
     fn from(error: wade_store::Error) -> Self {

@@ -1,62 +1,39 @@
 //! A request that has arrived in full, and its parsing.
 
-use std::{net::SocketAddr, time::Duration};
+use std::net::IpAddr;
 
-use axum::extract::{FromRequestParts, RawPathParams, Request};
+use axum::extract::{FromRequestParts, RawPathParams};
 use bytes::Bytes;
-use http::{StatusCode, header};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use ruma::api::{
-    IncomingRequest,
-    error::{DeserializationError, ErrorCode},
-};
+use http::{header, request::Parts};
+use ruma::api::{IncomingRequest, error::DeserializationError};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use wade_graph::escaping::{Rewriter, escape};
+use wade_limits::Address;
 
 use crate::{Coding, MatrixError, Result};
-
-/// How long a caller may take over sending a body.
-const BODY_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// The other end of the connection, which a listener puts in each request's extensions.
-#[derive(Clone, Copy, Debug)]
-pub struct RemoteAddress(pub SocketAddr);
 
 /// A request with its whole body and its decoded path arguments.
 #[derive(Clone, Debug)]
 pub struct Incoming {
     http: http::Request<Bytes>,
     path_args: Vec<String>,
+    ip: IpAddr,
 }
 
 impl Incoming {
     /// Path arguments that the matched route leaves out, up to `arity`, are empty.
-    pub(crate) async fn read(request: Request, arity: usize, body_limit: usize) -> Result<Self> {
-        let (mut parts, body) = request.into_parts();
-        let params = RawPathParams::from_request_parts(&mut parts, &())
+    pub(crate) async fn from_head(mut head: Parts, arity: usize, ip: IpAddr) -> Result<Self> {
+        let params = RawPathParams::from_request_parts(&mut head, &())
             .await
             .map_err(MatrixError::invalid_param)?;
         let mut path_args: Vec<_> =
             params.iter().map(|(_, value)| escape(value).into_owned()).collect();
         path_args.resize(arity, String::new());
+        Ok(Self { http: http::Request::from_parts(head, Bytes::new()), path_args, ip })
+    }
 
-        let too_large = || MatrixError::too_large(format!("The body is over {body_limit} bytes"));
-        let declared = parts.headers.get(header::CONTENT_LENGTH);
-        if declared.and_then(|n| n.to_str().ok()?.parse::<usize>().ok()) > Some(body_limit) {
-            return Err(too_large());
-        }
-        match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, body_limit).collect()).await {
-            Ok(Ok(body)) => {
-                Ok(Self { http: http::Request::from_parts(parts, body.to_bytes()), path_args })
-            }
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-            Ok(Err(error)) => Err(MatrixError::bad_request(ErrorCode::Unknown, error)),
-            Err(_) => Err(MatrixError::new(
-                StatusCode::REQUEST_TIMEOUT,
-                ErrorCode::Unknown,
-                "The body took too long to arrive",
-            )),
-        }
+    pub(crate) fn set_body(&mut self, body: Bytes) {
+        *self.http.body_mut() = body;
     }
 
     /// The request exactly as it was sent, which is what a signature covers.
@@ -68,8 +45,14 @@ impl Incoming {
         &self.path_args
     }
 
-    pub fn remote_address(&self) -> Option<SocketAddr> {
-        self.http.extensions().get::<RemoteAddress>().map(|address| address.0)
+    /// Where the caller is, behind any trusted proxies.
+    pub fn ip(&self) -> IpAddr {
+        self.ip
+    }
+
+    /// What the caller is counted under while it is a stranger.
+    pub fn address(&self) -> Address {
+        self.ip.into()
     }
 
     /// A coding that comes with a weight is taken for unwanted, which is always safe.

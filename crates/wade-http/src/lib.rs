@@ -1,8 +1,8 @@
 //! The glue between axum and ruma that the client and federation APIs share.
 //!
 //! It owns the route table, the way a request becomes a typed value and a value becomes a
-//! response, and Matrix's error format. It never knows what an endpoint does, nor how a caller
-//! proves who they are: each API supplies a [`Caller`].
+//! response, the charging of both to the caller's budget, and Matrix's error format. It never
+//! knows what an endpoint does, nor how a caller proves who they are: each API supplies a [`Caller`].
 //!
 //! A handler takes the state it uses, its caller and its request. Its method and paths come from
 //! the request's type:
@@ -15,10 +15,12 @@
 //!     Ok(Response::new(vec!["v1.12".into()]))
 //! }
 //!
-//! let router = Routes::new((), 64 * 1024).serve(versions).into_router();
+//! let router = Routes::new(()).serve(versions).into_router();
 //! ```
 
+mod admission;
 mod caller;
+mod connection;
 mod cors;
 mod error;
 mod events;
@@ -29,10 +31,11 @@ mod stream;
 
 pub use self::{
     caller::{Anyone, Caller, Satisfies},
+    connection::{Connection, Connections},
     cors::allow_browsers,
     error::{MatrixError, Result},
     events::EventStream,
-    incoming::{Incoming, RemoteAddress},
+    incoming::Incoming,
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},
     stream::JsonStream,

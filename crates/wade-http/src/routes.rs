@@ -1,9 +1,10 @@
 //! The table of what an API serves.
 
-use std::{sync::Arc, time::Instant};
+use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use axum::{
     Router,
+    body::Body,
     extract::{FromRef, Request},
     response::{IntoResponse, Response},
     routing::{MethodFilter, on},
@@ -12,7 +13,10 @@ use futures_util::future::BoxFuture;
 use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 
-use crate::{Caller, Incoming, MatrixError, Reply, Result, Satisfies};
+use crate::{
+    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies,
+    admission::{Admitted, admit},
+};
 
 /// One line of the table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,22 +24,31 @@ pub struct Route {
     pub method: Method,
     /// With its arguments in braces, as in `/_matrix/client/v3/profile/{user_id}`.
     pub path: &'static str,
+    /// A request with a longer body is refused.
+    pub body_limit: usize,
 }
 
-type Endpoint = Arc<dyn Fn(Incoming) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
+/// Takes a request's head and its body, which has not been read yet.
+type Endpoint =
+    Arc<dyn Fn(Connection, Incoming, Body) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
 
 /// Builds a router whose handlers each take a part of the state `S`, through [`FromRef`].
 pub struct Routes<S> {
     state: Arc<S>,
-    body_limit: usize,
+    body_limit: Option<usize>,
     router: Router,
     table: Vec<Route>,
 }
 
 impl<S: Send + Sync + 'static> Routes<S> {
-    /// Requests with a body of more than `body_limit` bytes are refused.
-    pub fn new(state: S, body_limit: usize) -> Self {
-        Self { state: Arc::new(state), body_limit, router: Router::new(), table: Vec::new() }
+    pub fn new(state: S) -> Self {
+        Self { state: Arc::new(state), body_limit: None, router: Router::new(), table: Vec::new() }
+    }
+
+    /// The routes that `add` adds take bodies of up to `limit` bytes. Any other route takes only
+    /// as much as its [caller's limit](Caller::BODY_LIMIT), which is small.
+    pub fn with_body_limit(self, limit: usize, add: impl FnOnce(Self) -> Self) -> Self {
+        Self { body_limit: self.body_limit, ..add(Self { body_limit: Some(limit), ..self }) }
     }
 
     /// Serves a ruma endpoint under every path it has had.
@@ -90,21 +103,26 @@ impl<S: Send + Sync + 'static> Routes<S> {
         F: Future<Output = Result<A>> + Send,
         A: Reply,
     {
-        let state = Arc::clone(&self.state);
-        let endpoint: Endpoint = Arc::new(move |incoming| {
+        let (state, is_safe) = (Arc::clone(&self.state), method.is_safe());
+        let body_limit = self.body_limit.unwrap_or(C::BODY_LIMIT);
+        let endpoint: Endpoint = Arc::new(move |connection, head, body| {
             let state = Arc::clone(&state);
             Box::pin(async move {
-                let caller = C::authenticate(&incoming, &state).await?;
-                let coding = incoming.best_coding();
-                let answer = handler(T::from_ref(&state), caller, incoming).await?;
-                match coding {
-                    Some(coding) => answer.render_compressed(coding),
-                    None => answer.render(),
-                }
+                let Admitted { caller, request, payer, claim } =
+                    admit::<S, C>(&state, &connection, head, body, body_limit).await?;
+                let handling = Box::pin(async move {
+                    let (_claim, coding) = (claim, request.best_coding());
+                    let answer = handler(T::from_ref(&state), caller, request).await?;
+                    match coding {
+                        Some(coding) => answer.render_compressed(coding),
+                        None => answer.render(),
+                    }
+                });
+                connection.charge_answer(payer, run(handling, is_safe).await?).await
             })
         });
-        let route = Route { method, path };
-        self.router = mount(self.router, &route, &endpoint, self.body_limit);
+        let route = Route { method, path, body_limit };
+        self.router = mount(self.router, &route, &endpoint);
         self.table.push(route);
         self
     }
@@ -117,7 +135,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
     pub fn into_router(self) -> Router {
         self.table
             .iter()
-            .for_each(|Route { method, path }| tracing::trace!("serving {method} {path}"));
+            .for_each(|Route { method, path, .. }| tracing::trace!("serving {method} {path}"));
         let unrecognized = |status| {
             move || async move {
                 MatrixError::new(status, ErrorCode::Unrecognized, "Unrecognized request")
@@ -129,13 +147,13 @@ impl<S: Send + Sync + 'static> Routes<S> {
     }
 }
 
-fn mount(router: Router, route: &Route, endpoint: &Endpoint, body_limit: usize) -> Router {
+fn mount(router: Router, route: &Route, endpoint: &Endpoint) -> Router {
     let filter = MethodFilter::try_from(route.method.clone()).expect("Matrix uses common methods");
     let (path, endpoint) = (route.path, Arc::clone(endpoint));
     let handler = move |request: Request| async move {
         let (method, started) = (request.method().clone(), Instant::now());
         let arity = path.matches('{').count();
-        let response = run(endpoint, request, arity, body_limit).await.into_response();
+        let response = dispatch(endpoint, request, arity).await.into_response();
         // The route and not the URI, whose query may hold an access token.
         let status = response.status().as_u16();
         tracing::debug!(status, took = ?started.elapsed(), "{method} {path}");
@@ -144,18 +162,22 @@ fn mount(router: Router, route: &Route, endpoint: &Endpoint, body_limit: usize) 
     spellings(path).fold(router, |router, path| router.route(&path, on(filter, handler.clone())))
 }
 
-async fn run(
-    endpoint: Endpoint,
-    request: Request,
-    arity: usize,
-    body_limit: usize,
-) -> Result<Response> {
-    let incoming = Incoming::read(request, arity, body_limit).await?;
-    if incoming.http().method().is_safe() {
-        return endpoint(incoming).await;
+async fn dispatch(endpoint: Endpoint, request: Request, arity: usize) -> Result<Response> {
+    let (mut head, body) = request.into_parts();
+    // A request that came through no listener, as in a test, has budgets of its own.
+    let unlisted = || Connections::new(Vec::new()).open(Ipv4Addr::UNSPECIFIED.into());
+    let connection = head.extensions.remove().unwrap_or_else(unlisted);
+    let ip = connection.origin_of(&head.headers);
+    endpoint(connection, Incoming::from_head(head, arity, ip).await?, body).await
+}
+
+/// This future is dropped when the caller hangs up. That must not leave a change half made, so a
+/// handler that may change something runs as a task of its own.
+async fn run(handling: BoxFuture<'static, Result<Response>>, is_safe: bool) -> Result<Response> {
+    if is_safe {
+        return handling.await;
     }
-    // This future is dropped when the caller hangs up, which must not leave a change half made.
-    tokio::spawn(endpoint(incoming)).await.map_err(MatrixError::internal)?
+    tokio::spawn(handling).await.map_err(MatrixError::internal)?
 }
 
 /// The patterns that match `path`. An empty state key may be left out, with or without its slash.

@@ -49,10 +49,10 @@ async fn busy(_: (), _: Anyone, _: Incoming) -> Result<Json<()>> {
 }
 
 fn router() -> Router {
-    let routes = Routes::new((), 100)
+    let routes = Routes::new(())
         .serve(echo_key)
         .serve(leave)
-        .serve_raw(Method::POST, "/sum", sum)
+        .with_body_limit(100, |routes| routes.serve_raw(Method::POST, "/sum", sum))
         .serve_raw(Method::GET, "/busy", busy);
     allow_browsers(routes.into_router())
 }
@@ -85,6 +85,7 @@ async fn each_kind_of_bad_request_gets_its_own_error() {
         ("POST", "/sum", "[true,", 400, "M_NOT_JSON"),
         ("POST", "/sum", "[true]", 400, "M_BAD_JSON"),
         ("POST", "/sum", &" ".repeat(101), 413, "M_TOO_LARGE"),
+        ("PUT", STATE, &" ".repeat(100_000), 413, "M_TOO_LARGE"),
         ("PUT", STATE, "{", 400, "M_NOT_JSON"),
         ("PUT", &STATE.replace('!', ""), "{}", 400, "M_INVALID_PARAM"),
         ("PUT", &format!("{STATE}?stranger"), "{", 403, "M_FORBIDDEN"),
@@ -133,7 +134,7 @@ async fn a_stream_runs_only_a_little_ahead_of_its_reader_and_stops_with_it() {
 #[tokio::test]
 async fn a_stream_is_compressed_only_for_a_caller_that_asks() {
     let hello = async |(): (), _: Anyone, _| Ok(JsonStream::spawn(|out| out.write_all(b"[1]")));
-    let router = Routes::new((), 0).serve_raw(Method::GET, "/", hello).into_router();
+    let router = Routes::new(()).serve_raw(Method::GET, "/", hello).into_router();
     let body_for = async |accepted| {
         let request = http::Request::get("/").header(header::ACCEPT_ENCODING, accepted);
         let response = router.clone().oneshot(request.body(Body::empty()).unwrap()).await.unwrap();

@@ -89,7 +89,14 @@ pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Err
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }
 
-enum Decoder<W: Write> {
+/// Holds a body to its limit both before and after decompression.
+struct Decoder<W: Write> {
+    /// Counts the bytes as they arrive. A compressed body can go on for ever and expand to nothing.
+    received: Capped<io::Sink>,
+    coding: Coding<W>,
+}
+
+enum Coding<W: Write> {
     Identity(Capped<W>),
     Gzip(Box<GzDecoder<Capped<W>>>),
     Zstd(zio::Writer<Capped<W>, raw::Decoder<'static>>),
@@ -98,33 +105,37 @@ enum Decoder<W: Write> {
 impl<W: Write> Decoder<W> {
     fn new(headers: &HeaderMap, sink: W, max_bytes: u64) -> Result<Self, Error> {
         let capped = Capped { sink, room: max_bytes };
-        match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
-            None | Some(b"identity") => Ok(Self::Identity(capped)),
-            Some(b"gzip" | b"x-gzip") => Ok(Self::Gzip(Box::new(GzDecoder::new(capped)))),
+        let coding = match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
+            None | Some(b"identity") => Ok(Coding::Identity(capped)),
+            Some(b"gzip" | b"x-gzip") => Ok(Coding::Gzip(Box::new(GzDecoder::new(capped)))),
             Some(b"zstd") => {
                 let mut zstd = raw::Decoder::new().map_err(Error::Local)?;
                 zstd.set_parameter(DParameter::WindowLogMax(MAX_WINDOW_LOG))
                     .map_err(Error::Local)?;
-                Ok(Self::Zstd(zio::Writer::new(capped, zstd)))
+                Ok(Coding::Zstd(zio::Writer::new(capped, zstd)))
             }
             Some(_) => Err(Error::bad_answer("unknown content encoding")),
-        }
+        }?;
+        Ok(Self { received: Capped { sink: io::sink(), room: max_bytes }, coding })
     }
 
     fn write(&mut self, chunk: &[u8]) -> Result<(), Error> {
-        match self {
-            Self::Identity(capped) => capped.write_all(chunk),
-            Self::Gzip(gzip) => gzip.write_all(chunk),
-            Self::Zstd(zstd) => zstd.write_all(chunk),
+        self.received.write_all(chunk).map_err(blame)?;
+        match &mut self.coding {
+            Coding::Identity(capped) => capped.write_all(chunk),
+            Coding::Gzip(gzip) => gzip.write_all(chunk),
+            Coding::Zstd(zstd) => zstd.write_all(chunk),
         }
         .map_err(blame)
     }
 
     fn finish(self) -> Result<W, Error> {
-        match self {
-            Self::Identity(capped) => Ok(capped.sink),
-            Self::Gzip(gzip) => Ok(gzip.finish().map_err(blame)?.sink),
-            Self::Zstd(mut zstd) => zstd.finish().map(|()| zstd.into_inner().0.sink).map_err(blame),
+        match self.coding {
+            Coding::Identity(capped) => Ok(capped.sink),
+            Coding::Gzip(gzip) => Ok(gzip.finish().map_err(blame)?.sink),
+            Coding::Zstd(mut zstd) => {
+                zstd.finish().map(|()| zstd.into_inner().0.sink).map_err(blame)
+            }
         }
     }
 }
@@ -137,7 +148,7 @@ fn blame(error: io::Error) -> Error {
     }
 }
 
-/// Sits after decompression, where a small body that expands without end is caught.
+/// A writer that fails once it has been given too much.
 struct Capped<W> {
     sink: W,
     room: u64,

@@ -9,6 +9,7 @@
 
 mod address;
 mod body;
+mod canonical;
 mod connect;
 mod discovery;
 mod dns;

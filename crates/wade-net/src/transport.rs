@@ -17,6 +17,7 @@ use ruma::{
 };
 use tokio::time;
 use wade_graph::{Identity, escaping::Rewriter};
+use wade_limits::sizes;
 
 use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
@@ -26,7 +27,7 @@ use crate::{
     x_matrix,
 };
 
-const MAX_REFUSAL_BYTES: u64 = 64 * 1024;
+const MAX_REFUSAL_BYTES: u64 = sizes::SMALL_ANSWER as u64;
 
 /// Parsing more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
@@ -36,14 +37,14 @@ const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
 pub struct Limits {
     /// From the call to the answer's last byte, discovery and connecting included.
     pub timeout: Duration,
-    /// After decompression.
+    /// Both as it arrives and after decompression.
     pub max_bytes: u64,
 }
 
-impl Default for Limits {
-    /// Room for a hundred events of the largest size.
-    fn default() -> Self {
-        Self { timeout: Duration::from_secs(30), max_bytes: 8 << 20 }
+impl Limits {
+    /// For an answer of one of the [`sizes`], which may take as long as a busy server needs.
+    pub const fn up_to(max_bytes: usize) -> Self {
+        Self { timeout: Duration::from_secs(30), max_bytes: max_bytes as u64 }
     }
 }
 
@@ -54,7 +55,7 @@ pub struct SpoolLimits {
     pub first_byte: Duration,
     /// For each further 256 KiB.
     pub stall: Duration,
-    /// After decompression.
+    /// Both as it arrives and after decompression.
     pub max_bytes: u64,
 }
 
@@ -172,15 +173,17 @@ impl Transport {
         Self(self.0.clone(), Afterwards::Close)
     }
 
-    /// Sends `request` under the default [`Limits`].
+    /// For a [small answer](sizes::SMALL_ANSWER). A request that may bring more has to say so, with
+    /// [`Self::send_within`].
     pub async fn send<R: FederationRequest>(
         &self,
         server: &ServerName,
         request: R,
     ) -> Result<R::IncomingResponse, Error> {
-        self.send_within(server, request, Limits::default()).await
+        self.send_within(server, request, Limits::up_to(sizes::SMALL_ANSWER)).await
     }
 
+    /// Sends `request` and parses a successful answer.
     pub async fn send_within<R: FederationRequest>(
         &self,
         server: &ServerName,

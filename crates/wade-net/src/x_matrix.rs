@@ -3,7 +3,7 @@
 //! ruma's version insists that the whole body is canonical JSON of modest depth. A transaction
 //! with one event that is not would then be refused whole, and retried for ever.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, header::AUTHORIZATION};
@@ -12,13 +12,10 @@ use ruma::{
     serde::{Base64, base64::Standard},
     signatures::KeyPair,
 };
-use serde_json::{Value, value::RawValue};
+use serde_json::Value;
 use wade_graph::{Identity, VerifyKey, escaping::Rewriter};
 
-use crate::Error;
-
-/// Each level is scanned again, so deeper ones are taken as they were sent.
-const MAX_SORTED_DEPTH: usize = 32;
+use crate::{Error, canonical::canonical};
 
 /// What a request's `Authorization` header claims.
 #[derive(Clone, Debug)]
@@ -69,8 +66,7 @@ impl XMatrix {
         };
         // Most servers send the very bytes that they signed, which saves parsing them.
         signed_with(request.body())
-            || canonical(&Rewriter::escaping().rewrite(request.body().clone()))
-                .is_ok_and(|canonical| signed_with(&Rewriter::unescaping().rewrite(canonical)))
+            || canonical(request.body()).is_ok_and(|canonical| signed_with(&canonical))
     }
 }
 
@@ -118,44 +114,6 @@ fn signed_bytes<T>(
         [] => [b"{", rest.as_bytes()].concat(),
         _ => [br#"{"content":"#, content, b",", rest.as_bytes()].concat(),
     }
-}
-
-/// Canonical JSON, except that what has no canonical form stays as its sender wrote it.
-fn canonical(json: &[u8]) -> serde_json::Result<Vec<u8>> {
-    let mut out = Vec::with_capacity(json.len());
-    write_canonical(serde_json::from_slice(json)?, MAX_SORTED_DEPTH, &mut out)?;
-    Ok(out)
-}
-
-fn write_canonical(value: &RawValue, depth: usize, out: &mut Vec<u8>) -> serde_json::Result<()> {
-    let text = value.get();
-    let opens = |bracket| depth > 0 && text.starts_with(bracket);
-    if opens('{')
-        && let Ok(object) = serde_json::from_str::<BTreeMap<String, &RawValue>>(text)
-    {
-        out.push(b'{');
-        for (position, (key, value)) in object.into_iter().enumerate() {
-            out.extend((position > 0).then_some(b','));
-            serde_json::to_writer(&mut *out, &key)?;
-            out.push(b':');
-            write_canonical(value, depth - 1, out)?;
-        }
-        out.push(b'}');
-    } else if opens('[') {
-        out.push(b'[');
-        for (position, value) in serde_json::from_str::<Vec<_>>(text)?.into_iter().enumerate() {
-            out.extend((position > 0).then_some(b','));
-            write_canonical(value, depth - 1, out)?;
-        }
-        out.push(b']');
-    } else if text.contains('\\')
-        && let Ok(string) = serde_json::from_str::<String>(text)
-    {
-        serde_json::to_writer(out, &string)?;
-    } else {
-        out.extend_from_slice(text.as_bytes());
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use http::{
 };
 use tokio::{task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;
+use wade_http::Connections;
 use wade_http::MatrixError;
 use wade_store::{
     Error,
@@ -67,7 +68,8 @@ pub(crate) async fn stand_by(
             tracing::info!("standing by until the active process is gone");
             for listener in listeners {
                 let router = Router::new().fallback(async || refuse(Error::NotActive));
-                tokio::spawn(listener.duplicate()?.serve(router, refusing.clone()));
+                let budgets = Connections::new(Vec::new());
+                tokio::spawn(listener.duplicate()?.serve(router, budgets, refusing.clone()));
             }
         }
     }

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, path::Path, sync::Arc};
 use anyhow::Result;
 use axum::Router;
 use tokio_util::sync::CancellationToken;
+use wade_http::Connections;
 use wade_net::{Network, Stream};
 use wade_store::Store;
 
@@ -17,6 +18,7 @@ use crate::{
 pub struct Embedded {
     client_api: Router,
     federation_api: Router,
+    connections: Connections,
     _home: Home,
 }
 
@@ -30,19 +32,21 @@ impl Embedded {
         settings.federation.outgoing.network = Some(network);
         let storage = Storage::local(DataDir::open(&settings.data_dir)?);
         let home = Home::open_with(storage, &settings.server_name, |_| Ok(store)).await?;
+        let connections = Connections::new(settings.trusted_proxies.clone());
         let (client_api, federation_api) = assemble(settings, &home).await?;
-        Ok(Self { client_api, federation_api, _home: home })
+        Ok(Self { client_api, federation_api, connections, _home: home })
     }
 
     pub async fn serve_client(&self, stream: impl Stream, remote: SocketAddr) -> Result<()> {
-        serve(self.client_api.clone(), stream, remote).await
+        self.serve(&self.client_api, stream, remote).await
     }
 
     pub async fn serve_peer(&self, stream: impl Stream, remote: SocketAddr) -> Result<()> {
-        serve(self.federation_api.clone(), stream, remote).await
+        self.serve(&self.federation_api, stream, remote).await
     }
-}
 
-async fn serve(router: Router, stream: impl Stream, remote: SocketAddr) -> Result<()> {
-    Connection { remote, router, stop: CancellationToken::new() }.serve(stream).await
+    async fn serve(&self, api: &Router, stream: impl Stream, remote: SocketAddr) -> Result<()> {
+        let never_stops = CancellationToken::new();
+        Connection::new(remote, &self.connections, api.clone(), never_stops).serve(stream).await
+    }
 }

@@ -11,6 +11,7 @@ mod handshake_limiter;
 mod home;
 mod import;
 mod listener;
+mod metrics;
 mod migrate;
 mod process;
 mod serve;

@@ -4,7 +4,7 @@ use std::{
     convert::Infallible, net::SocketAddr, os::fd::AsFd, pin::pin, sync::Arc, time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use axum::{
     Router,
     body::Body,
@@ -24,7 +24,8 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::ServiceExt;
-use wade_http::{MatrixError, RemoteAddress};
+use wade_http::{Connections, MatrixError};
+use wade_limits::sizes;
 
 use crate::{handshake_limiter::HandshakeLimiter, settings::TlsFiles};
 
@@ -34,8 +35,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// This also ends idle connections. It is longer than peers keep theirs, so that they hang up
 /// first and never write a request into a connection that we are closing.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(330);
-/// Bounds a request's head, and what a connection buffers in each direction.
-const BUFFER_BYTES: usize = 128 * 1024;
 const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 /// How long requests that change something may run on once the server is stopping.
 const GRACE: Duration = Duration::from_secs(3);
@@ -68,13 +67,13 @@ impl Listener {
     }
 
     /// Returns once `stop` has fired and the connections have ended or had their grace.
-    pub(crate) async fn serve(self, router: Router, stop: CancellationToken) {
+    pub(crate) async fn serve(self, router: Router, budgets: Connections, stop: CancellationToken) {
         let (connections, handshake_limiter) = (TaskTracker::new(), HandshakeLimiter::new());
         while let Some(accepted) = stop.run_until_cancelled(self.socket.accept()).await {
             match accepted {
                 Ok((stream, remote)) => {
                     let (router, stop) = (router.clone(), stop.child_token());
-                    let connection = Connection { remote, router, stop };
+                    let connection = Connection::new(remote, &budgets, router, stop);
                     connections.spawn(connection.open(
                         stream,
                         self.tls.clone(),
@@ -97,12 +96,22 @@ impl Listener {
 }
 
 pub(crate) struct Connection {
-    pub remote: SocketAddr,
-    pub router: Router,
-    pub stop: CancellationToken,
+    remote: SocketAddr,
+    account: wade_http::Connection,
+    router: Router,
+    stop: CancellationToken,
 }
 
 impl Connection {
+    pub(crate) fn new(
+        remote: SocketAddr,
+        budgets: &Connections,
+        router: Router,
+        stop: CancellationToken,
+    ) -> Self {
+        Self { remote, account: budgets.open(remote.ip()), router, stop }
+    }
+
     async fn open(
         self,
         stream: TcpStream,
@@ -115,14 +124,20 @@ impl Connection {
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 stream.readable().await?;
                 handshake_limiter.pass().await;
-                tls.accept(stream).await
+                let buffer = Some(sizes::REQUEST_HEAD);
+                tls.accept_with(stream, |session| session.set_buffer_limit(buffer)).await
             });
             match self.stop.run_until_cancelled(handshake).await {
                 Some(stream) => self.serve(stream??).await,
                 None => Ok(()),
             }
         };
-        if let Err(error) = serve.await {
+        let outcome = tokio::select! {
+            biased;
+            () = self.account.revoked() => Err(anyhow!("it was closed to make room for others")),
+            outcome = serve => outcome,
+        };
+        if let Err(error) = outcome {
             tracing::debug!(remote = %self.remote, "a connection ended: {error}");
         }
     }
@@ -131,7 +146,7 @@ impl Connection {
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
-            .max_buf_size(BUFFER_BYTES)
+            .max_buf_size(sizes::REQUEST_HEAD)
             .serve_connection(TokioIo::new(stream), service_fn(|request| self.answer(request)));
         let mut connection = pin!(connection);
         if let Some(ended) = self.stop.run_until_cancelled(&mut connection).await {
@@ -142,7 +157,7 @@ impl Connection {
     }
 
     async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
-        request.extensions_mut().insert(RemoteAddress(self.remote));
+        request.extensions_mut().insert(self.account.clone());
         // A long poll changes nothing, so there is no need to let it finish.
         let interruptible = request.method().is_safe();
         tokio::select! {

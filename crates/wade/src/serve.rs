@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use futures_util::future::OptionFuture;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
@@ -11,6 +12,7 @@ use wade_directory::Directory;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_encryption::Encryption;
 use wade_federation::{Features, Federation};
+use wade_http::Connections;
 use wade_net::Transport;
 use wade_rooms::Rooms;
 
@@ -19,6 +21,7 @@ use crate::{
     data_dir::{DataDir, REGISTRATION_TOKEN_FILE},
     home::Home,
     listener::{Listener, tls_acceptor},
+    metrics::Metrics,
     process,
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
@@ -35,6 +38,8 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let tls = settings.federation.tls.as_ref().map(tls_acceptor).transpose()?;
     let clients = Listener::bind(settings.client_listen, None)?;
     let peers = Listener::bind(settings.federation.listen, tls)?;
+    let metrics = settings.metrics_listen.map(Metrics::start_recording).transpose()?;
+    let connections = Connections::new(settings.trusted_proxies.clone());
     let folder = existing.map_or_else(open_folder, Ok)?;
     let storage = match &settings.postgres {
         None => Storage::local(folder),
@@ -53,9 +58,10 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     tracing::info!(clients = %clients.url()?, peers = %peers.url()?, "{name} is ready");
 
     let stop = CancellationToken::new();
-    let ((), (), outcome) = tokio::join!(
-        clients.serve(client_api, stop.clone()),
-        peers.serve(federation_api, stop.clone()),
+    let ((), (), _, outcome) = tokio::join!(
+        clients.serve(client_api, connections.clone(), stop.clone()),
+        peers.serve(federation_api, connections.clone(), stop.clone()),
+        OptionFuture::from(metrics.map(|it| it.serve(connections, stop.clone()))),
         async {
             let outcome = tokio::select! {
                 () = stop_signal => Ok(()),

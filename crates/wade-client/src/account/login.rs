@@ -20,10 +20,11 @@ use ruma::{
 };
 use serde::Deserialize;
 use wade_http::{Anyone, Incoming, MatrixError, Result};
+use wade_limits::Address;
 
 use super::Accounts;
 use crate::{
-    rate_limit::{Address, Limiters},
+    rate_limit::Limiters,
     session::{Session, Sessions},
 };
 

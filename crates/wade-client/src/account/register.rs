@@ -12,17 +12,13 @@ use ruma::api::client::{
 };
 use subtle::ConstantTimeEq;
 use wade_http::{Anyone, MatrixError, Result};
+use wade_limits::Address;
 
 use super::{
     Accounts,
     interactive::{Interactive, challenge, random_word},
 };
-use crate::{
-    Settings,
-    rate_limit::{Address, Limiters},
-    session::Sessions,
-    settings::Registration,
-};
+use crate::{Settings, rate_limit::Limiters, session::Sessions, settings::Registration};
 
 impl Registration {
     /// The one stage of user-interactive authentication that leads to an account.

@@ -18,17 +18,16 @@ use wade_graph::Draft;
 use wade_http::{Anyone, Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 
-use crate::{
-    Settings,
-    session::{MaybeSession, Session},
-};
+use crate::{Settings, lookups::Enquirer, session::Session};
 
 pub(crate) async fn list(
     (directory, settings): (Directory, Arc<Settings>),
-    MaybeSession(session): MaybeSession,
+    enquirer: Enquirer,
     list::Request { server, limit, since, .. }: list::Request,
 ) -> Result<Json<Page>> {
-    if session.is_none() && server.as_ref().is_some_and(|server| *server != settings.server_name) {
+    if enquirer.user_id().is_none()
+        && server.as_ref().is_some_and(|server| *server != settings.server_name)
+    {
         return Err(MatrixError::forbidden("Log in to see another server's directory"));
     }
     let query = Query { limit, since, ..Query::default() };

@@ -6,10 +6,7 @@ use wade_directory::{Asker, Directory, Summary};
 use wade_graph::Membership;
 use wade_http::{Incoming, Json, MatrixError, Result};
 
-use crate::{
-    rooms::Aliases,
-    session::{MaybeSession, Session},
-};
+use crate::{lookups::Enquirer, rooms::Aliases};
 
 /// The second of MSC3266's paths, which ruma does not know and matrix-js-sdk asks first.
 pub(crate) const UNSTABLE_PATH: &str =
@@ -25,14 +22,14 @@ pub(crate) struct Response {
 
 pub(crate) async fn summary(
     (directory, aliases): (Directory, Aliases),
-    MaybeSession(session): MaybeSession,
+    enquirer: Enquirer,
     request: get_summary::Request,
 ) -> Result<Json<Response>> {
-    let asker = session.map_or(Asker::Anonymous, |Session { user_id, .. }| Asker::User(user_id));
+    let asker = enquirer.user_id().cloned().map_or(Asker::Anonymous, Asker::User);
     if asker == Asker::Anonymous && aliases.is_remote(&request.room_id_or_alias) {
         return Err(MatrixError::not_found("Log in to look up another server's alias"));
     }
-    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
+    let (room_id, via) = aliases.locate(enquirer, request.room_id_or_alias, request.via).await?;
     let summary = directory.summary(&room_id, &via, &asker).await?;
     let membership = directory.membership(&asker, &room_id).await?.unwrap_or(Membership::Leave);
     let membership = (asker != Asker::Anonymous).then(|| membership.as_str());
@@ -41,8 +38,8 @@ pub(crate) async fn summary(
 
 pub(crate) async fn unstable_summary(
     parts: (Directory, Aliases),
-    session: MaybeSession,
+    enquirer: Enquirer,
     request: Incoming,
 ) -> Result<Json<Response>> {
-    summary(parts, session, request.parse()?).await
+    summary(parts, enquirer, request.parse()?).await
 }

@@ -17,14 +17,16 @@ use ruma::{
 };
 use serde::Serialize;
 use tokio::sync::{Mutex, MutexGuard};
-use wade_federation::Remote;
 use wade_graph::{Draft, HistoryVisibility};
-use wade_http::{Anyone, Json, MatrixError, Result};
+use wade_http::{Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store, aliases::Alias};
 
 use super::{Patience, find, not_in_room};
-use crate::session::Session;
+use crate::{
+    lookups::{Enquirer, Lookups},
+    session::Session,
+};
 
 /// Enough to join through, where the whole list could be thousands long.
 const MAX_SERVERS: usize = 50;
@@ -34,7 +36,7 @@ pub(crate) struct Aliases {
     server_name: OwnedServerName,
     store: Store,
     rooms: Rooms,
-    remote: Remote,
+    lookups: Lookups,
     naming: Arc<Mutex<()>>,
 }
 
@@ -68,9 +70,9 @@ impl Aliases {
         server_name: OwnedServerName,
         store: Store,
         rooms: Rooms,
-        remote: Remote,
+        lookups: Lookups,
     ) -> Self {
-        Self { server_name, store, rooms, remote, naming: Arc::default() }
+        Self { server_name, store, rooms, lookups, naming: Arc::default() }
     }
 
     /// `None` if the alias is taken.
@@ -94,13 +96,14 @@ impl Aliases {
     /// The room that a user means, and the servers to reach it through.
     pub(crate) async fn locate(
         &self,
+        enquirer: Enquirer,
         name: OwnedRoomOrAliasId,
         mut via: Vec<OwnedServerName>,
     ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
         match OwnedRoomId::try_from(name) {
             Ok(room_id) => Ok((room_id, via)),
             Err(alias) => {
-                let location = self.resolve(&alias).await?;
+                let location = self.resolve(enquirer, &alias).await?;
                 via.extend(location.servers);
                 Ok((location.room_id, via))
             }
@@ -117,7 +120,8 @@ impl Aliases {
         let before = aliases_in(&current).unwrap_or_default();
         for added in listed.into_iter().filter(|alias| !before.contains(alias)) {
             let alias = added.try_into().map_err(MatrixError::invalid_param)?;
-            if !self.resolve(alias).await.is_ok_and(|found| found.room_id == room.id()) {
+            let found = self.resolve(Enquirer::user(&*draft.sender), alias).await;
+            if !found.is_ok_and(|found| found.room_id == room.id()) {
                 let why = format!("{alias} does not lead to this room");
                 return Err(MatrixError::bad_request(ErrorCode::BadAlias, why));
             }
@@ -125,9 +129,9 @@ impl Aliases {
         Ok(())
     }
 
-    async fn resolve(&self, alias: &RoomAliasId) -> Result<Location> {
+    async fn resolve(&self, enquirer: Enquirer, alias: &RoomAliasId) -> Result<Location> {
         if alias.server_name() != self.server_name {
-            let found = self.remote.resolve_alias(alias).await?;
+            let found = self.lookups.alias(enquirer, alias).await?;
             let (room_id, servers) = (found.room_id, found.servers);
             return Ok(Location { room_id, servers, partial_state: None });
         }
@@ -203,10 +207,10 @@ fn without(mut content: CanonicalJsonObject, alias: &RoomAliasId) -> CanonicalJs
 
 pub(crate) async fn get(
     aliases: Aliases,
-    _: Anyone,
+    enquirer: Enquirer,
     request: get::Request,
 ) -> Result<Json<Location>> {
-    Ok(Json(aliases.resolve(&request.room_alias).await?))
+    Ok(Json(aliases.resolve(enquirer, &request.room_alias).await?))
 }
 
 pub(crate) async fn create(

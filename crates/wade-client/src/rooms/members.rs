@@ -19,14 +19,16 @@ use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
 
 use super::{Aliases, Memberships, find, texts};
-use crate::session::Session;
+use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
     (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: join::Request,
 ) -> Result<join::Response> {
-    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
+    let (room_id, via) = aliases
+        .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
+        .await?;
     memberships.join(&room_id, &session.user_id, via, request.reason).await?;
     Ok(join::Response::new(room_id))
 }
@@ -45,7 +47,9 @@ pub(crate) async fn knock(
     session: Session,
     request: knock::Request,
 ) -> Result<knock::Response> {
-    let (room_id, via) = aliases.locate(request.room_id_or_alias, request.via).await?;
+    let (room_id, via) = aliases
+        .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
+        .await?;
     memberships.knock(&room_id, &session.user_id, via, request.reason).await?;
     Ok(knock::Response::new(room_id))
 }

@@ -1,16 +1,25 @@
 //! The authenticated server behind a request.
 
-use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
-use tokio::task;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{OwnedServerName, ServerName, api::federation::authentication::ServerSignatures};
+use tokio::{sync::Semaphore, task};
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_limits::Payer;
 use wade_net::XMatrix;
 use wade_protocol::{ExtensionMode, digest::Landmark, manifest};
+use wade_rooms::{Room, Rooms};
 
 use super::Api;
 
 /// Hashing and re-encoding more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_BYTES: usize = 128 * 1024;
+
+/// More than the servers of the largest rooms.
+const MEMBERS_REMEMBERED: usize = 8192;
 
 /// A server that signed the request, with a key that we have from it or from a notary.
 #[derive(Clone, Debug)]
@@ -31,10 +40,10 @@ impl Caller<Api> for Peer {
         }
 
         let held = api.keys.request_key(&claim.origin, &claim.key_id);
-        if !holds(&claim, request, us, held).await? {
+        if !api.callers.signed(&claim, request, us, held).await? {
             // Asked even if we hold the key: a reinstalled server may have reused its ID.
             let fresh = api.keys.refresh_request_key(&claim.origin, &claim.key_id).await;
-            if !holds(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
+            if !api.callers.signed(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),
                     None => format!("The key {} of {} is unavailable", claim.key_id, claim.origin),
@@ -44,21 +53,62 @@ impl Caller<Api> for Peer {
         api.delivery.heard_from(&claim.origin);
         Ok(Self(claim.origin))
     }
+
+    fn payer(&self, api: &Api) -> Option<Payer> {
+        api.callers.is_member(&self.0).then(|| Payer::Member(self.0.clone()))
+    }
 }
 
-async fn holds(
-    claim: &XMatrix,
-    request: &Incoming,
-    us: &OwnedServerName,
-    key: Option<VerifyKey>,
-) -> Result<bool> {
-    let Some(key) = key else { return Ok(false) };
-    if request.http().body().len() <= MAX_INLINE_BYTES {
-        return Ok(claim.holds(request.http(), us, key));
+/// What it takes to tell who is calling, and whether it is a stranger. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Callers {
+    rooms: Rooms,
+    /// The room in which each server was last found, which spares looking through them all.
+    last_found_in: Arc<Mutex<Cache<OwnedServerName, Room>>>,
+    /// Large bodies are checked one at a time, so that strangers cannot take more than one core.
+    checking: Arc<Semaphore>,
+}
+
+impl Callers {
+    pub(crate) fn new(rooms: Rooms) -> Self {
+        let last_found_in = Arc::new(Cache::new(MEMBERS_REMEMBERED).into());
+        Self { rooms, last_found_in, checking: Semaphore::new(1).into() }
     }
-    let (claim, request, us) = (claim.clone(), request.http().clone(), us.clone());
-    let check = move || claim.holds(&request, &us, key);
-    task::spawn_blocking(check).await.map_err(MatrixError::internal)
+
+    /// Whether `server` is in any room that we are in.
+    pub(crate) fn is_member(&self, server: &ServerName) -> bool {
+        let is_shared = |room: &Room| {
+            let status = room.watch();
+            let status = status.borrow();
+            status.is_live() && status.destinations.contains(server)
+        };
+        if self.last_found_in.lock().get(server).is_some_and(is_shared) {
+            return true;
+        }
+        let found = self.rooms.all().into_iter().find(is_shared);
+        found.map(|room| self.last_found_in.lock().insert(server.to_owned(), room)).is_some()
+    }
+
+    /// Whether `key` signed the request.
+    async fn signed(
+        &self,
+        claim: &XMatrix,
+        request: &Incoming,
+        us: &OwnedServerName,
+        key: Option<VerifyKey>,
+    ) -> Result<bool> {
+        let Some(key) = key else { return Ok(false) };
+        if request.http().body().len() <= MAX_INLINE_BYTES {
+            return Ok(claim.holds(request.http(), us, key));
+        }
+        let turn = self.checking.clone().acquire_owned().await.map_err(MatrixError::internal)?;
+        let (claim, request, us) = (claim.clone(), request.http().clone(), us.clone());
+        let check = move || {
+            let _turn = turn;
+            claim.holds(&request, &us, key)
+        };
+        task::spawn_blocking(check).await.map_err(MatrixError::internal)
+    }
 }
 
 /// A peer, and the landmark that its request names.
@@ -71,6 +121,10 @@ impl Caller<Api> for PeerAt {
         let query =
             request.http().uri().query().filter(|_| api.extension_mode == ExtensionMode::Extended);
         Ok(Self(Peer::authenticate(request, api).await?, query.and_then(Landmark::in_query)))
+    }
+
+    fn payer(&self, api: &Api) -> Option<Payer> {
+        self.0.payer(api)
     }
 }
 
@@ -89,5 +143,9 @@ impl Caller<Api> for Asker {
         let wants_manifest =
             query.unwrap_or_default().split('&').any(|pair| pair == manifest::PARAMETER);
         Ok(Self { peer: PeerAt::authenticate(request, api).await?, wants_manifest })
+    }
+
+    fn payer(&self, api: &Api) -> Option<Payer> {
+        self.peer.payer(api)
     }
 }

@@ -5,6 +5,8 @@ use ruma::{
     api::federation::membership::{RawStrippedState, create_invite},
 };
 use wade_graph::Draft;
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_resync::failure::{Failure, RemoteError};
 use wade_rooms::{Error, Room};
 
@@ -23,7 +25,11 @@ impl Remote {
         let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
         let request =
             create_invite::v2::Request::new(room.id().into(), id, room.version().id(), pdu, shown);
-        let answer = self.peer_clients.transport.send(server, request).await;
+        let answer = self
+            .peer_clients
+            .transport
+            .send_within(server, request, Limits::up_to(sizes::EVENT_ANSWER))
+            .await;
         let copy = answer.map_err(Failure::at(server))?.event;
         let signed = countersigned(room.version(), &event, &copy, server);
         // No verdict depends on the invitee's signature, and ours is still on it.

@@ -5,6 +5,8 @@ use ruma::{
     api::federation::membership::{create_knock_event, prepare_knock_event},
 };
 use wade_graph::{Membership, RoomVersion};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_protocol::fast_join::Offer;
 use wade_resync::failure::{Failure, RemoteError};
 
@@ -30,7 +32,8 @@ impl Remote {
         let make = |server: OwnedServerName| async move {
             let mut request = prepare_knock_event::v1::Request::new(room.into(), user.into());
             request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
-            let answer = transport.send(&server, request).await?;
+            let answer =
+                transport.send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER)).await?;
             Ok(Offer {
                 room_version: Some(answer.room_version),
                 event: answer.event,
@@ -40,7 +43,10 @@ impl Remote {
         let send = |Signed { server, event, .. }| async move {
             let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
             let request = create_knock_event::v1::Request::new(room.into(), id, pdu);
-            let answer = transport.send(&server, request).await.map_err(Failure::at(&server))?;
+            let answer = transport
+                .send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER))
+                .await
+                .map_err(Failure::at(&server))?;
             let shown = stripped_state(answer.knock_room_state);
             Ok(self.rooms.record_outside(&event, shown).await?)
         };

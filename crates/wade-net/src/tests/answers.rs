@@ -113,18 +113,24 @@ async fn the_size_limit_counts_decompressed_bytes() {
     let body = vec![b' '; 1 << 20];
     for answer in [any(gzipped(&body)), any(in_zstd(&body))] {
         let (transport, name) = peer(answer).await;
-        let read = |max_bytes| {
-            transport.send_raw(&name, Version::new(), Limits { max_bytes, ..Limits::default() })
-        };
+        let read = |max_bytes| transport.send_raw(&name, Version::new(), Limits::up_to(max_bytes));
         assert_eq!(read(1 << 20).await.unwrap().body().len(), 1 << 20);
         assert!(matches!(read((1 << 20) - 1).await, Err(Error::BadAnswer(_))));
     }
 }
 
 #[tokio::test]
+async fn the_size_limit_counts_compressed_bytes_too() {
+    let skippable_frame = [0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0];
+    let body = [skippable_frame.repeat(10_000), zstd::encode_all(&b"{}"[..], 1).unwrap()].concat();
+    let (transport, name) = peer(any(([(header::CONTENT_ENCODING, "zstd")], body))).await;
+    assert!(matches!(transport.send(&name, Version::new()).await, Err(Error::BadAnswer(_))));
+}
+
+#[tokio::test]
 async fn a_silent_server_times_out() {
     let (transport, name) = peer(any(pending::<()>)).await;
-    let limits = Limits { timeout: Duration::from_millis(50), ..Limits::default() };
+    let limits = Limits { timeout: Duration::from_millis(50), ..Limits::up_to(100) };
     let answer = transport.send_within(&name, Version::new(), limits).await;
     assert!(matches!(answer, Err(Error::TimedOut)));
 }

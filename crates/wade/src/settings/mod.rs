@@ -6,7 +6,7 @@ mod tests;
 
 use std::{
     env,
-    net::{IpAddr, Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::NonZeroU16,
     path::{Path, PathBuf},
     time::Duration,
@@ -16,8 +16,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use tracing_subscriber::filter::Targets;
-use wade_client::RateLimits;
 use wade_graph::RoomVersion;
+use wade_limits::RateLimits;
 use wade_store::postgres;
 
 use self::source::Source;
@@ -36,6 +36,8 @@ pub(crate) struct Settings {
     pub rate_limits: RateLimits,
     /// `None` for SQLite in the data folder.
     pub postgres: Option<postgres::Address>,
+    pub trusted_proxies: Vec<wade_net::IpNet>,
+    pub metrics_listen: Option<SocketAddr>,
 }
 
 #[derive(Debug)]
@@ -88,6 +90,8 @@ impl Settings {
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
         let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
+        let proxies: Option<Vec<IpRange>> = source.take("limits.trusted_proxies")?;
+        let metrics_listen = source.take("metrics.listen")?;
         let storage_url: Option<String> = source.take("storage.url")?;
         let storage_ca: Vec<PathBuf> = source.take("storage.extra_ca")?.unwrap_or_default();
         // Before asking what is missing, since it may only be misspelt.
@@ -122,6 +126,14 @@ impl Settings {
             partial_state_wait: Duration::from_secs(wait_s.into()),
             rate_limits: if rate_limits { RateLimits::Enforced } else { RateLimits::Off },
             postgres,
+            trusted_proxies: match proxies {
+                Some(ranges) => ranges.into_iter().map(|range| range.0).collect(),
+                None => vec![
+                    IpAddr::from(Ipv4Addr::LOCALHOST).into(),
+                    IpAddr::from(Ipv6Addr::LOCALHOST).into(),
+                ],
+            },
+            metrics_listen,
         })
     }
 }

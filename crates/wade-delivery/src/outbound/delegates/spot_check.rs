@@ -13,7 +13,8 @@ use ruma::{
 use tokio::time;
 use wade_graph::{Body, Event, Unverified};
 use wade_keys::verify::parse;
-use wade_net::Transport;
+use wade_limits::sizes;
+use wade_net::{Limits, Transport};
 use wade_rooms::{Display, LogIndex, OutboxIndex, Result, Room, Shown, View};
 
 use crate::roster::Servers;
@@ -113,7 +114,15 @@ async fn has(transport: &Transport, peer: &ServerName, room: &Room, ours: &Shown
             && (theirs.body() == Body::Intact || ours.redacted_because.is_some())
     };
     for attempt in 1..=ATTEMPTS {
-        match transport.in_passing().send(peer, Request::new(ours.event.id().to_owned())).await {
+        match transport
+            .in_passing()
+            .send_within(
+                peer,
+                Request::new(ours.event.id().to_owned()),
+                Limits::up_to(sizes::EVENT_ANSWER),
+            )
+            .await
+        {
             Ok(answer) => {
                 return Some(is_as_good(parse(room.version(), room.id(), &answer.pdu).ok()?));
             }

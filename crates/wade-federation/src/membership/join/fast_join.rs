@@ -7,6 +7,7 @@ use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_joi
 use tokio::{task::JoinHandle, time};
 use wade_graph::RoomVersion;
 use wade_keys::{KeyNeed, Witnesses};
+use wade_limits::sizes;
 use wade_net::Limits;
 use wade_protocol::{
     Extended, Extension,
@@ -49,8 +50,11 @@ impl Remote {
         let is_fast_join = self.peer_clients.keys.announces(Extension::FastJoin);
         let request =
             Extended { request, parameter: None, preference: is_fast_join.then_some(PREFERENCE) };
-        let answer =
-            self.peer_clients.transport.send_raw(server, request, Limits::default()).await?;
+        let answer = self
+            .peer_clients
+            .transport
+            .send_raw(server, request, Limits::up_to(sizes::PAGE_ANSWER))
+            .await?;
         let offer = serde_json::from_slice::<Offer>(answer.body());
         let offer = offer.map_err(wade_net::Error::bad_answer)?;
         Ok(Offer { key_hints: offer.key_hints.filter(|_| is_fast_join), ..offer })

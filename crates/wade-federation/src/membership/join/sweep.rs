@@ -14,6 +14,8 @@ use ruma::{OwnedEventId, OwnedServerName, api::federation::backfill::get_backfil
 use tokio::time;
 use wade_graph::{Body, Unverified};
 use wade_keys::verify::{KeySearch, joined, parse, usable};
+use wade_limits::sizes;
+use wade_net::Limits;
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, NeededAs, Room, Status};
 
@@ -87,8 +89,13 @@ impl Walk {
         let from = Some(Vec::from_iter(from)).filter(|from| !from.is_empty())?;
         let (version, room) = (self.room.version(), self.room.id().to_owned());
         let request = get_backfill::v1::Request::new(room.clone(), from, EVENTS.into());
-        let mut pdus =
-            usable(self.peer_clients.transport.send(&self.resident, request).await)?.pdus;
+        let mut pdus = usable(
+            self.peer_clients
+                .transport
+                .send_within(&self.resident, request, Limits::up_to(sizes::PAGE_ANSWER))
+                .await,
+        )?
+        .pdus;
         pdus.truncate(EVENTS as usize);
         let parse = move |json: Box<_>| usable(parse(version, &room, &json));
         let events = self.peer_clients.verifier.map(pdus, parse).await.into_iter().flatten();

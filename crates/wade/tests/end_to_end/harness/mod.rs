@@ -14,6 +14,7 @@
 
 #![allow(dead_code, reason = "a toolbox: each test takes what it needs")]
 
+mod attack;
 mod client;
 mod gate;
 mod port;
@@ -21,11 +22,13 @@ mod process;
 mod puppet;
 mod server;
 mod user;
+mod wire;
 mod world;
 
 use std::time::Duration;
 
 pub(crate) use self::{
+    attack::Victim,
     client::{Answer, Client, escape, texts},
     gate::Gate,
     port::Port,
@@ -33,6 +36,7 @@ pub(crate) use self::{
     puppet::{Puppet, key_document},
     server::Server,
     user::{PASSWORD, User},
+    wire::{Dialler, Wire, x_matrix},
     world::{Speaks, World},
 };
 

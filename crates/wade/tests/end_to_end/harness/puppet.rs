@@ -95,7 +95,7 @@ impl Puppet {
     }
 
     pub(crate) async fn ask(&self, server: &str, request: impl FederationRequest) -> Answer {
-        let limits = Limits { timeout: PATIENCE, ..Limits::default() };
+        let limits = Limits { timeout: PATIENCE, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
         let outcome = self.transport.send_raw(server.try_into().unwrap(), request, limits).await;
         let (status, body) = match outcome {
             Ok(answer) => (answer.status(), answer.into_body()),

@@ -172,6 +172,11 @@ impl Server {
         self.process.as_ref().expect("the server is running").peak_memory_mib()
     }
 
+    /// The memory that it has resident now.
+    pub(crate) fn memory_mib(&self) -> u64 {
+        self.process.as_ref().expect("the server is running").memory_mib()
+    }
+
     /// SIGKILL, as in a crash.
     pub(crate) fn kill(&mut self) {
         self.process = None;

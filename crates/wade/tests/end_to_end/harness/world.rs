@@ -4,11 +4,14 @@ use std::{
     sync::Arc,
 };
 
+use axum::Router;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
 use wade_lab_postgres::Cluster;
+use wade_net::testing::Site;
 
 use super::{Gate, Server};
 
@@ -84,6 +87,13 @@ impl World {
             server.set("federation.catch_up_wait_ms", 0).set("federation.repair", false);
         }
         (server, gate)
+    }
+
+    /// Serves `router` over HTTPS, and gives the server name that leads there.
+    pub(crate) async fn site(&self, router: Router) -> String {
+        let certificate = CertificateDer::from_pem_file(self.certificate()).unwrap();
+        let key = PrivateKeyDer::from_pem_file(self.private_key()).unwrap();
+        Site::open(certificate, key, router).await.address.to_string()
     }
 
     /// A new, empty folder.

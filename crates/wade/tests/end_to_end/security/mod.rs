@@ -1,3 +1,6 @@
-//! Attacks on a running server, by strangers, members and the servers that it asks for help.
+//! Attacks on our own servers, none of which may succeed or disturb the honest users.
 
+mod credentials;
+mod lookups;
 mod odd_events;
+mod unauthenticated;

@@ -1,0 +1,189 @@
+//! Charges each connection, and the bytes that pass over it, to whoever is calling.
+
+use std::{net::IpAddr, sync::Arc};
+
+use axum::{
+    body::{self, HttpBody},
+    response::Response,
+};
+use bytes::Bytes;
+use http::HeaderMap;
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use wade_limits::{Claim, Claims, Exceeded, Lease, Leases, Payer, members, strangers, users};
+
+use crate::{MatrixError, Result};
+
+/// What a request keeps in memory beside its body: its head, its task and its handler's state.
+const REQUEST_OVERHEAD: usize = 8 << 10;
+
+/// A shorter answer fits in the socket's buffer, so it never waits in ours.
+const WORTH_CHARGING: usize = 4 << 10;
+
+/// The budgets that all of a server's connections share. Clones share them too.
+#[derive(Clone)]
+pub struct Connections(Arc<Budgets>);
+
+struct Budgets {
+    trusted_proxies: Vec<IpNet>,
+    strangers: Account,
+    members: Account,
+    users: Account,
+    unauthenticated_bytes: Leases<Payer>,
+    users_arriving_bytes: Leases<Payer>,
+}
+
+/// The limits for one kind of [`Payer`].
+struct Account {
+    connections: Leases<Payer>,
+    request_bytes: Claims<Payer>,
+    /// Users have no such limit, since an honest sync can be of any size.
+    unread_bytes: Option<Leases<Payer>>,
+}
+
+/// One open connection. A listener puts a clone in the extensions of each request on it.
+#[derive(Clone)]
+pub struct Connection(Arc<Open>);
+
+struct Open {
+    budgets: Arc<Budgets>,
+    remote: IpAddr,
+    lease: Mutex<Option<Lease<Payer>>>,
+    revoked: CancellationToken,
+}
+
+impl Connections {
+    /// Connections from `trusted_proxies` may name their caller in `X-Forwarded-For`.
+    pub fn new(trusted_proxies: Vec<IpNet>) -> Self {
+        let account = |connections, request_bytes, unread_bytes: Option<_>| Account {
+            connections: Leases::new(connections),
+            request_bytes: Claims::new(request_bytes),
+            unread_bytes: unread_bytes.map(Leases::new),
+        };
+        Self(Arc::new(Budgets {
+            trusted_proxies,
+            strangers: account(
+                strangers::CONNECTIONS,
+                strangers::REQUEST_BYTES,
+                Some(strangers::UNREAD_BYTES),
+            ),
+            members: account(
+                members::CONNECTIONS,
+                members::REQUEST_BYTES,
+                Some(members::UNREAD_BYTES),
+            ),
+            users: account(users::CONNECTIONS, users::REQUEST_BYTES, None),
+            unauthenticated_bytes: Leases::new(strangers::UNAUTHENTICATED_BYTES),
+            users_arriving_bytes: Leases::new(users::ARRIVING_BYTES),
+        }))
+    }
+
+    /// A new connection is a stranger's until a request on it shows otherwise.
+    pub fn open(&self, remote: IpAddr) -> Connection {
+        let (budgets, lease, revoked) = (self.0.clone(), None.into(), CancellationToken::new());
+        let connection = Connection(Arc::new(Open { budgets, remote, lease, revoked }));
+        connection.charge_to(&Payer::Stranger(remote.into()));
+        connection
+    }
+}
+
+impl Connection {
+    /// Resolves when the listener must close the connection, to make room for others.
+    pub async fn revoked(&self) {
+        self.0.revoked.cancelled().await;
+    }
+
+    /// Where a request came from. Each trusted proxy is believed about the one hop that it saw
+    /// itself, and whatever stands before that in the header is the caller's own invention.
+    pub(crate) fn origin_of(&self, headers: &HeaderMap) -> IpAddr {
+        let proxies = &self.0.budgets.trusted_proxies;
+        let lists = headers.get_all("x-forwarded-for").iter().rev();
+        let mut hops = lists.flat_map(|list| list.as_bytes().rsplit(|&byte| byte == b','));
+        let mut origin = self.0.remote.to_canonical();
+        while proxies.iter().any(|range| range.contains(&origin))
+            && let Some(hop) = hops.next().and_then(parse_hop)
+        {
+            origin = hop;
+        }
+        origin
+    }
+
+    /// The budget for a body that is still arriving.
+    pub(crate) fn arriving_bytes(&self, payer: &Payer) -> &Leases<Payer> {
+        match payer {
+            Payer::User(_) => &self.0.budgets.users_arriving_bytes,
+            // A server's signature covers the body, so until the end it could be anyone's.
+            Payer::Stranger(_) | Payer::Member(_) => &self.0.budgets.unauthenticated_bytes,
+        }
+    }
+
+    /// Charges an authenticated request, and from now on the connection, to `payer`.
+    pub(crate) fn admit(&self, payer: &Payer, body_bytes: usize) -> Result<Claim<Payer>, Exceeded> {
+        self.charge_to(payer);
+        self.account(payer).request_bytes.take(payer.clone(), REQUEST_OVERHEAD + body_bytes)
+    }
+
+    /// Charges an answer to `payer` until its last byte has been written to the socket. A streamed
+    /// answer is made no faster than it is read, so it needs no charge.
+    pub(crate) async fn charge_answer(&self, payer: Payer, answer: Response) -> Result<Response> {
+        let size = answer.body().size_hint().exact().map(|size| size as usize);
+        let size = size.filter(|&size| size >= WORTH_CHARGING);
+        let Some((size, unread)) = size.zip(self.account(&payer).unread_bytes.as_ref()) else {
+            return Ok(answer);
+        };
+        let (head, body) = answer.into_parts();
+        let bytes = body::to_bytes(body, size).await.map_err(MatrixError::internal)?;
+        let charged = Charged { bytes, _lease: unread.take(payer, size, &self.0.revoked) };
+        Ok(Response::from_parts(head, Bytes::from_owner(charged).into()))
+    }
+
+    /// The lease is new even if the payer is not, which makes this the last connection to be closed.
+    fn charge_to(&self, payer: &Payer) {
+        let mut lease = self.0.lease.lock();
+        *lease = None;
+        *lease = Some(self.account(payer).connections.take(payer.clone(), 1, &self.0.revoked));
+    }
+
+    fn account(&self, payer: &Payer) -> &Account {
+        match payer {
+            Payer::Stranger(_) => &self.0.budgets.strangers,
+            Payer::Member(_) => &self.0.budgets.members,
+            Payer::User(_) => &self.0.budgets.users,
+        }
+    }
+}
+
+fn parse_hop(hop: &[u8]) -> Option<IpAddr> {
+    Some(str::from_utf8(hop).ok()?.trim().parse::<IpAddr>().ok()?.to_canonical())
+}
+
+struct Charged {
+    bytes: Bytes,
+    _lease: Lease<Payer>,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_cannot_choose_the_address_they_are_counted_under() {
+        let connections = Connections::new(vec!["10.0.0.0/8".parse().unwrap()]);
+        let origin = |remote: &str, lists: &[&str]| {
+            let mut headers = HeaderMap::new();
+            lists.iter().for_each(|it| _ = headers.append("x-forwarded-for", it.parse().unwrap()));
+            connections.open(remote.parse().unwrap()).origin_of(&headers).to_string()
+        };
+        assert_eq!(origin("192.0.2.1", &["192.0.2.9"]), "192.0.2.1");
+        assert_eq!(origin("10.0.0.1", &["192.0.2.9, 192.0.2.1"]), "192.0.2.1");
+        assert_eq!(origin("::ffff:10.0.0.1", &["192.0.2.9, 192.0.2.1", "10.0.0.2"]), "192.0.2.1");
+        assert_eq!(origin("10.0.0.1", &["192.0.2.9, nonsense"]), "10.0.0.1");
+    }
+}

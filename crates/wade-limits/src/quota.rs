@@ -1,0 +1,133 @@
+//! Limits on things that cannot be taken back, such as an event that has been acknowledged.
+
+use std::{borrow::Borrow, collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+
+use crate::meter::{Exceeded, Meter, RETRY_SOON};
+
+/// A share for each holder, and a total for all of them.
+///
+/// A few holders at their full share would use up the total and shut everyone else out. So half of
+/// the total is reserved for holders that stay within `light`.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    pub name: &'static str,
+    /// The most that one holder may have.
+    pub each: usize,
+    /// As much as an honest holder usually needs.
+    pub light: usize,
+    pub total: usize,
+}
+
+impl Quota {
+    /// Whether one holder may have `own` while all of them together have `all`.
+    pub(crate) fn allows(&self, own: usize, all: usize) -> bool {
+        own <= self.each && all <= if own <= self.light { self.total } else { self.total / 2 }
+    }
+}
+
+/// How much of a [`Quota`] each holder has, for an owner that does its own bookkeeping.
+pub struct Usage<K> {
+    quota: Quota,
+    meter: Meter,
+    by_holder: BTreeMap<K, usize>,
+}
+
+impl<K: Ord> Usage<K> {
+    pub fn new(quota: Quota) -> Self {
+        Self { quota, meter: Meter::new(quota.name, quota.total), by_holder: BTreeMap::new() }
+    }
+
+    /// Whether `holder` may have `amount` more.
+    pub fn check<Q>(&self, holder: &Q, amount: usize) -> Result<(), Exceeded>
+    where
+        K: Borrow<Q>,
+        Q: Ord + ?Sized,
+    {
+        let own = self.by_holder.get(holder).copied().unwrap_or(0);
+        if self.quota.allows(own + amount, self.meter.used() + amount) {
+            Ok(())
+        } else {
+            Err(Exceeded::counted(self.quota.name, RETRY_SOON))
+        }
+    }
+
+    /// Charges without checking, since what was accepted before a restart must be counted too.
+    pub fn add(&mut self, holder: K, amount: usize) {
+        self.meter.add(amount);
+        *self.by_holder.entry(holder).or_default() += amount;
+    }
+
+    /// Gives back what was added earlier.
+    pub fn remove(&mut self, holder: &K, amount: usize) {
+        let Some(own) = self.by_holder.get_mut(holder) else { return };
+        self.meter.remove(amount);
+        *own -= amount;
+        if *own == 0 {
+            self.by_holder.remove(holder);
+        }
+    }
+}
+
+/// A [`Usage`] that tasks share, and that is given back by dropping a [`Claim`].
+#[derive(Clone)]
+pub struct Claims<K>(Arc<Mutex<Usage<K>>>);
+
+/// A part of a quota, which is given back when this is dropped.
+#[must_use = "the amount is given back when the claim is dropped"]
+pub struct Claim<K: Ord> {
+    usage: Arc<Mutex<Usage<K>>>,
+    holder: K,
+    amount: usize,
+}
+
+impl<K: Clone + Ord> Claims<K> {
+    pub fn new(quota: Quota) -> Self {
+        Self(Arc::new(Usage::new(quota).into()))
+    }
+
+    pub fn take(&self, holder: K, amount: usize) -> Result<Claim<K>, Exceeded> {
+        let mut usage = self.0.lock();
+        usage.check(&holder, amount)?;
+        usage.add(holder.clone(), amount);
+        Ok(Claim { usage: self.0.clone(), holder, amount })
+    }
+
+    /// Charges for something that was accepted before a restart, whatever the quota says.
+    pub fn restore(&self, holder: K, amount: usize) -> Claim<K> {
+        self.0.lock().add(holder.clone(), amount);
+        Claim { usage: self.0.clone(), holder, amount }
+    }
+}
+
+impl<K: Ord> Drop for Claim<K> {
+    fn drop(&mut self) {
+        self.usage.lock().remove(&self.holder, self.amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUOTA: Quota = Quota { name: "test", each: 10, light: 2, total: 40 };
+
+    #[test]
+    fn a_holder_has_its_share_and_gets_it_back() {
+        let claims = Claims::new(QUOTA);
+        let all = claims.take('a', 10).unwrap();
+        assert!(claims.take('a', 1).is_err());
+        assert!(claims.take('b', 10).is_ok());
+        drop(all);
+        assert!(claims.take('a', 10).is_ok());
+    }
+
+    #[test]
+    fn greedy_holders_leave_half_to_the_light_ones_and_nobody_exceeds_the_total() {
+        let claims = Claims::new(QUOTA);
+        let greedy = Vec::from_iter((0..100).filter_map(|holder| claims.take(holder, 10).ok()));
+        let light = Vec::from_iter((100..200).filter_map(|holder| claims.take(holder, 2).ok()));
+        assert_eq!((greedy.len(), light.len()), (2, 10));
+    }
+}

@@ -1,0 +1,46 @@
+//! The largest request that a route takes, and the largest answer that we take from a peer.
+//!
+//! A route that names no limit gets its caller's, which is small. Requests are never decompressed.
+//! An answer is held to its limit both as it arrives and after decompression.
+
+use crate::{KIB, MIB};
+
+/// The largest event that the specification allows, as canonical JSON.
+const EVENT: usize = 64 * KIB;
+
+/// A request's line and headers. Other homeservers and the usual proxies allow no more.
+pub const REQUEST_HEAD: usize = 16 * KIB;
+
+/// The body of a request from a caller who has not been authenticated yet.
+pub const SMALL_REQUEST: usize = 64 * KIB;
+
+/// The body of a user's request: an event with every character escaped, or a new room's state.
+pub const USER_REQUEST: usize = MIB;
+
+/// A request with one event in it, such as `send_join`. Its JSON need not be canonical, and an
+/// invite comes with a preview of the room.
+pub const EVENT_REQUEST: usize = 8 * EVENT;
+
+/// A query for the keys of every server in a large room, or for those of many users' devices.
+pub const KEY_QUERY: usize = 512 * KIB;
+
+/// A transaction of 50 events and 100 EDUs of the largest size, with room to spare.
+pub const TRANSACTION: usize = 200 * EVENT;
+
+/// An answer with no events in it, such as a profile or a refusal.
+pub const SMALL_ANSWER: usize = 64 * KIB;
+
+/// An answer that may name every server in a large room, such as that for an alias.
+pub const SERVER_LIST: usize = 256 * KIB;
+
+/// An answer with one event or template in it, and perhaps a preview of the room.
+pub const EVENT_ANSWER: usize = 8 * EVENT;
+
+/// An answer with up to a hundred events of the largest size.
+pub const PAGE_ANSWER: usize = 8 * MIB;
+
+/// A page of a server's room directory, or a space with its children.
+pub const ROOM_LIST: usize = 2 * MIB;
+
+/// The devices and keys of some of a server's users, at about a kibibyte for each device.
+pub const DEVICE_KEYS: usize = 8 * MIB;

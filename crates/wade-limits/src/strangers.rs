@@ -1,0 +1,35 @@
+//! What all strangers together may cost: anonymous callers, and servers that are not in the room.
+//!
+//! These are shared by [`Address`](crate::Address). Every connection and every signed request
+//! counts as a stranger's until its caller has been authenticated.
+
+use std::time::Duration;
+
+use crate::{Budget, KIB, MIB, Quota, Rate};
+
+/// Open connections, each of which keeps up to about 50 KiB. There is room for all 2,400 servers
+/// of a large room to fetch our key at once. The longest idle are the first to be closed.
+pub const CONNECTIONS: Budget = Budget::shared("stranger_connections", 2560);
+
+/// Bytes of requests that are still arriving, or whose signature has not been checked yet. There
+/// is room for two transactions of the largest size, or for a thousand full ones of the usual size.
+pub const UNAUTHENTICATED_BYTES: Budget = Budget::shared("unauthenticated_bytes", 32 * MIB);
+
+/// Bytes of requests that are being handled. The share holds one transaction of the largest size.
+pub const REQUEST_BYTES: Quota =
+    Quota { name: "stranger_request_bytes", each: 14 * MIB, light: 128 * KIB, total: 28 * MIB };
+
+/// Bytes of answers that their callers have not read yet.
+pub const UNREAD_BYTES: Budget = Budget::shared("stranger_unread_bytes", 24 * MIB);
+
+/// Profiles and aliases that we are looking up on other servers for anonymous clients.
+pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16);
+
+/// Registrations, and anything else at which a stranger could guess a secret.
+pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_secs(150));
+
+/// Logins from one address.
+pub const LOGINS: Rate = Rate::each("logins", 10, Duration::from_secs(50));
+
+/// Logins to one account, so that guesses at its password cannot be spread over many addresses.
+pub const LOGINS_TO_ACCOUNT: Rate = Rate::each("logins_to_account", 30, Duration::from_mins(1));

@@ -1,0 +1,24 @@
+//! What one of our own users may cost. The operator chose to let them in, so they have no totals.
+
+use std::time::Duration;
+
+use crate::{Budget, MIB, Quota, Rate};
+
+/// Open connections. A device keeps about half a dozen.
+pub const CONNECTIONS: Budget = Budget { name: "user_connections", each: 512, total: usize::MAX };
+
+/// Bytes of requests that are still arriving.
+pub const ARRIVING_BYTES: Budget =
+    Budget { name: "user_arriving_bytes", each: 16 * MIB, total: usize::MAX };
+
+/// Bytes of requests that are being handled.
+pub const REQUEST_BYTES: Quota =
+    Quota { name: "user_request_bytes", each: 16 * MIB, light: 16 * MIB, total: usize::MAX };
+
+/// Requests that change something.
+pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10));
+
+/// Profiles and aliases that we are looking up on other servers. A client that opens a list of
+/// mentions asks for a screenful at once.
+pub const REMOTE_LOOKUPS: Budget =
+    Budget { name: "user_remote_lookups", each: 128, total: usize::MAX };

@@ -1,0 +1,45 @@
+//! Serves the metrics in Prometheus's text format, on a listener of their own.
+//!
+//! Any crate reports through the `metrics` facade, with names that start with `wade_`. Unless the
+//! operator has set `metrics.listen`, nothing is recorded.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::{Router, routing::get};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tokio::time;
+use tokio_util::sync::CancellationToken;
+use wade_http::Connections;
+
+use crate::listener::Listener;
+
+/// Histograms keep every sample until they are summed up, whether or not anybody asks for them.
+const SUMMED_UP_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Metrics {
+    listener: Listener,
+    recorder: PrometheusHandle,
+}
+
+impl Metrics {
+    /// Call this before building any part that has metrics, since those register as they are made.
+    pub(crate) fn start_recording(address: SocketAddr) -> Result<Self> {
+        let recorder = PrometheusBuilder::new().install_recorder();
+        let recorder = recorder.context("cannot record metrics")?;
+        Ok(Self { listener: Listener::bind(address, None)?, recorder })
+    }
+
+    pub(crate) async fn serve(self, connections: Connections, stop: CancellationToken) {
+        let Self { listener, recorder } = self;
+        let renderer = recorder.clone();
+        let router = Router::new().route("/metrics", get(async move || renderer.render()));
+        let summing = stop.run_until_cancelled(async {
+            loop {
+                time::sleep(SUMMED_UP_EVERY).await;
+                recorder.run_upkeep();
+            }
+        });
+        tokio::join!(listener.serve(router, connections, stop.clone()), summing);
+    }
+}

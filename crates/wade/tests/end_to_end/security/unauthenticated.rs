@@ -1,0 +1,121 @@
+//! What a caller can make us do, or keep, before it has shown who it is.
+
+use futures_util::{StreamExt, future::join_all, stream};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::json;
+use wade_limits::{sizes, strangers};
+
+use crate::harness::{Dialler, Puppet, Victim, Wire, x_matrix};
+
+const SEND: &str = "/_matrix/federation/v1/send/1";
+
+/// Leaves a hundred bodies of the largest size one byte short.
+async fn unfinished_bodies(victim: &Victim, address_of: impl Fn(u32) -> u32) -> Vec<Wire> {
+    let dialler = Dialler::new(&victim.world, &victim.server);
+    let (body, length) = (vec![b' '; sizes::TRANSACTION - 1], sizes::TRANSACTION);
+    let upload = async |n| {
+        let mut wire = dialler.dial(address_of(n)).await.unwrap();
+        wire.send_head("PUT", SEND, &[&format!("Content-Length: {length}")]).await;
+        wire.send(&body).await;
+        wire
+    };
+    stream::iter(0..100).map(upload).buffered(20).collect().await
+}
+
+#[tokio::test]
+async fn unfinished_bodies_from_the_honest_servers_own_address_are_refused() {
+    let victim = Victim::new().await;
+    let mut wires = victim.withstands(unfinished_bodies(&victim, |_| 0)).await;
+    wires[0].answer().await.unwrap().refused(429, "M_LIMIT_EXCEEDED");
+}
+
+#[tokio::test]
+async fn unfinished_bodies_from_many_addresses_share_one_budget() {
+    let victim = Victim::new().await;
+    victim.withstands(unfinished_bodies(&victim, |n| n + 1)).await;
+    assert!(victim.refusals("unauthenticated_bytes").await >= 97.0);
+}
+
+#[tokio::test]
+async fn a_client_without_a_token_has_no_body_kept() {
+    let victim = Victim::new().await;
+    let (body, length) = (vec![b' '; sizes::USER_REQUEST - 1], sizes::USER_REQUEST);
+    let upload = async |_| {
+        let mut wire = Wire::plain(victim.ada.address()).await;
+        let headers = [&*format!("Content-Length: {length}"), "Authorization: Bearer guess"];
+        wire.send_head("POST", "/_matrix/client/v3/createRoom", &headers).await;
+        wire.send(&body).await;
+        wire
+    };
+    let mut wires = victim.withstands(join_all((0..400).map(upload))).await;
+    wires[0].answer().await.unwrap().refused(401, "M_UNKNOWN_TOKEN");
+}
+
+#[tokio::test]
+async fn badly_signed_nested_bodies_hold_up_nobody() {
+    let victim = Victim::new().await;
+    let (outsider, us) = (Puppet::new(&victim.world).await, victim.server.name());
+    let dialler = Dialler::new(&victim.world, &victim.server);
+    let for_another_body = x_matrix(&outsider.identity, us, "PUT", SEND, Some(&json!({})));
+    let (opening, closing) = (r#"{"b":0,"a":"#.repeat(31), "}".repeat(31));
+    let body = format!("{opening}[{}0]{closing}", "0,".repeat(3_000_000));
+    let send = async |_| {
+        let mut wire = dialler.dial(0).await.unwrap();
+        wire.request("PUT", SEND, &for_another_body, &body).await;
+        wire.answer().await.map(|answer| answer.status)
+    };
+    let statuses = victim.withstands(join_all((0..30).map(send))).await;
+    assert!(statuses.contains(&Some(401)), "{statuses:?}");
+    assert!(statuses.iter().flatten().all(|status| [401, 429].contains(status)), "{statuses:?}");
+}
+
+#[tokio::test]
+async fn a_large_key_query_is_refused_unread() {
+    let victim = Victim::new().await;
+    let keys = Vec::from_iter((0..600_000).map(|n| format!(r#""ed25519:{n}":{{}}"#)));
+    let query =
+        format!(r#"{{"server_keys":{{"{}":{{{}}}}}}}"#, victim.server.name(), keys.join(","));
+    let mut wire = Dialler::new(&victim.world, &victim.server).dial(0).await.unwrap();
+    let attack = async {
+        wire.request("POST", "/_matrix/key/v2/query", "Accept: */*", &query).await;
+        wire.answer().await.unwrap()
+    };
+    victim.withstands(attack).await.refused(413, "M_TOO_LARGE");
+}
+
+#[tokio::test]
+async fn connections_that_never_finish_a_request_make_way_for_new_ones() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let victim = Victim::new().await;
+    let head = format!("GET /_matrix/client/versions HTTP/1.1\r\nPadding: {}", "x".repeat(16_000));
+    let count = 2 * strangers::CONNECTIONS.total as u32;
+    let open = async |n| {
+        let mut wire = Wire::plain_from(victim.ada.address(), n % 500).await;
+        wire.send(head.as_bytes()).await;
+        wire
+    };
+    let opening = stream::iter(0..count).map(open).buffered(50).collect::<Vec<_>>();
+    let mut wires = victim.withstands(opening).await;
+    assert!(wires[0].answer().await.is_none(), "the oldest is closed");
+    Puppet::new(&victim.world).await.join(&victim.room, victim.server.name()).await;
+}
+
+#[tokio::test]
+async fn every_server_of_a_large_room_can_fetch_our_key_at_once_from_one_address() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let victim = Victim::new().await;
+    let dialler = Dialler::new(&victim.world, &victim.server);
+    let crowd = async {
+        let dials = stream::iter(0..2400).map(|_| dialler.dial(0)).buffered(100);
+        let mut wires: Vec<_> = dials.map(Option::unwrap).collect().await;
+        for wire in &mut wires {
+            wire.send_head("GET", "/_matrix/key/v2/server", &[]).await;
+        }
+        for wire in &mut wires {
+            wire.answer().await.unwrap().ok();
+        }
+    };
+    victim.withstands(crowd).await;
+}
