@@ -9,12 +9,12 @@ mod chunk;
 mod delegation;
 mod directory;
 mod encryption;
+mod entry_rates;
 mod events;
 mod feed;
-pub(crate) mod gate;
 mod gossip;
 mod heads;
-pub(crate) mod invite;
+mod invite;
 mod key_hints;
 mod keys;
 mod large_answer;
@@ -26,7 +26,7 @@ mod query;
 mod read_limiter;
 mod send;
 mod state;
-pub(crate) mod welcome;
+mod welcome;
 
 use wade_delivery::{
     gossip::Gossip,
@@ -42,7 +42,11 @@ use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
 use self::{about::Delegation, membership::Resident, peer::Callers};
-pub(crate) use self::{key_hints::KeyHintCache, large_answer::Streams, read_limiter::ReadLimiter};
+pub(crate) use self::{
+    entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams,
+    read_limiter::ReadLimiter,
+};
+use crate::gate;
 
 use std::sync::Arc;
 
@@ -78,6 +82,7 @@ parts! {
     identity_keys: IdentityKeys,
     one_time_keys: OneTimeKeys,
     callers: Callers,
+    entry_rates: EntryRates,
     snapshots: Snapshots,
     delegation: Delegation,
     delivery: Delivery,
@@ -97,17 +102,17 @@ parts! {
 }
 
 /// A handler that uses several parts asks for a tuple of them.
-impl<A: FromRef<Api>, B: FromRef<Api>> FromRef<Api> for (A, B) {
-    fn from_ref(api: &Api) -> Self {
-        (A::from_ref(api), B::from_ref(api))
-    }
+macro_rules! tuples {
+    ($(($($part:ident),*))*) => {$(
+        impl<$($part: FromRef<Api>),*> FromRef<Api> for ($($part,)*) {
+            fn from_ref(api: &Api) -> Self {
+                ($($part::from_ref(api),)*)
+            }
+        }
+    )*};
 }
 
-impl<A: FromRef<Api>, B: FromRef<Api>, C: FromRef<Api>> FromRef<Api> for (A, B, C) {
-    fn from_ref(api: &Api) -> Self {
-        (A::from_ref(api), B::from_ref(api), C::from_ref(api))
-    }
-}
+tuples! { (A, B) (A, B, C) (A, B, C, D) }
 
 impl FromRef<Api> for Resident {
     fn from_ref(api: &Api) -> Self {

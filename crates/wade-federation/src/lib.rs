@@ -4,7 +4,9 @@
 //! whether an event is authorized or what a room's state is, and it never knows a client.
 
 mod api;
+mod gate;
 mod membership;
+mod preview;
 mod restricted;
 
 use std::{path::Path, sync::Arc, time::Duration};
@@ -24,6 +26,7 @@ use wade_encryption::Encryption;
 use wade_graph::Identity;
 use wade_keys::KeyRing;
 use wade_keys::verify::Verifier;
+use wade_limits::RateLimits;
 use wade_net::Transport;
 pub use wade_protocol::ExtensionMode;
 pub use wade_resync::failure::RemoteError;
@@ -36,7 +39,9 @@ use wade_resync::{
 use wade_rooms::Rooms;
 use wade_store::Store;
 
-use self::api::{Api, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers};
+use self::api::{
+    Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers,
+};
 pub use self::{
     membership::Remote,
     restricted::{AUTHORISER, vouch_for},
@@ -60,6 +65,7 @@ pub struct Settings {
     pub rejoin_after: Duration,
     /// In a room with more other servers than this, Wade servers pass events on for each other.
     pub relay_above: usize,
+    pub rate_limits: RateLimits,
 }
 
 /// The features that are not about rooms' events, and that other servers take part in.
@@ -187,6 +193,7 @@ impl Federation {
                 edu_handlers: features.edu_handlers,
                 identity_keys: features.encryption.identity_keys,
                 one_time_keys: features.encryption.one_time_keys,
+                entry_rates: EntryRates::new(settings.rate_limits),
                 callers: Callers::new(rooms.clone()),
                 snapshots,
                 delegation,

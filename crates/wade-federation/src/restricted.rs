@@ -9,7 +9,7 @@ use wade_graph::{AuthEvents, Graph, Membership, Prefix, Slot};
 use wade_http::MatrixError;
 use wade_rooms::{Room, Rooms, View};
 
-use crate::api::gate::Result;
+use crate::gate::Result;
 
 /// The field of a join that names the member on whose authority it is made.
 pub const AUTHORISER: &str = "join_authorised_via_users_server";

@@ -1,19 +1,25 @@
 //! Charges each connection, and the bytes that pass over it, to whoever is calling.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{
+    net::IpAddr,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use axum::{
-    body::{self, HttpBody},
+    body::{Body, HttpBody},
     response::Response,
 };
 use bytes::Bytes;
 use http::HeaderMap;
+use hyper::body::{Frame, SizeHint};
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wade_limits::{Claim, Claims, Exceeded, Lease, Leases, Payer, members, strangers, users};
 
-use crate::{MatrixError, Result};
+use crate::stream::queued_behind;
 
 /// What a request keeps in memory beside its body: its head, its task and its handler's state.
 const REQUEST_OVERHEAD: usize = 8 << 10;
@@ -124,18 +130,11 @@ impl Connection {
         self.account(payer).request_bytes.take(payer.clone(), REQUEST_OVERHEAD + body_bytes)
     }
 
-    /// Charges an answer to `payer` until its last byte has been written to the socket. A streamed
-    /// answer is made no faster than it is read, so it needs no charge.
-    pub(crate) async fn charge_answer(&self, payer: Payer, answer: Response) -> Result<Response> {
-        let size = answer.body().size_hint().exact().map(|size| size as usize);
-        let size = size.filter(|&size| size >= WORTH_CHARGING);
-        let Some((size, unread)) = size.zip(self.account(&payer).unread_bytes.as_ref()) else {
-            return Ok(answer);
-        };
-        let (head, body) = answer.into_parts();
-        let bytes = body::to_bytes(body, size).await.map_err(MatrixError::internal)?;
-        let charged = Charged { bytes, _lease: unread.take(payer, size, &self.0.revoked) };
-        Ok(Response::from_parts(head, Bytes::from_owner(charged).into()))
+    /// Charges each part of an answer to `payer` until it has been written to the socket.
+    pub(crate) fn charge_answer(&self, payer: Payer, answer: Response) -> Response {
+        let Some(unread) = self.account(&payer).unread_bytes.clone() else { return answer };
+        let revoked = self.0.revoked.clone();
+        answer.map(|body| Body::new(ChargedBody { body, payer, unread, revoked }))
     }
 
     /// The lease is new even if the payer is not, which makes this the last connection to be closed.
@@ -156,6 +155,45 @@ impl Connection {
 
 fn parse_hop(hop: &[u8]) -> Option<IpAddr> {
     Some(str::from_utf8(hop).ok()?.trim().parse::<IpAddr>().ok()?.to_canonical())
+}
+
+struct ChargedBody {
+    body: Body,
+    payer: Payer,
+    unread: Leases<Payer>,
+    revoked: CancellationToken,
+}
+
+impl ChargedBody {
+    fn charge(&self, bytes: Bytes) -> Bytes {
+        if bytes.len() < WORTH_CHARGING {
+            return bytes;
+        }
+        let behind = if self.body.is_end_stream() { 0 } else { queued_behind(bytes.len()) };
+        let _lease = self.unread.take(self.payer.clone(), bytes.len() + behind, &self.revoked);
+        Bytes::from_owner(Charged { bytes, _lease })
+    }
+}
+
+impl HttpBody for ChargedBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        frame.map_ok(|frame| frame.map_data(|bytes| self.charge(bytes)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }
 
 struct Charged {

@@ -38,5 +38,5 @@ pub use self::{
     incoming::Incoming,
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},
-    stream::JsonStream,
+    stream::{JsonStream, Progress},
 };

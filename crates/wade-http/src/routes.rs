@@ -118,7 +118,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
                         None => answer.render(),
                     }
                 });
-                connection.charge_answer(payer, run(handling, is_safe).await?).await
+                Ok(connection.charge_answer(payer, run(handling, is_safe).await?))
             })
         });
         let route = Route { method, path, body_limit };

@@ -2,6 +2,8 @@
 //!
 //! Anybody can join a public room under many names, so each share comes with a total.
 
+use std::time::Duration;
+
 use crate::{Budget, KIB, MIB, Quota};
 
 /// Open connections. A server keeps a few, and one more for each room that it gossips with us in.
@@ -15,3 +17,38 @@ pub const REQUEST_BYTES: Quota =
 
 /// Bytes of answers that their callers have not read yet: two dozen pages of the largest size.
 pub const UNREAD_BYTES: Budget = Budget::shared("member_unread_bytes", 48 * MIB);
+
+/// How many streamed answers of one kind are written at once. Each takes a thread and its buffers,
+/// and the rest wait their turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Streams {
+    pub name: &'static str,
+    pub each_server: usize,
+    pub each_room: usize,
+    pub total: usize,
+    /// While no turn is free, an answer is cut off once it has waited this long for its reader,
+    /// beyond the time that the bytes so far would take at `slowest_bytes_per_second`.
+    pub reader_timeout: Duration,
+    pub slowest_bytes_per_second: u64,
+}
+
+/// Answers that do not grow with the members, such as an auth chain or the answer to a partial
+/// join. A user or a live event is waiting for each, and an honest reader hardly ever keeps us waiting.
+pub const SHORT_STREAMS: Streams = Streams {
+    name: "short_streams",
+    each_server: 3,
+    each_room: 32,
+    total: 64,
+    reader_timeout: Duration::from_millis(500),
+    slowest_bytes_per_second: 1 << 20,
+};
+
+/// Whole states. They share the uplink, so more of them at once would only make all of them late.
+pub const STATE_STREAMS: Streams = Streams {
+    name: "state_streams",
+    each_server: 4,
+    each_room: 16,
+    total: 20,
+    reader_timeout: Duration::from_secs(10),
+    slowest_bytes_per_second: 64 << 10,
+};

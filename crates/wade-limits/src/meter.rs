@@ -16,7 +16,7 @@ pub struct Exceeded {
 
 impl Exceeded {
     /// Counts the refusal in the metrics.
-    pub(crate) fn counted(limit: &'static str, retry_after: Duration) -> Self {
+    pub fn counted(limit: &'static str, retry_after: Duration) -> Self {
         counter!("wade_limit_refusals_total", "limit" => limit).increment(1);
         Self { limit, retry_after }
     }

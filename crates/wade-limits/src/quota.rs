@@ -22,8 +22,13 @@ pub struct Quota {
 
 impl Quota {
     /// Whether one holder may have `own` while all of them together have `all`.
-    pub(crate) fn allows(&self, own: usize, all: usize) -> bool {
-        own <= self.each && all <= if own <= self.light { self.total } else { self.total / 2 }
+    pub fn check(&self, own: usize, all: usize) -> Result<(), Exceeded> {
+        let total = if own <= self.light { self.total } else { self.total / 2 };
+        if own <= self.each && all <= total {
+            Ok(())
+        } else {
+            Err(Exceeded::counted(self.name, RETRY_SOON))
+        }
     }
 }
 
@@ -46,11 +51,7 @@ impl<K: Ord> Usage<K> {
         Q: Ord + ?Sized,
     {
         let own = self.by_holder.get(holder).copied().unwrap_or(0);
-        if self.quota.allows(own + amount, self.meter.used() + amount) {
-            Ok(())
-        } else {
-            Err(Exceeded::counted(self.quota.name, RETRY_SOON))
-        }
+        self.quota.check(own + amount, self.meter.used() + amount)
     }
 
     /// Charges without checking, since what was accepted before a restart must be counted too.

@@ -21,6 +21,10 @@ pub const USER_REQUEST: usize = MIB;
 /// invite comes with a preview of the room.
 pub const EVENT_REQUEST: usize = 8 * EVENT;
 
+/// What we keep of the preview that comes with an invite or a knock. It is a stranger's unchecked
+/// word, and usually has seven short events.
+pub const ROOM_PREVIEW: usize = 16 * KIB;
+
 /// A query for the keys of every server in a large room, or for those of many users' devices.
 pub const KEY_QUERY: usize = 512 * KIB;
 

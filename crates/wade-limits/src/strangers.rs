@@ -32,4 +32,30 @@ pub const REGISTRATIONS: Rate = Rate::each("registrations", 30, Duration::from_s
 pub const LOGINS: Rate = Rate::each("logins", 10, Duration::from_secs(50));
 
 /// Logins to one account, so that guesses at its password cannot be spread over many addresses.
-pub const LOGINS_TO_ACCOUNT: Rate = Rate::each("logins_to_account", 30, Duration::from_mins(1));
+/// Each account has this twice: for addresses within [`FIRST_LOGINS`], and for all others. So a few
+/// addresses that keep guessing use up only the second, and its owner can still log in.
+pub const LOGINS_TO_ACCOUNT: Rate = Rate::each("logins_to_account", 20, Duration::from_mins(1));
+
+/// As many attempts as a person makes at one account from one address.
+pub const FIRST_LOGINS: Rate = Rate::each("first_logins", 5, Duration::from_hours(1));
+
+/// Joins and knocks through us, each of which costs a large answer and a broadcast to the room.
+/// One address has room for two storms of 50 joiners in a minute.
+pub const JOINS: Rate = Rate {
+    quota: Quota { name: "joins", each: 100, light: 5, total: 1000 },
+    period: Duration::from_mins(1),
+};
+
+/// Joins and knocks that succeed in one room, so that a flood there leaves the others their share.
+pub const JOINS_TO_ROOM: Rate = Rate::each("joins_to_room", 200, Duration::from_mins(1));
+
+/// Invites for our users. A bridge may invite somebody to some dozens of rooms at once.
+pub const INVITES: Rate = Rate {
+    quota: Quota { name: "invites", each: 100, light: 5, total: 1000 },
+    period: Duration::from_mins(10),
+};
+
+/// Bytes of the invites that one of our users has not answered, by the server that sent them. They
+/// are all in that user's first sync. An invite with its preview usually has about 3 KiB.
+pub const OPEN_INVITE_BYTES: Quota =
+    Quota { name: "open_invite_bytes", each: MIB, light: 16 * KIB, total: 8 * MIB };

@@ -22,3 +22,6 @@ pub const CHANGES: Rate = Rate::each("user_changes", 100, Duration::from_secs(10
 /// mentions asks for a screenful at once.
 pub const REMOTE_LOOKUPS: Budget =
     Budget { name: "user_remote_lookups", each: 128, total: usize::MAX };
+
+/// Attempts to confirm an action with the password, by somebody who may have stolen a session.
+pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::from_mins(1));

@@ -74,7 +74,7 @@ impl PasswordStage {
             if self.accounts.identify(&identifier.user)? != user {
                 return Err(MatrixError::forbidden("That is not the user who is logged in"));
             }
-            self.limiters.logins_to_account.admit(&user.to_owned())?;
+            self.limiters.password_checks.admit(&user.to_owned())?;
             if self.accounts.has_password(user, given.password.clone()).await? {
                 return Ok(None);
             }

@@ -68,7 +68,7 @@ pub(crate) async fn login(
 
     limiters.logins.admit(&address)?;
     let user_id = accounts.identify(&name)?;
-    limiters.logins_to_account.admit(&user_id)?;
+    limiters.admit_login_to(&user_id, address)?;
     accounts.check_password(&user_id, password).await?;
     let started =
         sessions.start(&user_id, login.device_id, login.initial_device_display_name).await?;

@@ -37,6 +37,14 @@ impl Viewer {
         Ok(record.filter(|record| !record.is_forgotten).and_then(|record| record.departure))
     }
 
+    /// Whether history visibility would show the user an event that was sent at `mark`.
+    pub(crate) fn may_see_state_at(&self, mark: Mark) -> Result<bool> {
+        let visibility = HistoryVisibility::in_state(&self.view, mark.state)?;
+        let membership = mark.state.known_membership(&self.view, &self.session.user_id)?;
+        Ok(visibility.shows_to(membership)
+            || visibility >= HistoryVisibility::Shared && mark.log_end <= self.joined_until)
+    }
+
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
         self.view.user_may_see(&self.session.user_id, self.joined_until, entry)
     }

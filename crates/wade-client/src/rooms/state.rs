@@ -112,9 +112,14 @@ async fn list(
 async fn reach(room: &Room, session: &Session, at: Option<Token>) -> Result<Mark> {
     let session = session.clone();
     room.read(move |view| {
-        let reach = Viewer::new(view, session)?.reach()?.ok_or_else(not_in_room)?;
+        let viewer = Viewer::new(view, session)?;
+        let reach = viewer.reach()?.ok_or_else(not_in_room)?;
         let asked = at.map(|at| at.mark(view)).transpose()?.flatten();
-        Ok(asked.filter(|asked| asked.log_end < reach.log_end).unwrap_or(reach))
+        match asked.filter(|asked| asked.log_end < reach.log_end) {
+            None => Ok(reach),
+            Some(asked) if viewer.may_see_state_at(asked)? => Ok(asked),
+            Some(_) => Err(MatrixError::forbidden("You may not see the room as it was then")),
+        }
     })
     .await
 }

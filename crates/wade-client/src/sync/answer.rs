@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ruma::{OwnedRoomId, RoomId, serde::Raw};
-use serde_json::{Map, Value, value::RawValue};
+use serde_json::value::{RawValue, to_raw_value};
 use wade_graph::{Membership, Slot};
 use wade_rooms::{MembershipRecord, Outside, Result, View};
 use wade_store::{Store, change_index::Kind};
@@ -13,7 +13,7 @@ use super::{
     account_data::AccountDataUpdate,
     poll::Snapshot,
     response::{
-        BasicEvent, Events, Extras, Preview, Response, RoomEntry, Sections, StateEvents,
+        BasicEvent, Events, Extras, Preview, RawFields, Response, RoomEntry, Sections, StateEvents,
         StateSection, TimelineEvent, TimelineSection, Withdrawn,
     },
     room::{self, Joined},
@@ -133,7 +133,7 @@ impl Answer<'_> {
     }
 
     /// What someone who is invited or has knocked may know of a room, with their own member event.
-    fn preview(&self, source: &Source) -> Result<Vec<Value>> {
+    fn preview(&self, source: &Source) -> Result<Vec<RawFields>> {
         match source {
             Source::Graph(room) => {
                 let (view, now) = (room.view(), self.snapshot.now.position);
@@ -184,7 +184,7 @@ fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
 
 fn left_outside(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> RoomEntry {
     let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
-    event["event_id"] = record.event_id.as_ref().map(|id| id.as_str()).into();
+    event.extend(to_raw_value(&record.event_id).map(|id| ("event_id".to_owned(), id)));
     let is_news = ask.position().is_none_or(|since| record.position > since);
     let is_state = ask.style != Style::StateBefore || !is_news;
     let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
@@ -201,8 +201,9 @@ fn left_outside(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> Room
 
 const STRIPPED: [&str; 4] = ["type", "state_key", "sender", "content"];
 
-fn fields(event: &RawValue, names: &[&str]) -> Value {
-    let mut event: Map<_, _> = serde_json::from_str(event.get()).unwrap_or_default();
+/// Some of an event's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
+fn fields(event: &RawValue, names: &[&str]) -> RawFields {
+    let mut event: RawFields = serde_json::from_str(event.get()).unwrap_or_default();
     event.retain(|name, _| names.contains(&name.as_str()));
-    event.into()
+    event
 }

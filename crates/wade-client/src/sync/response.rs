@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ruma::{OwnedEventId, OwnedRoomId};
 use serde::Serialize;
-use serde_json::{Value, value::RawValue};
+use serde_json::value::RawValue;
 use wade_http::{JsonStream, MatrixError, Result};
 
 use super::{Style, summary::Summary};
@@ -55,8 +55,8 @@ impl Sections {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Preview {
-    InviteState { events: Vec<Value> },
-    KnockState { events: Vec<Value> },
+    InviteState { events: Vec<RawFields> },
+    KnockState { events: Vec<RawFields> },
 }
 
 #[derive(Serialize)]
@@ -131,7 +131,7 @@ pub(super) struct TimelineSection {
 pub(super) enum TimelineEvent {
     InLog(ClientEvent),
     /// The end of an invite or a knock, in a room whose graph we do not hold.
-    Outside(Value),
+    Outside(RawFields),
 }
 
 /// These must not be struct variants, which `flatten` would copy into memory whole.
@@ -173,7 +173,7 @@ pub(super) struct StateList {
 #[serde(untagged)]
 pub(super) enum StateEvents {
     Held(Box<Listing>),
-    Outside(Vec<Value>),
+    Outside(Vec<RawFields>),
 }
 
 /// What no standard field can say: that an event is taken back, or that a state key is gone.
@@ -188,3 +188,6 @@ impl Withdrawn {
         self.events.is_empty() && self.state.is_empty()
     }
 }
+
+/// An event that is put together from parts, each of which is JSON already.
+pub(crate) type RawFields = BTreeMap<String, Box<RawValue>>;

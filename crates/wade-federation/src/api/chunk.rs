@@ -27,7 +27,7 @@ pub(crate) async fn chunk(
     let name =
         request.snapshot.parse().ok().zip(EncodedDigest::parse(&request.digest).map(Into::into));
     let (room, (id, digest)) = rooms.get(&request.room_id).zip(name).ok_or_else(missing)?;
-    let _turn = streams.turn_of(&origin).await?;
+    let _turn = streams.turn_of(&origin).await;
     let sealed = snapshots.chunk(&room, id, digest).await.map_err(MatrixError::internal)?;
     let sealed = sealed.ok_or_else(missing)?;
     if streams.pace.backlog() > LONGEST_WAIT {

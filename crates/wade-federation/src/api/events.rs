@@ -72,7 +72,7 @@ pub(crate) async fn missing_events(
 }
 
 pub(crate) async fn backfill(
-    (rooms, us, keys): (Rooms, Arc<Identity>, KeyRing),
+    (rooms, us, keys, read_limiter): (Rooms, Arc<Identity>, KeyRing, ReadLimiter),
     Peer(origin): Peer,
     backfill::Request { room_id, v: mut from, limit, .. }: backfill::Request,
 ) -> wade_http::Result<backfill::Response> {
@@ -90,7 +90,8 @@ pub(crate) async fn backfill(
             (us.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
         Ok(backfill::Response { origin, origin_server_ts, pdus, rejected })
     };
-    Ok(read_as_member(&rooms, &room_id, &origin, read).await?)
+    let read = read_as_member(&rooms, &room_id, &origin, read);
+    Ok(read_limiter.in_turn(ReadKind::Small, read).await?)
 }
 
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.

@@ -47,10 +47,13 @@ pub(crate) async fn feed(
         let is_in = room.until(|status| status.destinations.contains(&origin));
         time::timeout(JOIN_TIMEOUT, is_in).await.ok();
     }
+    // The turn comes first, so that pages do not pile up in memory while they wait for one.
+    read_as_member(&rooms, &room_id, &origin, |_, _| Ok(())).await?;
+    let turn = streams.turn(&room_id, &origin, Length::Modest).await;
     let read = move |view: &View, server: &_| page(view, server, &join, from);
     let page = read_as_member(&rooms, &room_id, &origin, read).await?;
     let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &page)?);
-    streams.answer(&origin, Length::Modest, write).await
+    Ok(turn.answer(write))
 }
 
 fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result<Page> {

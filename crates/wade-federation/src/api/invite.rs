@@ -1,33 +1,33 @@
 //! Taking an invite for one of our users.
 
 use ruma::{
-    api::{
-        error::ErrorCode,
-        federation::membership::{RawStrippedState, create_invite::v2 as invite},
-    },
+    OwnedUserId, RoomId, ServerName, UserId,
+    api::{error::ErrorCode, federation::membership::create_invite::v2 as invite},
     events::AnyStrippedStateEvent,
     serde::Raw,
 };
-use serde::{Deserialize, Serialize};
-use serde_json::value::to_raw_value;
-use wade_graph::{MAX_PDU_BYTES, Membership, RoomVersion};
+use serde_json::value::RawValue;
+use wade_graph::{Membership, RoomVersion};
 use wade_http::MatrixError;
+use wade_limits::{Address, strangers};
+use wade_rooms::Outside;
+use wade_store::Store;
 
 use super::{
+    EntryRates,
     gate::{Denial, apply_acl},
     membership::Resident,
     offer::Offer,
     peer::Peer,
 };
-
-/// A preview has seven events or so, and it is kept on a stranger's say-so.
-const MAX_PREVIEW_EVENTS: usize = 20;
+use crate::preview::stripped_state;
 
 pub(crate) async fn invite(
-    Resident { identity, keys, rooms }: Resident,
-    Peer(origin): Peer,
+    (Resident { identity, keys, rooms }, store, rates): (Resident, Store, EntryRates),
+    (Peer(origin), address): (Peer, Address),
     request: invite::Request,
 ) -> wade_http::Result<invite::Response> {
+    rates.invite(address)?;
     let version = RoomVersion::try_from(&request.room_version).map_err(|error| {
         MatrixError::bad_request(ErrorCode::IncompatibleRoomVersion, error)
             .with_field("room_version", request.room_version.as_str())
@@ -42,27 +42,42 @@ pub(crate) async fn invite(
     if event.target.server_name() != identity.server_name {
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
-    let event = event.countersign(&identity)?.verify(&keys).await?;
     let preview = stripped_state(request.invite_room_state);
+    let (user, room) = (event.target.clone(), room.to_owned());
+    let size = size_of(&request.event, &preview);
+    store.read(move |store| check_quota(store, &user, &room, &origin, size)).await?;
+    let event = event.countersign(&identity)?.verify(&keys).await?;
     rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
     Ok(invite::Response::new(event.json().to_owned()))
 }
 
-/// A room's preview as clients are given it. It is a peer's unchecked word, and what is malformed
-/// is left out.
-pub(crate) fn stripped_state(events: Vec<RawStrippedState>) -> Vec<Raw<AnyStrippedStateEvent>> {
-    #[derive(Deserialize, Serialize)]
-    struct Stripped {
-        content: ruma::CanonicalJsonObject,
-        sender: ruma::OwnedUserId,
-        state_key: String,
-        #[serde(rename = "type")]
-        kind: String,
+/// Refuses an invite for nobody, and one of `size` bytes for a user who has too many unanswered.
+fn check_quota(
+    store: &Store,
+    user: &UserId,
+    room: &RoomId,
+    origin: &ServerName,
+    size: usize,
+) -> wade_http::Result<()> {
+    store.profile(user)?.ok_or_else(|| MatrixError::forbidden("There is no such user here"))?;
+    let (mut own, mut all) = (size, size);
+    for record in store.memberships(user)? {
+        // An invite that was taken back counts too, since the user's syncs still show it.
+        let is_kept = !record.is_forgotten && record.room_id != room;
+        let Some(Outside { pdu, stripped_state }) = record.outside.filter(|_| is_kept) else {
+            continue;
+        };
+        let size = size_of(&pdu, &stripped_state);
+        let sender = Raw::<()>::from_json(pdu).get_field::<OwnedUserId>("sender").ok().flatten();
+        match sender.as_ref().map(|sender| sender.server_name()) {
+            Some(server) if server == user.server_name() => {}
+            Some(server) if server == origin => (own, all) = (own + size, all + size),
+            _ => all += size,
+        }
     }
+    Ok(strangers::OPEN_INVITE_BYTES.check(own, all)?)
+}
 
-    let strip = |event: &RawStrippedState| {
-        let json = serde_json::to_string(event).ok().filter(|json| json.len() <= MAX_PDU_BYTES)?;
-        to_raw_value(&serde_json::from_str::<Stripped>(&json).ok()?).ok().map(Raw::from_json)
-    };
-    events.iter().filter_map(strip).take(MAX_PREVIEW_EVENTS).collect()
+fn size_of(event: &RawValue, preview: &[Raw<AnyStrippedStateEvent>]) -> usize {
+    event.get().len() + preview.iter().map(|event| event.json().get().len()).sum::<usize>()
 }

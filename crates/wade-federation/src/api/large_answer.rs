@@ -2,38 +2,58 @@
 
 use std::{
     collections::HashMap,
+    hash::Hash,
     io::{self, Write},
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wade_graph::EventIndex;
-use wade_http::{JsonStream, MatrixError};
+use wade_http::{JsonStream, Progress};
+use wade_limits::{Exceeded, members};
 use wade_rooms::View;
 
 use super::pace::UploadRate;
 
-/// Of each [`Length`]. Every stream takes a thread, and whole states share the uplink, so more of
-/// them would only make all of them late.
-const MAX_STREAMS: [usize; 2] = [128, 16];
-const MAX_STREAMS_PER_SERVER: usize = 4;
+/// A stream keeps this many events in memory while it waits for its reader.
+const EVENTS_AT_A_TIME: usize = 32;
 
-/// The two never wait for each other's turns.
+/// The two kinds of answer never wait for each other's turns.
 #[derive(Clone, Copy)]
 pub(super) enum Length {
-    /// It does not grow with the members, and a user or a live event is waiting for it.
+    /// See [`members::SHORT_STREAMS`].
     Modest,
+    /// See [`members::STATE_STREAMS`].
     WholeState,
 }
 
-/// Takes long answers in turns, so that one slow reader cannot keep the others waiting.
+/// Writes long answers in turns, so that slow readers cannot keep the others waiting. Clones share
+/// their turns.
 #[derive(Clone)]
 pub(crate) struct Streams {
-    turns: [Arc<Semaphore>; 2],
-    by_server: Arc<Mutex<HashMap<OwnedServerName, Weak<Semaphore>>>>,
+    lanes: Arc<[Lane; 2]>,
     pub(super) pace: UploadRate,
+}
+
+/// The turns for one [`Length`].
+struct Lane {
+    limits: members::Streams,
+    by_server: Shares<OwnedServerName>,
+    by_room: Shares<OwnedRoomId>,
+    total: Arc<Semaphore>,
+}
+
+/// The right to write one answer.
+pub(super) struct Turn {
+    length: Length,
+    limits: members::Streams,
+    pace: UploadRate,
+    _of_server: OwnedSemaphorePermit,
+    /// The room's and the total's, which others may be waiting for.
+    shared: [OwnedSemaphorePermit; 2],
 }
 
 /// Either the room could not be read or the peer stopped reading.
@@ -41,54 +61,85 @@ pub(super) type Interrupted = Box<dyn std::error::Error + Send + Sync>;
 
 impl Streams {
     pub(crate) fn new() -> Self {
-        Self {
-            turns: MAX_STREAMS.map(|n| Semaphore::new(n).into()),
-            by_server: Arc::default(),
-            pace: UploadRate::new(),
-        }
+        let lane = |limits: members::Streams| Lane {
+            limits,
+            by_server: Shares::new(limits.each_server),
+            by_room: Shares::new(limits.each_room),
+            total: Semaphore::new(limits.total).into(),
+        };
+        let lanes = [members::SHORT_STREAMS, members::STATE_STREAMS].map(lane).into();
+        Self { lanes, pace: UploadRate::new() }
     }
 
-    /// Waits for a turn, and then has `write` produce the answer.
-    pub(super) async fn answer(
-        &self,
-        server: &ServerName,
-        length: Length,
+    /// Waits until an answer about `room` may be written to `server`.
+    pub(super) async fn turn(&self, room: &RoomId, server: &ServerName, length: Length) -> Turn {
+        let lane = &self.lanes[length as usize];
+        let _of_server = lane.by_server.take(server.to_owned()).await;
+        let shared = [lane.by_room.take(room.to_owned()).await, take(lane.total.clone()).await];
+        Turn { length, limits: lane.limits, pace: self.pace.clone(), _of_server, shared }
+    }
+
+    /// Waits for one of the few turns at whole states that `server` has to itself.
+    pub(super) async fn turn_of(&self, server: &ServerName) -> OwnedSemaphorePermit {
+        self.lanes[Length::WholeState as usize].by_server.take(server.to_owned()).await
+    }
+}
+
+impl Turn {
+    /// Has `write` produce the answer, on a thread of its own.
+    pub(super) fn answer(
+        self,
         write: impl FnOnce(&mut dyn Write) -> Result<(), Interrupted> + Send + 'static,
-    ) -> wade_http::Result<JsonStream> {
-        let own = self.turn_of(server).await?;
-        let shared = self.turns[length as usize]
-            .clone()
-            .acquire_owned()
-            .await
-            .map_err(MatrixError::internal)?;
-        let pace = self.pace.clone();
-        Ok(JsonStream::spawn(move |out| {
-            let _turn = (own, shared);
-            match length {
+    ) -> JsonStream {
+        let (limits, shared) =
+            (self.limits, self.shared.each_ref().map(|it| it.semaphore().clone()));
+        let is_in_the_way = move |progress| {
+            is_too_slow(limits, progress) && shared.iter().any(|it| it.available_permits() == 0)
+        };
+        let stream = JsonStream::spawn(move |out| {
+            let turn = self;
+            match turn.length {
                 Length::Modest => write(out),
-                Length::WholeState => write(&mut pace.slow_down(out)),
+                Length::WholeState => write(&mut turn.pace.clone().slow_down(out)),
             }
             .map_err(io::Error::other)
-        }))
-    }
-
-    /// Waits for one of the few turns that `server` has to itself.
-    pub(super) async fn turn_of(
-        &self,
-        server: &ServerName,
-    ) -> wade_http::Result<OwnedSemaphorePermit> {
-        self.turns_of(server).acquire_owned().await.map_err(MatrixError::internal)
-    }
-
-    fn turns_of(&self, server: &ServerName) -> Arc<Semaphore> {
-        let mut by_server = self.by_server.lock();
-        by_server.retain(|_, turns| turns.strong_count() > 0);
-        by_server.get(server).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(MAX_STREAMS_PER_SERVER));
-            by_server.insert(server.to_owned(), Arc::downgrade(&turns));
-            turns
+        });
+        stream.unless(move |progress| {
+            is_in_the_way(progress)
+                .then(|| Exceeded::counted(limits.name, Duration::ZERO))
+                .is_some()
         })
     }
+}
+
+fn is_too_slow(limits: members::Streams, Progress { bytes_sent, waited }: Progress) -> bool {
+    let for_bytes = Duration::from_millis(1000 * bytes_sent / limits.slowest_bytes_per_second);
+    waited > limits.reader_timeout + for_bytes
+}
+
+/// A few turns for each key, which are forgotten while nobody uses them.
+struct Shares<K> {
+    each: usize,
+    in_use: Mutex<HashMap<K, Weak<Semaphore>>>,
+}
+
+impl<K: Eq + Hash> Shares<K> {
+    fn new(each: usize) -> Self {
+        Self { each, in_use: Mutex::default() }
+    }
+
+    fn take(&self, key: K) -> impl Future<Output = OwnedSemaphorePermit> + use<K> {
+        let mut in_use = self.in_use.lock();
+        in_use.retain(|_, turns| turns.strong_count() > 0);
+        let turns = in_use.get(&key).and_then(Weak::upgrade);
+        let turns = turns.unwrap_or_else(|| Semaphore::new(self.each).into());
+        in_use.insert(key, Arc::downgrade(&turns));
+        take(turns)
+    }
+}
+
+async fn take(turns: Arc<Semaphore>) -> OwnedSemaphorePermit {
+    turns.acquire_owned().await.expect("they are never closed")
 }
 
 /// Writes the JSON member `"name":[PDU,...]`.
@@ -100,10 +151,14 @@ pub(super) fn write_events(
 ) -> Result<(), Interrupted> {
     let mut separator = "";
     write!(out, r#""{name}":["#)?;
-    view.visit_shown(events, |shown| -> Result<(), Interrupted> {
-        write!(out, "{separator}{}", shown.event.json())?;
-        separator = ",";
-        Ok(())
-    })?;
+    let mut events = events.into_iter().peekable();
+    while events.peek().is_some() {
+        let some = events.by_ref().take(EVENTS_AT_A_TIME);
+        view.visit_shown(some, |shown| -> Result<(), Interrupted> {
+            write!(out, "{separator}{}", shown.event.json())?;
+            separator = ",";
+            Ok(())
+        })?;
+    }
     Ok(write!(out, "]")?)
 }

@@ -8,10 +8,9 @@ use ruma::{
     api::{
         error::ErrorCode,
         federation::membership::{
-            RawStrippedState, create_join_event::v2 as send_join,
-            create_knock_event::v1 as send_knock, create_leave_event::v2 as send_leave,
-            prepare_join_event::v1 as make_join, prepare_knock_event::v1 as make_knock,
-            prepare_leave_event::v1 as make_leave,
+            create_join_event::v2 as send_join, create_knock_event::v1 as send_knock,
+            create_leave_event::v2 as send_leave, prepare_join_event::v1 as make_join,
+            prepare_knock_event::v1 as make_knock, prepare_leave_event::v1 as make_leave,
         },
     },
 };
@@ -22,18 +21,22 @@ use serde_json::{
 use wade_graph::{Draft, Event, Identity, Membership};
 use wade_http::{Incoming, Json, JsonStream, MatrixError};
 use wade_keys::KeyRing;
+use wade_limits::Address;
 use wade_protocol::fast_join;
 use wade_rooms::{Room, Rooms};
 
 use super::{
-    Streams,
+    EntryRates, Streams,
     gate::{Denial, Result, as_resident},
     key_hints::{Applicant, KeyHintCache, is_open_to_all},
     offer::Offer,
     peer::Peer,
-    welcome::{self, Welcome},
+    welcome::Welcome,
 };
-use crate::restricted::{self, AUTHORISER};
+use crate::{
+    preview,
+    restricted::{self, AUTHORISER},
+};
 
 /// What it takes to let another server's user in or out.
 #[derive(Clone)]
@@ -90,13 +93,13 @@ pub(crate) async fn make_knock(
 }
 
 pub(crate) async fn send_join(
-    (resident, streams): (Resident, Streams),
-    Peer(origin): Peer,
+    (resident, streams, rates): (Resident, Streams, EntryRates),
+    (Peer(origin), address): (Peer, Address),
     request: send_join::Request,
 ) -> wade_http::Result<JsonStream> {
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Join };
-    let (room, join) = resident.admit(offer, &request.pdu).await?;
+    let (room, join) = rates.join(address, room, resident.admit(offer, &request.pdu)).await?;
     streams.pace.make_way_for_a_join();
     let welcome = Welcome::prepare(&room, join).await?;
     if request.omit_members {
@@ -120,8 +123,8 @@ pub(crate) async fn send_leave(
 /// Gone from the specification, but gomatrixserverlib falls back on it after any 404, and would
 /// take our not knowing the path for the reason of the refusal.
 pub(crate) async fn send_join_v1(
-    parts: (Resident, Streams),
-    peer: Peer,
+    parts: (Resident, Streams, EntryRates),
+    peer: (Peer, Address),
     incoming: Incoming,
 ) -> wade_http::Result<JsonStream> {
     Ok(send_join(parts, peer, incoming.parse()?).await?.between("[200,", "]"))
@@ -138,15 +141,15 @@ pub(crate) async fn send_leave_v1(
 }
 
 pub(crate) async fn send_knock(
-    resident: Resident,
-    Peer(origin): Peer,
+    (resident, rates): (Resident, EntryRates),
+    (Peer(origin), address): (Peer, Address),
     request: send_knock::Request,
 ) -> wade_http::Result<send_knock::Response> {
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Knock };
-    let (room, _) = resident.admit(offer, &request.pdu).await?;
-    let preview = room.read(welcome::preview).await.map_err(Denial::from)?;
-    Ok(send_knock::Response::new(preview.into_iter().map(RawStrippedState::Pdu).collect()))
+    let (room, _) = rates.join(address, room, resident.admit(offer, &request.pdu)).await?;
+    let preview = room.read(preview::of).await.map_err(Denial::from)?;
+    Ok(send_knock::Response::new(preview))
 }
 
 impl Resident {

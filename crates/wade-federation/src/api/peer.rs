@@ -1,11 +1,11 @@
 //! The authenticated server behind a request.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{OwnedServerName, ServerName, api::federation::authentication::ServerSignatures};
-use tokio::{sync::Semaphore, task};
+use tokio::{sync::Semaphore, task, time::Instant};
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_limits::Payer;
@@ -20,6 +20,9 @@ const MAX_INLINE_BYTES: usize = 128 * 1024;
 
 /// More than the servers of the largest rooms.
 const MEMBERS_REMEMBERED: usize = 8192;
+
+/// For this long a server that has just joined may still be charged as a stranger.
+const STRANGER_FOR: Duration = Duration::from_secs(1);
 
 /// A server that signed the request, with a key that we have from it or from a notary.
 #[derive(Clone, Debug)]
@@ -63,16 +66,23 @@ impl Caller<Api> for Peer {
 #[derive(Clone)]
 pub(crate) struct Callers {
     rooms: Rooms,
-    /// The room in which each server was last found, which spares looking through them all.
-    last_found_in: Arc<Mutex<Cache<OwnedServerName, Room>>>,
+    last_searches: Arc<Mutex<Cache<OwnedServerName, Search>>>,
     /// Large bodies are checked one at a time, so that strangers cannot take more than one core.
+    /// The queue is short and fair, since all who wait hold leases on
+    /// [`wade_limits::strangers::UNAUTHENTICATED_BYTES`], which takes under a second to check.
     checking: Arc<Semaphore>,
+}
+
+/// What came of looking through all rooms for a server, which is too slow for every request.
+enum Search {
+    FoundIn(Room),
+    NotFoundAt(Instant),
 }
 
 impl Callers {
     pub(crate) fn new(rooms: Rooms) -> Self {
-        let last_found_in = Arc::new(Cache::new(MEMBERS_REMEMBERED).into());
-        Self { rooms, last_found_in, checking: Semaphore::new(1).into() }
+        let last_searches = Arc::new(Cache::new(MEMBERS_REMEMBERED).into());
+        Self { rooms, last_searches, checking: Semaphore::new(1).into() }
     }
 
     /// Whether `server` is in any room that we are in.
@@ -82,11 +92,16 @@ impl Callers {
             let status = status.borrow();
             status.is_live() && status.destinations.contains(server)
         };
-        if self.last_found_in.lock().get(server).is_some_and(is_shared) {
-            return true;
+        match self.last_searches.lock().get(server) {
+            Some(Search::FoundIn(room)) if is_shared(room) => return true,
+            Some(Search::NotFoundAt(then)) if then.elapsed() < STRANGER_FOR => return false,
+            _ => {}
         }
         let found = self.rooms.all().into_iter().find(is_shared);
-        found.map(|room| self.last_found_in.lock().insert(server.to_owned(), room)).is_some()
+        let is_found = found.is_some();
+        let search = found.map_or_else(|| Search::NotFoundAt(Instant::now()), Search::FoundIn);
+        self.last_searches.lock().insert(server.to_owned(), search);
+        is_found
     }
 
     /// Whether `key` signed the request.

@@ -41,7 +41,7 @@ pub(crate) async fn state(
         write_events(out, "pdus", &view, events)?;
         Ok(write!(out, "}}")?)
     };
-    streams.answer(&origin, Length::WholeState, write).await
+    Ok(streams.turn(&request.room_id, &origin, Length::WholeState).await.answer(write))
 }
 
 pub(crate) async fn state_ids(
@@ -55,14 +55,15 @@ pub(crate) async fn state_ids(
         if let Some(difference) = read_as_member(&rooms, &request.room_id, &origin, diff).await? {
             let answer = json!({ "org.riverbendcommons.difference": difference });
             let write = move |out: &mut dyn Write| Ok(write!(out, "{answer}")?);
-            return streams.answer(&origin, Length::Modest, write).await;
+            return Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write));
         }
     }
     if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
         let manifest = snapshots.manifest(&room, state, origin.clone()).await;
         if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
             let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
-            let answer = streams.answer(&origin, Length::Modest, write).await?;
+            let answer =
+                streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write);
             return Ok(answer.between(r#"{"org.riverbendcommons.checkpoint":"#, "}"));
         }
     }
@@ -75,7 +76,7 @@ pub(crate) async fn state_ids(
         write_ids(out, view.hashes(view.auth_chain(events)?)?.into_iter().map(Ok))?;
         Ok(write!(out, "]}}")?)
     };
-    streams.answer(&origin, Length::WholeState, write).await
+    Ok(streams.turn(&request.room_id, &origin, Length::WholeState).await.answer(write))
 }
 
 pub(crate) async fn states(
@@ -121,7 +122,7 @@ pub(crate) async fn event_auth(
         write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
         Ok(write!(out, "}}")?)
     };
-    streams.answer(&origin, Length::Modest, write).await
+    Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write))
 }
 
 async fn state_for(

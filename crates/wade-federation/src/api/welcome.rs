@@ -1,9 +1,8 @@
-//! What a server is told of a room when its user has joined or knocked.
+//! What a server is told of a room when its user has joined.
 
 use std::{collections::BTreeSet, io::Write, sync::Arc};
 
 use ruma::{OwnedServerName, events::StateEventType};
-use serde_json::value::RawValue;
 use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
 use wade_http::JsonStream;
 use wade_rooms::{Room, View};
@@ -17,11 +16,6 @@ use super::{
 
 /// How many members a client names a room after, when it has no name.
 const HEROES: usize = 5;
-
-pub(crate) fn preview(view: &View) -> wade_rooms::Result<Vec<Box<RawValue>>> {
-    let events = view.preview(view.status().state)?.into_iter();
-    events.map(|event| Ok(view.shown(event)?.event.json().to_owned())).collect()
-}
 
 /// The answer to `send_join`.
 pub(super) struct Welcome {
@@ -39,14 +33,15 @@ impl Welcome {
     }
 
     pub(super) async fn in_full(self, streams: &Streams) -> wade_http::Result<JsonStream> {
-        let joiner = self.join.sender().server_name().to_owned();
+        let joiner = self.join.sender().server_name();
+        let turn = streams.turn(self.view.id(), joiner, Length::WholeState).await;
         let write = move |out: &mut dyn Write| {
             let state = events_of(&self.view, self.before)?;
             let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
             write!(out, r#"{{"members_omitted":false,"#)?;
             self.finish(out, chain, state.iter().copied())
         };
-        streams.answer(&joiner, Length::WholeState, write).await
+        Ok(turn.answer(write))
     }
 
     pub(super) async fn without_members(
@@ -54,7 +49,8 @@ impl Welcome {
         streams: &Streams,
         us: OwnedServerName,
     ) -> wade_http::Result<JsonStream> {
-        let joiner = self.join.sender().server_name().to_owned();
+        let joiner = self.join.sender().server_name();
+        let turn = streams.turn(self.view.id(), joiner, Length::Modest).await;
         let write = move |out: &mut dyn Write| {
             let state = self.essentials()?;
             let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
@@ -63,7 +59,7 @@ impl Welcome {
             write!(out, ",")?;
             self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
         };
-        streams.answer(&joiner, Length::Modest, write).await
+        Ok(turn.answer(write))
     }
 
     fn finish(

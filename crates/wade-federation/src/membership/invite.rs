@@ -1,9 +1,6 @@
 //! Inviting a user of another server, which signs the invite before the room hears of it.
 
-use ruma::{
-    OwnedEventId,
-    api::federation::membership::{RawStrippedState, create_invite},
-};
+use ruma::{OwnedEventId, api::federation::membership::create_invite};
 use wade_graph::Draft;
 use wade_limits::sizes;
 use wade_net::Limits;
@@ -11,7 +8,7 @@ use wade_resync::failure::{Failure, RemoteError};
 use wade_rooms::{Error, Room};
 
 use super::{Remote, handshake::countersigned};
-use crate::api::welcome::preview;
+use crate::preview;
 
 impl Remote {
     /// Sends `invite`, a member event about another server's user, to that server and the room.
@@ -20,7 +17,7 @@ impl Remote {
         let invitee =
             event.target().ok_or_else(|| Error::Invalid("that is not an invite".to_owned()))?;
         let server = invitee.server_name();
-        let shown = room.read(preview).await?.into_iter().map(RawStrippedState::Pdu).collect();
+        let shown = room.read(preview::of).await?;
 
         let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
         let request =

@@ -14,7 +14,7 @@ use super::{
     Remote,
     handshake::{MembershipRequest, Signed, sent_singly},
 };
-use crate::api::invite::stripped_state;
+use crate::preview::stripped_state;
 
 impl Remote {
     /// Knocks through one of `via`, and records the knock with what the room shows of itself.

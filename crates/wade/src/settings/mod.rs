@@ -84,12 +84,15 @@ impl Settings {
         let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
         let client_listen = source.take("client.listen")?;
         let client_public_url: Option<String> = source.take("client.public_url")?;
-        let federation = Federation::read(&mut source)?;
+        let rate_limits = match source.take("limits.rate_limits")? {
+            Some(false) => RateLimits::Off,
+            Some(true) | None => RateLimits::Enforced,
+        };
+        let federation = Federation::read(&mut source, rate_limits)?;
         let registration = Registration::read(&mut source)?;
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
-        let rate_limits = source.take("limits.rate_limits")?.unwrap_or(true);
         let proxies: Option<Vec<IpRange>> = source.take("limits.trusted_proxies")?;
         let metrics_listen = source.take("metrics.listen")?;
         let storage_url: Option<String> = source.take("storage.url")?;
@@ -124,7 +127,7 @@ impl Settings {
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             partial_state_wait: Duration::from_secs(wait_s.into()),
-            rate_limits: if rate_limits { RateLimits::Enforced } else { RateLimits::Off },
+            rate_limits,
             postgres,
             trusted_proxies: match proxies {
                 Some(ranges) => ranges.into_iter().map(|range| range.0).collect(),
@@ -140,7 +143,7 @@ impl Settings {
 
 impl Federation {
     /// `None` if only half of the TLS pair is there.
-    fn read(source: &mut Source) -> Result<Option<Self>> {
+    fn read(source: &mut Source, rate_limits: RateLimits) -> Result<Option<Self>> {
         let listen = source.take("federation.listen")?;
         let certificates = source.take("federation.tls_cert")?.map(|path| source.resolve(path));
         let key = source.take("federation.tls_key")?.map(|path| source.resolve(path));
@@ -162,6 +165,7 @@ impl Federation {
             repair: source.take("federation.repair")?.unwrap_or(true),
             chunks_above: source.take("federation.chunks_above")?.unwrap_or(255),
             rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),
+            rate_limits,
             relay_above: source.take("federation.relay_above")?.unwrap_or(32),
             extension_mode: match source.take("federation.extensions")? {
                 Some(false) => wade_federation::ExtensionMode::Plain,

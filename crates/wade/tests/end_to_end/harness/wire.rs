@@ -92,6 +92,11 @@ impl Wire {
         self.send(body.as_bytes()).await;
     }
 
+    /// Waits until an answer has begun or the server has hung up, and reads no more than that.
+    pub(crate) async fn await_answer(&mut self) {
+        patiently("the server answers", self.0.fill_buf()).await.ok();
+    }
+
     /// The next answer, or `None` if the server hung up. A streamed answer's body is left unread.
     pub(crate) async fn answer(&mut self) -> Option<Answer> {
         let reading = async {

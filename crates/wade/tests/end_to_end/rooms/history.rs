@@ -120,3 +120,23 @@ async fn scrolling_back_fetches_what_came_before_the_join_and_between_two_stays(
     assert_eq!(bob.history(&room).await, all);
     assert_eq!(bodies(&page(&bob, &room, "dir=f&limit=1000").await), all);
 }
+
+#[tokio::test]
+async fn the_members_of_a_time_that_a_user_may_not_see_are_not_listed() {
+    let server = World::new().wade().await;
+    let (ada, bob, eve) = tokio::join!(server.user("ada"), server.user("bob"), server.user("eve"));
+    let room = ada.create_public_room().await;
+    let while_shared = eve.token_now().await;
+    ada.set_state(&room, "m.room.history_visibility", json!({ "history_visibility": "joined" }))
+        .await;
+    bob.join(&room, server.name()).await;
+    let before_she_came = eve.token_now().await;
+    eve.join(&room, server.name()).await;
+    let since_she_came = eve.token_now().await;
+    bob.leave(&room).await;
+
+    let members = async |at| eve.get(&format!("/rooms/{room}/members?at={at}")).await;
+    members(before_she_came).await.refused(403, "M_FORBIDDEN");
+    assert_eq!(texts(&members(while_shared).await.ok()["chunk"], "/state_key"), [&*ada.id]);
+    assert_eq!(texts(&members(since_she_came).await.ok()["chunk"], "/state_key").len(), 3);
+}

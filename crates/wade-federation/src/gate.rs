@@ -61,7 +61,7 @@ pub(crate) async fn read_as_member<T: Send + 'static>(
 }
 
 /// Runs `read` for a server that is in the room, or with its farewell for one that was.
-pub(super) async fn read_up_to_farewell<T: Send + 'static>(
+pub(crate) async fn read_up_to_farewell<T: Send + 'static>(
     rooms: &Rooms,
     room: &RoomId,
     server: &ServerName,
@@ -98,7 +98,7 @@ fn not_a_member() -> Denial {
 }
 
 /// A room that `server` may enter or leave through us. The 404 sends it to its next resident.
-pub(super) async fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
+pub(crate) async fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
     let room = rooms.get(room).filter(|room| room.status().local_members > 0);
     let room = room.ok_or_else(|| MatrixError::not_found("This server is not in the room"))?;
     if room.status().state.is_partial() {
@@ -108,7 +108,7 @@ pub(super) async fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerNam
     Ok(room)
 }
 
-pub(super) async fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
+pub(crate) async fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
     let server = server.to_owned();
     room.read(move |view| check_acl(view, &server)).await
 }

@@ -1,0 +1,73 @@
+//! What a hostile server does with its own key, in a room of version 12.
+
+use futures_util::future::join_all;
+use ruma::{
+    MilliSecondsSinceUnixEpoch, TransactionId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+};
+use serde_json::{Value, json, value::RawValue};
+
+use crate::harness::{Answer, Puppet, Victim, World};
+
+/// An event's ID and its JSON.
+pub(super) type Signed = (String, Box<RawValue>);
+
+/// Names are free, so an attacker has as many as it likes.
+pub(super) async fn names(world: &World, count: usize) -> Vec<Puppet> {
+    join_all((0..count).map(|_| Puppet::new(world))).await
+}
+
+/// The ID of an event that does not exist.
+pub(super) fn invented_id() -> String {
+    format!("${:042}A", rand::random::<u128>())
+}
+
+/// A message from the puppet's user that cites nothing, with `fields` in place of its own.
+pub(super) fn event(by: &Puppet, room: &str, fields: Value) -> Signed {
+    let mut event = json!({
+        "type": "m.room.message",
+        "room_id": room,
+        "sender": by.user(),
+        "content": { "body": TransactionId::new() },
+        "auth_events": [],
+        "prev_events": [],
+        "depth": 1000,
+        "origin_server_ts": MilliSecondsSinceUnixEpoch::now(),
+    });
+    event.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    let (id, json) = by.sign(&json!({ "room_version": "12", "event": event }));
+    (id.into(), json)
+}
+
+pub(super) async fn push(
+    by: &Puppet,
+    to: &str,
+    events: impl IntoIterator<Item = Signed>,
+) -> Answer {
+    let (origin, now) = (by.identity.server_name.clone(), MilliSecondsSinceUnixEpoch::now());
+    let mut request = send::Request::new(TransactionId::new(), origin, now);
+    request.pdus = events.into_iter().map(|(_, json)| json).collect();
+    by.ask(to, request).await
+}
+
+/// A server that has joined the victim's room, and knows what its events must cite.
+pub(super) struct Member {
+    pub(super) server: Puppet,
+    pub(super) join: String,
+    /// The power levels and the join rules.
+    pub(super) rules: [String; 2],
+}
+
+impl Member {
+    pub(super) async fn join(victim: &Victim) -> Self {
+        let (server, Victim { ada, room, .. }) = (Puppet::new(&victim.world).await, victim);
+        let via = victim.server.name();
+        let template = server.make_join(room, via).await.ok();
+        let request = server.send_join(room, &template);
+        let join = request.event_id.to_string();
+        server.ask(via, request).await.ok();
+        let state = ada.state(room).await;
+        let of = |kind: &str| state[&(kind.to_owned(), String::new())].clone();
+        Self { server, join, rules: [of("m.room.power_levels"), of("m.room.join_rules")] }
+    }
+}
