@@ -7,7 +7,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Node, Pdu, RoomVersion, Slot, resolve::Remembered};
+use crate::{
+    Entry, Node, Pdu, RoomVersion,
+    resolve::{Remembered, Summary},
+};
 
 /// An event's number within one room on this server. Never sent to peers.
 ///
@@ -28,26 +31,17 @@ pub struct Event {
     /// The numbers of [`Pdu::authorizers`].
     pub auth: Vec<EventIndex>,
     pub(crate) mainline: Remembered,
-    part: OnceLock<Option<Box<Part>>>,
-}
-
-/// What a merge asks of a state event. In a wide graph hundreds of merges ask it of each.
-#[derive(Clone, Debug)]
-pub(crate) struct Part {
-    pub(crate) entry: Entry,
-    /// `None` if the rules cannot even say.
-    pub(crate) auth_slots: Option<Vec<Slot>>,
+    summary: OnceLock<Arc<Summary>>,
 }
 
 impl Event {
     pub fn new(index: EventIndex, pdu: Pdu, auth: Vec<EventIndex>) -> Self {
-        Self { index, pdu, auth, mainline: Remembered::default(), part: OnceLock::new() }
+        Self { index, pdu, auth, mainline: Remembered::default(), summary: OnceLock::new() }
     }
 
-    pub(crate) fn part(&self, version: RoomVersion) -> Option<&Part> {
-        let part =
-            || Some(Part { entry: self.entry()?, auth_slots: self.auth_slots(version).ok() });
-        self.part.get_or_init(|| part().map(Box::new)).as_deref()
+    /// It is kept, since in a wide graph hundreds of resolutions ask for that of one event.
+    pub(crate) fn summary(&self, version: RoomVersion) -> Arc<Summary> {
+        self.summary.get_or_init(|| Summary::of(self, version).into()).clone()
     }
 
     /// Roughly the memory that the event takes, for caches.

@@ -38,7 +38,7 @@ pub use self::{
     pdu::Pdu,
     receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},
     reconcile::{Trust, reconcile},
-    resolve::{Resolution, resolve, resolve_partial},
+    resolve::{Memo, Resolution, resolve, resolve_partial},
     state::{
         Change, Digest, Edits, Entries, Entry, FullState, Lookup, Node, PartialState, Prefix,
         RoomState, Slot, State, Subtree, Tally,

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::conflict::{Conflict, Inputs};
+use super::{
+    conflict::{Conflict, Inputs},
+    memo::Reader,
+};
 use crate::{EventIndex, Graph};
 
 /// The events in some inputs' auth chains but not in all. As in Synapse, a state's chain
@@ -12,20 +15,20 @@ use crate::{EventIndex, Graph};
 /// and stops once everything left is reached by all. What the unconflicted state reaches is
 /// reached by all, and so is whatever is shallower than `common_below`.
 pub(super) fn auth_difference<G: Graph>(
-    graph: &G,
+    reader: &Reader<'_, G>,
     conflict: &Conflict<'_>,
     common_below: u64,
 ) -> Result<Vec<EventIndex>, G::Error> {
     let mut frontier = Frontier::default();
     conflict.holdings().for_each(|(event, inputs)| frontier.reach(event, inputs));
     let conflicted = conflict.events();
-    let mut unconflicted = UnconflictedChain { graph, conflict, known: HashMap::new() };
+    let mut unconflicted = UnconflictedChain { reader, conflict, known: HashMap::new() };
     let mut difference = Vec::new();
     while let Some((event, mut inputs)) = frontier.pop() {
-        let popped = graph.event(event)?;
+        let popped = reader.summary(event)?;
         // A conflicted event is replayed either way, so the search is spared for it.
         if !inputs.is_full() && !conflicted.contains(&event) {
-            if popped.depth() < common_below || unconflicted.contains(event)? {
+            if popped.depth < common_below || unconflicted.contains(event)? {
                 inputs.insert_range(..);
             } else {
                 difference.push(event);
@@ -63,7 +66,7 @@ impl Frontier {
 /// The auth chain of the unconflicted state: nearly the whole room, so it is never listed.
 /// Instead we search upwards from the event in question for one that is in that state.
 struct UnconflictedChain<'a, G> {
-    graph: &'a G,
+    reader: &'a Reader<'a, G>,
     conflict: &'a Conflict<'a>,
     known: HashMap<EventIndex, bool>,
 }
@@ -99,7 +102,7 @@ impl<G: Graph> UnconflictedChain<'_, G> {
     fn advance(&mut self, path: &mut Vec<Step>) -> Result<Option<EventIndex>, G::Error> {
         while let Some(step) = path.last_mut() {
             if step.untried.len() == 0 {
-                step.untried = self.graph.citers(step.event, step.last_tried)?.into_iter();
+                step.untried = self.reader.graph.citers(step.event, step.last_tried)?.into_iter();
             }
             if let Some(citer) = step.untried.next() {
                 step.last_tried = citer;
@@ -112,21 +115,24 @@ impl<G: Graph> UnconflictedChain<'_, G> {
     }
 
     fn is_in_state(&self, event: EventIndex) -> Result<bool, G::Error> {
-        let Some(slot) = self.graph.event(event)?.slot() else { return Ok(false) };
-        Ok(self.conflict.unconflicted(self.graph, slot)?.is_some_and(|entry| entry.event == event))
+        let Some(entry) = self.reader.summary(event)?.entry else { return Ok(false) };
+        Ok(self
+            .conflict
+            .unconflicted(self.reader.graph, entry.slot)?
+            .is_some_and(|it| it.event == event))
     }
 }
 
 /// The events on a path of auth events from one conflicted event to another.
 pub(super) fn conflicted_subgraph<G: Graph>(
-    graph: &G,
+    reader: &Reader<'_, G>,
     conflicted: &BTreeSet<EventIndex>,
 ) -> Result<BTreeSet<EventIndex>, G::Error> {
     let Some(&oldest) = conflicted.first() else { return Ok(BTreeSet::new()) };
     let mut ancestors = Vec::new();
     let mut frontier = conflicted.clone();
     while let Some(index) = frontier.pop_last() {
-        let event = graph.event(index)?;
+        let event = reader.summary(index)?;
         frontier.extend(event.auth.iter().filter(|&&cited| cited > oldest));
         ancestors.push(event);
     }

@@ -3,9 +3,9 @@
 use std::sync::OnceLock;
 
 use imbl::OrdSet;
-use ruma::events::TimelineEventType;
 
-use crate::{Event, EventIndex, Graph};
+use super::memo::Reader;
+use crate::{EventIndex, Graph};
 
 /// Kept with a power-level event once it is known, since nearly every merge needs that of the
 /// current one. Those of successive events share their memory.
@@ -15,40 +15,45 @@ pub(crate) struct Remembered(OnceLock<OrdSet<EventIndex>>);
 pub(super) struct Mainline(OrdSet<EventIndex>);
 
 impl Mainline {
-    pub(super) fn of<G: Graph>(graph: &G, power_levels: EventIndex) -> Result<Self, G::Error> {
+    pub(super) fn of<G: Graph>(
+        reader: &Reader<'_, G>,
+        power_levels: EventIndex,
+    ) -> Result<Self, G::Error> {
         let (mut line, mut newer, mut next) = (OrdSet::new(), Vec::new(), Some(power_levels));
         while let Some(index) = next {
-            let event = graph.event(index)?;
+            let event = reader.graph.event(index)?;
             if let Some(known) = event.mainline.0.get() {
                 line = known.clone();
                 break;
             }
             newer.push(index);
-            next = cited_power_levels(graph, &event)?;
+            next = cited_power_levels(reader, index)?;
         }
         line.extend(newer);
-        graph.event(power_levels)?.mainline.0.get_or_init(|| line.clone());
+        reader.graph.event(power_levels)?.mainline.0.get_or_init(|| line.clone());
         Ok(Self(line))
     }
 
     /// The closest mainline event. Indexes rise along the mainline, so they serve as positions.
     pub(super) fn position<G: Graph>(
         &self,
-        graph: &G,
-        event: &Event,
+        reader: &Reader<'_, G>,
+        event: EventIndex,
     ) -> Result<Option<EventIndex>, G::Error> {
-        let mut candidate = Some(event.index);
+        let mut candidate = Some(event);
         while let Some(index) = candidate.filter(|index| !self.0.contains(index)) {
-            candidate = cited_power_levels(graph, &*graph.event(index)?)?;
+            candidate = cited_power_levels(reader, index)?;
         }
         Ok(candidate)
     }
 }
 
-fn cited_power_levels<G: Graph>(graph: &G, event: &Event) -> Result<Option<EventIndex>, G::Error> {
-    for &index in &event.auth {
-        let cited = graph.event(index)?;
-        if *cited.kind() == TimelineEventType::RoomPowerLevels && cited.state_key() == Some("") {
+fn cited_power_levels<G: Graph>(
+    reader: &Reader<'_, G>,
+    event: EventIndex,
+) -> Result<Option<EventIndex>, G::Error> {
+    for &index in &reader.summary(event)?.auth {
+        if reader.summary(index)?.is_power_levels {
             return Ok(Some(index));
         }
     }

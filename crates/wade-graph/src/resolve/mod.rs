@@ -5,13 +5,16 @@
 mod conflict;
 mod difference;
 mod mainline;
+mod memo;
 mod order;
 mod replay;
+mod summary;
 
 use std::collections::HashSet;
 
-use self::conflict::Conflict;
-pub(crate) use self::mainline::Remembered;
+pub use self::memo::Memo;
+use self::{conflict::Conflict, memo::Reader};
+pub(crate) use self::{mainline::Remembered, summary::Summary};
 use crate::{Edits, Graph, GraphMut, RoomVersion, State};
 
 /// A state that has been worked out and not yet written, so that any thread can do the work.
@@ -40,7 +43,7 @@ pub fn resolve<G: Graph>(
     version: RoomVersion,
     states: &[State],
 ) -> Result<Resolution, G::Error> {
-    resolve_partial(graph, version, states, 0)
+    resolve_partial(&Memo::default(), graph, version, states, 0)
 }
 
 /// [`resolve`] for states that omit the members from before a join at `join_depth`.
@@ -48,7 +51,10 @@ pub fn resolve<G: Graph>(
 /// The omitted members' auth chains are common to all the states, and hold nearly every old auth
 /// event. Without them an old event, such as a join rule that has long been replaced, would seem
 /// to be in the auth difference and be replayed. So what is shallower than the join is left out.
+///
+/// It does not repeat what an earlier resolution has left in `memo`.
 pub fn resolve_partial<G: Graph>(
+    memo: &Memo,
     graph: &G,
     version: RoomVersion,
     states: &[State],
@@ -68,12 +74,13 @@ pub fn resolve_partial<G: Graph>(
         return Ok(distinct.pop().unwrap_or(State::EMPTY).into());
     }
 
-    let conflict = Conflict::between(graph, &distinct)?;
+    let (reader, conflict) =
+        (&Reader { graph, version, memo }, Conflict::between(graph, &distinct)?);
     let mut full_conflicted_set = conflict.events();
-    full_conflicted_set.extend(difference::auth_difference(graph, &conflict, join_depth)?);
+    full_conflicted_set.extend(difference::auth_difference(reader, &conflict, join_depth)?);
     if version.resolution().consider_conflicted_state_subgraph {
-        full_conflicted_set.extend(difference::conflicted_subgraph(graph, &conflict.events())?);
+        full_conflicted_set.extend(difference::conflicted_subgraph(reader, &conflict.events())?);
     }
-    let replayed = replay::replay(graph, version, &conflict, &full_conflicted_set)?;
+    let replayed = replay::replay(reader, &conflict, full_conflicted_set)?;
     conflict.settle(graph, replayed)
 }

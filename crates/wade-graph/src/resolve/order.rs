@@ -7,27 +7,25 @@ use std::{
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, UInt,
-    events::TimelineEventType,
     state_res::{
         reverse_topological_power_sort,
         utils::{event_id_map::EventIdMap, event_id_set::EventIdSet},
     },
 };
 
-use super::mainline::Mainline;
-use crate::{AuthEvents, Event, EventIndex, Graph, Membership, RoomVersion};
+use super::{mainline::Mainline, memo::Reader, summary::Summary};
+use crate::{EventIndex, Graph};
 
-pub(super) type Events = BTreeMap<EventIndex, Arc<Event>>;
+pub(super) type Events = BTreeMap<EventIndex, Arc<Summary>>;
 
 /// Takes the power events out of `events`, with the ancestors that they reach without leaving
 /// that set, and sorts them in reverse topological power order.
 pub(super) fn take_power_events<G: Graph>(
-    graph: &G,
-    version: RoomVersion,
+    reader: &Reader<'_, G>,
     events: &mut Events,
-) -> Result<Vec<Arc<Event>>, G::Error> {
+) -> Result<Vec<Arc<Summary>>, G::Error> {
     let mut wanted: Vec<_> =
-        events.values().filter(|e| is_power_event(version, e)).map(|e| e.index).collect();
+        events.values().filter(|e| e.is_power_event).map(|e| e.index).collect();
     let mut taken = Events::new();
     while let Some(index) = wanted.pop() {
         if let Some(event) = events.remove(&index) {
@@ -39,17 +37,16 @@ pub(super) fn take_power_events<G: Graph>(
     let mut edges: EventIdMap<&EventId, EventIdSet<&EventId>> = EventIdMap::new();
     let mut details = HashMap::new();
     for event in taken.values() {
-        let cited = event.auth.iter().filter_map(|index| Some(taken.get(index)?.id()));
-        edges.insert(event.id(), cited.collect());
-        let power = AuthEvents::load(graph, &event.auth)?.power_of(version, event.sender());
-        details.insert(event.id(), (event, power));
+        let cited = event.auth.iter().filter_map(|index| Some(&*taken.get(index)?.id));
+        edges.insert(&event.id, cited.collect());
+        details.insert(&*event.id, (event, reader.senders_power(event.index)?));
     }
     // ruma's times cannot be negative, so it is given their ranks.
-    let mut times = Vec::from_iter(taken.values().map(|event| event.stated_time()));
+    let mut times = Vec::from_iter(taken.values().map(|event| event.time));
     times.sort_unstable();
     let tie_breaker = |id: &EventId| {
         let (event, power) = details[id];
-        let rank = times.partition_point(|&time| time < event.stated_time());
+        let rank = times.partition_point(|&time| time < event.time);
         Ok((power, MilliSecondsSinceUnixEpoch(UInt::new_saturating(rank as u64))))
     };
     let sorted = reverse_topological_power_sort(&edges, tie_breaker)
@@ -57,34 +54,21 @@ pub(super) fn take_power_events<G: Graph>(
     Ok(sorted.into_iter().map(|id| details[id].0.clone()).collect())
 }
 
-fn is_power_event(version: RoomVersion, event: &Event) -> bool {
-    use TimelineEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
-    match event.part(version).and_then(|part| part.entry.membership) {
-        Some(Membership::Leave | Membership::Ban) => {
-            event.state_key() != Some(event.stated_sender())
-        }
-        _ => {
-            matches!(event.kind(), RoomCreate | RoomJoinRules | RoomPowerLevels)
-                && event.state_key() == Some("")
-        }
-    }
-}
-
 /// Sorts `events` by the mainline of `power_levels`.
 pub(super) fn by_mainline<G: Graph>(
-    graph: &G,
+    reader: &Reader<'_, G>,
     power_levels: Option<EventIndex>,
     events: Events,
-) -> Result<Vec<Arc<Event>>, G::Error> {
+) -> Result<Vec<Arc<Summary>>, G::Error> {
     let needed = power_levels.filter(|_| events.len() > 1);
-    let mainline = needed.map(|newest| Mainline::of(graph, newest)).transpose()?;
+    let mainline = needed.map(|newest| Mainline::of(reader, newest)).transpose()?;
     let mut positioned = Vec::with_capacity(events.len());
     for event in events.into_values() {
-        positioned
-            .push((mainline.as_ref().map(|line| line.position(graph, &event)).transpose()?, event));
+        positioned.push((
+            mainline.as_ref().map(|line| line.position(reader, event.index)).transpose()?,
+            event,
+        ));
     }
-    positioned.sort_by(|(a_at, a), (b_at, b)| {
-        (a_at, a.stated_time(), a.id()).cmp(&(b_at, b.stated_time(), b.id()))
-    });
+    positioned.sort_by(|(a_at, a), (b_at, b)| (a_at, a.time, &a.id).cmp(&(b_at, b.time, &b.id)));
     Ok(positioned.into_iter().map(|(_, event)| event).collect())
 }

@@ -1,4 +1,4 @@
-//! The iterative auth checks.
+//! The iterative auth checks of state resolution.
 //!
 //! ruma's `resolve` has this loop too, but with its own reading of power-level changes built in.
 //! A change that Synapse accepts would be accepted on receipt and then lost in the next merge.
@@ -10,69 +10,68 @@ use std::{
 
 use ruma::events::StateEventType;
 
-use super::{conflict::Conflict, order};
-use crate::{AuthEvents, Entry, Event, EventIndex, Graph, RoomVersion, Slot, graph::Part};
+use super::{conflict::Conflict, memo::Reader, order, summary::Summary};
+use crate::{Entry, EventIndex, Graph, Slot};
 
 /// Replays the full conflicted set, and gives the events that passed last in each slot.
 pub(super) fn replay<G: Graph>(
-    graph: &G,
-    version: RoomVersion,
+    reader: &Reader<'_, G>,
     conflict: &Conflict<'_>,
-    full_conflicted_set: &BTreeSet<EventIndex>,
+    full_conflicted_set: BTreeSet<EventIndex>,
 ) -> Result<HashMap<Slot, Entry>, G::Error> {
-    let load = |&index| Ok((index, graph.event(index)?));
-    let mut events = full_conflicted_set.iter().map(load).collect::<Result<_, _>>()?;
-    let mut replay = Replay { graph, version, conflict, passed: HashMap::new() };
+    let load = |index| Ok((index, reader.summary(index)?));
+    let mut events = full_conflicted_set.into_iter().map(load).collect::<Result<_, _>>()?;
+    let mut replay = Replay { reader, conflict, passed: HashMap::new() };
 
-    replay.apply(order::take_power_events(graph, version, &mut events)?)?;
+    replay.apply(order::take_power_events(reader, &mut events)?)?;
     let power_levels = replay.get(Slot::of(StateEventType::RoomPowerLevels))?;
-    replay.apply(order::by_mainline(graph, power_levels.map(|entry| entry.event), events)?)?;
+    replay.apply(order::by_mainline(reader, power_levels, events)?)?;
     Ok(replay.passed)
 }
 
 struct Replay<'a, G> {
-    graph: &'a G,
-    version: RoomVersion,
+    reader: &'a Reader<'a, G>,
     conflict: &'a Conflict<'a>,
     passed: HashMap<Slot, Entry>,
 }
 
 impl<G: Graph> Replay<'_, G> {
-    fn get(&self, slot: Slot) -> Result<Option<Entry>, G::Error> {
-        match self.passed.get(&slot) {
-            Some(&entry) => Ok(Some(entry)),
-            None if self.version.resolution().begin_iterative_auth_checks_with_empty_state_map => {
-                Ok(None)
-            }
-            None => self.conflict.unconflicted(self.graph, slot),
-        }
+    /// What the state that has been replayed so far has in `slot`.
+    fn get(&self, slot: Slot) -> Result<Option<EventIndex>, G::Error> {
+        let Reader { graph, version, .. } = *self.reader;
+        let entry = match self.passed.get(&slot) {
+            Some(&entry) => Some(entry),
+            None if version.resolution().begin_iterative_auth_checks_with_empty_state_map => None,
+            None => self.conflict.unconflicted(graph, slot)?,
+        };
+        Ok(entry.map(|entry| entry.event))
     }
 
-    fn apply(&mut self, events: Vec<Arc<Event>>) -> Result<(), G::Error> {
+    fn apply(&mut self, events: Vec<Arc<Summary>>) -> Result<(), G::Error> {
         for event in events {
-            if let Some(Part { entry, auth_slots: Some(slots) }) = event.part(self.version)
+            if let (Some(entry), Some(slots)) = (event.entry, &event.depends_on)
                 && self.allows(&event, slots)?
             {
-                self.passed.insert(entry.slot, *entry);
+                self.passed.insert(entry.slot, entry);
             }
         }
         Ok(())
     }
 
-    fn allows(&self, event: &Event, slots: &[Slot]) -> Result<bool, G::Error> {
-        let entries = slots.iter().map(|&slot| self.get(slot)).collect::<Result<Vec<_>, _>>()?;
-        // Mostly it meets just what it cites, and it has passed that check before.
-        if entries.iter().flatten().all(|entry| event.auth.contains(&entry.event)) {
+    fn allows(&self, event: &Summary, slots: &[Slot]) -> Result<bool, G::Error> {
+        let found = slots.iter().map(|&slot| self.get(slot)).collect::<Result<Vec<_>, _>>()?;
+        // Most events meet just the auth events that they cite, and have passed that check before.
+        if found.iter().flatten().all(|found| event.auth.contains(found)) {
             return Ok(true);
         }
-        let cited = AuthEvents::load(self.graph, &event.auth)?;
-        let mut state = Vec::new();
-        for (&slot, entry) in slots.iter().zip(entries) {
-            state.extend(match entry {
-                Some(entry) => Some(self.graph.event(entry.event)?),
-                None => cited.in_slot(slot).cloned(),
-            });
+        // Where the state has nothing, the event's own auth events fill in.
+        let mut against = Vec::from_iter(found.iter().flatten().copied());
+        let is_empty = |slot| slots.iter().zip(&found).any(|it| it == (&slot, &None));
+        for &cited in &event.auth {
+            if self.reader.summary(cited)?.entry.is_some_and(|entry| is_empty(entry.slot)) {
+                against.push(cited);
+            }
         }
-        Ok(AuthEvents::from_iter(state).check(self.version, event).is_ok())
+        self.reader.allows(event.index, against)
     }
 }

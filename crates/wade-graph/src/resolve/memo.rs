@@ -1,0 +1,78 @@
+//! What one resolution has read and checked, kept for the next.
+//!
+//! While a deep fork is being merged, one resolution follows another over nearly the same events.
+//! Nearly all that the first costs is in loading those events and running the authorization rules
+//! on them, and neither need be done twice.
+
+use std::{collections::HashMap, hash::Hash, sync::Arc};
+
+use parking_lot::Mutex;
+use ruma::events::room::power_levels::UserPowerLevel;
+
+use super::summary::Summary;
+use crate::{AuthEvents, EventIndex, Graph, RoomVersion};
+
+/// Facts about one room's events, which any number of threads may share. It never changes the
+/// outcome of a resolution, but must be dropped when a redacted event gets its content back.
+#[derive(Default)]
+pub struct Memo {
+    summaries: Mutex<HashMap<EventIndex, Arc<Summary>>>,
+    senders_power: Mutex<HashMap<EventIndex, UserPowerLevel>>,
+    /// Only the latest check of each event, so that the size is bounded by the room's.
+    checks: Mutex<HashMap<EventIndex, Check>>,
+}
+
+struct Check {
+    against: Vec<EventIndex>,
+    is_allowed: bool,
+}
+
+/// A room's events, read through a [`Memo`].
+pub(super) struct Reader<'a, G> {
+    pub(super) graph: &'a G,
+    pub(super) version: RoomVersion,
+    pub(super) memo: &'a Memo,
+}
+
+impl<G: Graph> Reader<'_, G> {
+    pub(super) fn summary(&self, event: EventIndex) -> Result<Arc<Summary>, G::Error> {
+        let load = || Ok(self.graph.event(event)?.summary(self.version));
+        get_or_load(&self.memo.summaries, event, load)
+    }
+
+    /// The power level of an event's sender, according to the event's own auth events.
+    pub(super) fn senders_power(&self, event: EventIndex) -> Result<UserPowerLevel, G::Error> {
+        get_or_load(&self.memo.senders_power, event, || {
+            let event = self.graph.event(event)?;
+            Ok(AuthEvents::load(self.graph, &event.auth)?.power_of(self.version, event.sender()))
+        })
+    }
+
+    /// Whether the authorization rules allow `event`, with the events `against` as the state.
+    pub(super) fn allows(
+        &self,
+        event: EventIndex,
+        against: Vec<EventIndex>,
+    ) -> Result<bool, G::Error> {
+        if let Some(check) = self.memo.checks.lock().get(&event).filter(|it| it.against == against)
+        {
+            return Ok(check.is_allowed);
+        }
+        let state = AuthEvents::load(self.graph, &against)?;
+        let is_allowed = state.check(self.version, &*self.graph.event(event)?).is_ok();
+        self.memo.checks.lock().insert(event, Check { against, is_allowed });
+        Ok(is_allowed)
+    }
+}
+
+/// The lock is not held while `load` reads from the disk.
+fn get_or_load<K: Copy + Eq + Hash, V: Clone, E>(
+    known: &Mutex<HashMap<K, V>>,
+    key: K,
+    load: impl FnOnce() -> Result<V, E>,
+) -> Result<V, E> {
+    if let Some(value) = known.lock().get(&key) {
+        return Ok(value.clone());
+    }
+    load().inspect(|value| drop(known.lock().insert(key, value.clone())))
+}
