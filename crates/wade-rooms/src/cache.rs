@@ -7,6 +7,7 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 use ruma::{EventId, OwnedRoomId};
+use tokio::sync::Semaphore;
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
 use wade_store::{Store, rooms::RoomNumber};
 
@@ -21,12 +22,16 @@ const IMPORT_EVENT_BYTES: u64 = 384 << 20;
 const OVERHEAD: usize = 96;
 /// Each has an equal share of the bytes, and must be large beside the largest event.
 const SHARDS: usize = 4;
+/// Resolving the whole state of the largest room takes a core and about 250 MiB.
+const RESOLUTIONS_AT_ONCE: usize = 2;
 
 /// What they hold never changes, so there is nothing to invalidate.
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
     purpose: Purpose,
+    /// A permit for each costly state resolution that may run at once, over all rooms.
+    pub(crate) resolving: Semaphore,
 }
 
 #[derive(PartialEq, Eq)]
@@ -38,7 +43,12 @@ enum Purpose {
 
 impl Default for Caches {
     fn default() -> Self {
-        Self { events: cache(EVENT_BYTES), nodes: cache(NODE_BYTES), purpose: Purpose::Serving }
+        Self {
+            events: cache(EVENT_BYTES),
+            nodes: cache(NODE_BYTES),
+            purpose: Purpose::Serving,
+            resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
+        }
     }
 }
 
@@ -48,6 +58,7 @@ impl Caches {
             events: cache(IMPORT_EVENT_BYTES),
             nodes: cache(3 * NODE_BYTES),
             purpose: Purpose::Importing,
+            ..Self::default()
         }
     }
 

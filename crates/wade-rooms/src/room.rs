@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use wade_graph::{
     Draft, Edits, Event, EventHash, EventIndex, FullState, Listed, Prefix, RoomVersion, State,
     Trust, Verified,
@@ -33,8 +33,6 @@ pub struct Room {
     cache: Arc<ReadCache>,
     writer: Queue,
     status: watch::Receiver<Status>,
-    /// Held during a costly merge for [`Self::admit`], so that those take one thread between them.
-    admitting: Arc<Mutex<()>>,
     pub(crate) send_gate: watch::Sender<SendGate>,
 }
 
@@ -71,13 +69,7 @@ impl Room {
     pub(crate) fn start(engine: Engine, news: Arc<Notifier>) -> Self {
         let cache = Arc::new(engine.cache().clone());
         let (writer, status) = Writer::spawn(engine, news);
-        Self {
-            cache,
-            writer,
-            status,
-            admitting: Arc::default(),
-            send_gate: watch::Sender::default(),
-        }
+        Self { cache, writer, status, send_gate: watch::Sender::default() }
     }
 
     pub fn id(&self) -> &RoomId {
@@ -168,23 +160,14 @@ impl Room {
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
     /// changes nothing. Admitting it again is harmless.
     pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
-        let attempt = |event| self.writer.call(move |engine| engine.admit_if_cheap(event));
-        if let Ok(admitted) = attempt(event.clone()).await? {
-            return Ok(admitted);
+        loop {
+            let event = event.clone();
+            match self.writer.call(move |engine| engine.admit_if_cheap(event)).await? {
+                Ok(admitted) => return Ok(admitted),
+                // It fails only if the engine is reloaded, and then the merge is asked for again.
+                Err(resolved) => resolved.await.unwrap_or_default(),
+            }
         }
-        let _turn = self.admitting.lock().await;
-        // Whoever had the turn before may have needed the same merge.
-        let merge = match attempt(event.clone()).await? {
-            Ok(admitted) => return Ok(admitted),
-            Err(merge) => merge,
-        };
-        let (inputs, cache) = (merge.clone(), self.cache.clone());
-        let resolution = self.cache.store.read(move |_| inputs.work_out(&cache)).await?;
-        let admit = move |engine: &mut Engine| {
-            engine.merged(&merge, resolution)?;
-            engine.admit(event)
-        };
-        self.writer.call(admit).await
     }
 
     /// Takes events from a peer. Those that must wait for others show up in [`Status::missing`].

@@ -36,6 +36,9 @@ fn slice() -> impl Fn() -> bool {
     move || Instant::now() < end
 }
 
+/// The engine between two turns, and when it needs the next even if no job comes.
+type Idle = (Engine, Option<Instant>);
+
 pub(crate) struct Writer {
     cache: ReadCache,
     identity: Arc<Identity>,
@@ -63,15 +66,16 @@ impl Writer {
     }
 
     async fn run(self: Arc<Self>, engine: Engine, mut arrivals: Arrivals) {
-        let mut engine = Some(engine);
+        let (mut engine, mut due) = (Some(engine), None);
         while !arrivals.have_ended() {
             let group = match &engine {
-                Some(engine) if !engine.has_work() => arrivals.next_group().await,
+                Some(engine) if !engine.has_work() => arrivals.next_group(due).await,
                 _ => arrivals.those_waiting(),
             };
             let writer = self.clone();
             let turn = tokio::task::spawn_blocking(move || writer.turn(engine, group));
-            engine = turn.await.ok().flatten();
+            (engine, due) =
+                turn.await.ok().flatten().map_or((None, None), |(it, due)| (Some(it), due));
             if engine.is_none() {
                 time::sleep(PAUSE_AFTER_FAILURE).await;
             }
@@ -79,18 +83,19 @@ impl Writer {
     }
 
     /// After any failure the engine is thrown away, and the next turn loads what is on disk.
-    fn turn(&self, engine: Option<Engine>, mut group: Vec<Box<dyn Job>>) -> Option<Engine> {
+    fn turn(&self, engine: Option<Engine>, mut group: Vec<Box<dyn Job>>) -> Option<Idle> {
         let outcome = self.commit(engine, &mut group);
         let committed = outcome.as_ref().map(drop).map_err(Error::clone);
         group.into_iter().for_each(|job| job.answer(committed.clone()));
         outcome.inspect_err(|error| tracing::error!(room = %self.cache.id, "{error}")).ok()
     }
 
-    fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Engine> {
+    fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
         let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
         engine.reauthorize_while(slice())?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
+        engine.show_overdue_messages(Instant::now())?;
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
 
@@ -100,8 +105,10 @@ impl Writer {
             self.is_status_behind.store(false, Ordering::SeqCst);
         });
         self.news.report(&self.cache.id, Some(&before), &self.status.borrow());
-        engine.merges_to_start().into_iter().for_each(|merge| self.start(merge));
-        Ok(engine)
+        let now = Instant::now();
+        engine.merges_to_start(now).into_iter().for_each(|merge| self.start(merge));
+        let due = engine.next_due(now);
+        Ok((engine, due))
     }
 
     /// A commit that failed may be on the disk all the same. It counts as durable only once a later
@@ -119,8 +126,10 @@ impl Writer {
         let (cache, Some(jobs)) = (self.cache.clone(), self.jobs.upgrade()) else { return };
         let queue = Queue { jobs, is_status_behind: self.is_status_behind.clone() };
         tokio::spawn(async move {
-            let (store, inputs) = (cache.store.clone(), merge.clone());
-            let resolution = store.read(move |_| inputs.work_out(&cache)).await;
+            let (store, caches, job) = (cache.store.clone(), cache.caches.clone(), merge.clone());
+            let permit = caches.resolving.acquire().await;
+            let resolution = store.read(move |_| job.work_out(&cache)).await;
+            drop(permit);
             // A failure reloads the engine, which then asks again.
             queue.call(move |engine| engine.merged(&merge, resolution?)).await
         });

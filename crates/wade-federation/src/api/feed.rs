@@ -84,6 +84,9 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         }
         walk.is_for_this_page = walk.page.next >= from;
         walk.page.next += 1;
+        if view.meta(event.index)?.is_only_shown_at(entry.log_index) {
+            continue;
+        }
         if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
             after_join.insert(event.id().to_owned());
             builders.insert(event.sender().server_name().to_owned());

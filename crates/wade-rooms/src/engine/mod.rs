@@ -15,6 +15,7 @@ mod send;
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
+    time::Instant,
 };
 
 use ruma::OwnedServerName;
@@ -36,6 +37,7 @@ use self::{
         adrift::Adrift,
         authorize::AuthMode,
         current_state::BackgroundMerge,
+        early_messages::EarlyMessages,
         heads::{Behind, Heads},
         pending::Pending,
         resolve::Merges,
@@ -99,6 +101,7 @@ pub(crate) struct Engine {
     signed: Signed,
     adopted: Adopted,
     adrift: Adrift,
+    early: EarlyMessages,
     merges: Merges,
     background: BackgroundMerge,
     local_members: u32,
@@ -166,6 +169,7 @@ impl Engine {
             signed: Signed::new(),
             adopted: Adopted::new(),
             adrift: Adrift::default(),
+            early: EarlyMessages::default(),
             merges: Merges::default(),
             background: BackgroundMerge::default(),
             local_members: state.known_on(&cache, &identity.server_name)?.joined,
@@ -208,6 +212,11 @@ impl Engine {
             || may_resume
             || self.can_reauthorize()
             || self.needs_background_merge()
+    }
+
+    /// When there will be more to do without any new input, as of a turn that ended `now`.
+    pub(crate) fn next_due(&self, now: Instant) -> Option<Instant> {
+        self.early.next_due().into_iter().chain(self.merges.next_due(now)).min()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {

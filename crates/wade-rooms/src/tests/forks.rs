@@ -6,7 +6,7 @@ use wade_store::Store;
 
 use super::{
     model::{FOUNDER, Model, draft, member, message, redacted_copy},
-    server::{Server, Urgency},
+    server::{Server, Urgency, much_later},
 };
 use crate::{Arrival, Display};
 
@@ -77,7 +77,7 @@ fn a_merge_that_was_under_way_when_an_intact_copy_came_is_worked_out_again() {
     server.engine.receive(vec![copy], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
     server.engine.advance_while(|| true).unwrap();
     server.engine.commit().unwrap();
-    let merge = server.engine.merges_to_start().remove(0);
+    let merge = server.engine.merges_to_start(much_later()).remove(0);
     let resolution = merge.work_out(server.engine.cache()).unwrap();
 
     server.urgency = Urgency::OneTurn;
@@ -86,4 +86,25 @@ fn a_merge_that_was_under_way_when_an_intact_copy_came_is_worked_out_again() {
     server.resync(&model);
 
     server.assert_agrees(&model);
+}
+
+#[test]
+fn our_event_cites_no_more_than_twenty_parents_however_many_branches_of_ours_come_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(RoomVersion::V11, 1);
+    let split = [model.add(member("@ada:near", "@ada:near", "join"))];
+    for user in (0..100).map(|n| format!("@user{n}:far")) {
+        model.add(member(&user, &user, "join"));
+    }
+    // They were lost with a disk, and so were never merged here.
+    for user in (0..30).map(|n| format!("@user{n}:near")) {
+        model.add_after(member(&user, &user, "join"), &split, &[]);
+    }
+    let mut server = Server::founding(&Store::open_in(folder.path()).unwrap(), "near", &model);
+    server.urgency = Urgency::OneTurn;
+    model.order.iter().for_each(|id| server.push(&model, id));
+
+    let sent = server.send(&mut model, message("@ada:near", "hello")).unwrap();
+
+    assert_eq!(model[&sent].event.prev_events().len(), 20);
 }

@@ -162,6 +162,68 @@ fn a_join_that_chooses_costly_parents_has_them_merged_away_from_the_writer() {
     assert_eq!(room.status().heads, [admitted.index]);
 }
 
+/// An outsider's event that cites the room's head and an event without parents. To resolve those
+/// two is to resolve the whole state.
+fn an_outsiders_merge(server: &mut Server, model: &mut Model) -> OwnedEventId {
+    for user in (0..100).map(|n| format!("@user{n}:far")) {
+        let join = model.add(member(&user, &user, "join"));
+        server.push(model, &join);
+    }
+    let root = model.add_after(message("@eve:outside", "root"), &[], &[]);
+    let parents = [model.heads(), vec![root.clone()]].concat();
+    let merge = model.add_after(message("@eve:outside", "merge"), &parents, &[]);
+    [&root, &merge].into_iter().for_each(|id| server.push(model, id));
+    merge
+}
+
+#[test]
+fn no_state_is_resolved_for_an_outsiders_event_whatever_else_the_outsider_builds_on_it() {
+    let (mut server, mut model, _folder) = room();
+    let merge = an_outsiders_merge(&mut server, &mut model);
+    let child = model.add_after(message("@eve:outside", "child"), &[merge], &[]);
+    let invented = json!([format!("${}", "A".repeat(43))]);
+
+    server.push(&model, &child);
+    let uncheckable = reissued(VERSION, &model[&child].event, "auth_events", invented);
+    server.offer(uncheckable, Arrival::Pushed).unwrap();
+
+    assert_eq!(server.merges_worked_out, 0);
+}
+
+#[test]
+fn it_is_resolved_once_a_member_builds_on_it() {
+    let (mut server, mut model, _folder) = room();
+    let merge = an_outsiders_merge(&mut server, &mut model);
+    let child = model.add_after(message("@eve:outside", "child"), &[merge], &[]);
+    let reply = model.add_after(message(FOUNDER, "who?"), std::slice::from_ref(&child), &[]);
+
+    [&child, &reply].into_iter().for_each(|id| server.push(&model, id));
+
+    assert_eq!(server.shown(Display::Live).last(), Some(&reply));
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn thousands_of_joins_on_one_parent_are_taken_in_only_as_fast_as_they_are_merged_away() {
+    let (mut server, mut model, _folder) = room();
+    let fork = model.heads();
+    let users = (0..1200).map(|n| format!("@puppet{n}:rogue"));
+    let joins = users.map(|user| model.sign_after(member(&user, &user, "join"), &fork, &[]));
+    server.engine.receive(joins.collect(), ruma::server_name!("rogue"), Arrival::Pushed).unwrap();
+    server.run();
+    assert_eq!(server.engine.status().heads.len(), 1024);
+
+    for _ in 0..140 {
+        let now = ruma::MilliSecondsSinceUnixEpoch::now();
+        server.engine.send(&message(ADA, "hello"), None, now).unwrap();
+        server.run();
+    }
+
+    let status = server.engine.status();
+    assert_eq!((status.pending, status.heads.len()), (0, 1));
+    assert_eq!(status.state.full().unwrap().member_counts(&server.view()).unwrap().joined, 1203);
+}
+
 #[test]
 fn a_message_that_was_allowed_lets_in_no_other_senders_on_the_same_auth_events() {
     let (mut server, mut model, _folder) = room();

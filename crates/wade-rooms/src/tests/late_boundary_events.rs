@@ -43,10 +43,12 @@ fn users_read_on_behind_a_new_edge_while_a_witness_is_silent_about_an_earlier_on
     let start = model.order.len();
     chatter(&mut model);
     follow(&mut server, &model, start);
+    server.wait_a_moment();
 
     assert!(server.shown(Display::Live).ends_with(&model.order[start..]));
     server.supply_state(&model, &boundary_events[0]);
-    assert!(server.view().status().state.is_partial(), "nobody has spoken for the second");
+    let state = server.whole(&model, server.view().status().state.known());
+    assert!(!state.values().any(|id| *id == boundary_events[1]), "nobody has spoken for it");
     server.resync(&model);
     server.assert_agrees(&model);
 }

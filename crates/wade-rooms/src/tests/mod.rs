@@ -4,6 +4,7 @@
 mod arrival;
 mod backfill_auth;
 mod cases;
+mod early_messages;
 mod forks;
 mod gaps;
 mod hostile;

@@ -27,10 +27,17 @@ fn so_they_do_if_some_states_are_denied_for_a_while() {
     join_late(300, 240, Peers::SupplyOrDeny);
 }
 
+#[test]
+fn so_they_do_if_messages_are_shown_while_their_states_are_awaited() {
+    join_late(300, 200, Peers::AreSlow);
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Peers {
     Supply,
     SupplyOrDeny,
+    /// They supply or deny, and meanwhile messages are shown early.
+    AreSlow,
 }
 
 fn join_late(seeds: u64, steps: u32, peers: Peers) {
@@ -57,7 +64,7 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
                 10 if step > steps as usize * 3 / 8 && !status.boundary_events.is_empty() => {
                     let boundary_event =
                         *Vec::from_iter(status.boundary_events.keys()).choose(rng).unwrap();
-                    if peers == Peers::SupplyOrDeny && rng.random_bool(0.5) {
+                    if peers != Peers::Supply && rng.random_bool(0.5) {
                         server.engine.set_aside(boundary_event).unwrap();
                         server.run();
                     } else {
@@ -69,6 +76,9 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
             }
             if rng.random_bool(0.3) {
                 server.take_a_turn();
+            }
+            if peers == Peers::AreSlow && rng.random_bool(0.5) {
+                server.wait_a_moment();
             }
             let new = server.shown(Display::Live).into_iter().filter(|id| !synced.contains(id));
             synced.extend(Vec::from_iter(new));
@@ -97,7 +107,7 @@ fn join_late(seeds: u64, steps: u32, peers: Peers) {
         assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
         // What was set aside comes back, but our own never goes.
         let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
-        assert!(back.all(|id| peers == Peers::SupplyOrDeny && !own.contains(id)));
+        assert!(back.all(|id| peers != Peers::Supply && !own.contains(id)));
         // Nobody bans Ada, so nothing that she was told is saved may be lost.
         assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
     });

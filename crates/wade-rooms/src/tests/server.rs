@@ -1,8 +1,11 @@
 //! A real engine on a real store, with a test in the place of the network.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::{Duration, Instant},
 };
 
 use ruma::{
@@ -24,6 +27,11 @@ use crate::{
     cache::ReadCache,
     engine::{Engine, MergeJob},
 };
+
+/// A time by which every debt for a resolution has been paid off.
+pub(super) fn much_later() -> Instant {
+    Instant::now() + Duration::from_hours(1)
+}
 
 pub(super) struct Server {
     pub(super) engine: Engine,
@@ -89,13 +97,20 @@ impl Server {
         loop {
             self.engine.advance_while(|| true).unwrap();
             self.engine.commit().unwrap();
-            self.merging.extend(self.engine.merges_to_start());
+            self.merging.extend(self.engine.merges_to_start(much_later()));
             let is_idle = !self.engine.has_work() && self.merging.is_empty();
             if is_idle || self.urgency == Urgency::OneTurn {
                 return;
             }
             self.turn();
         }
+    }
+
+    /// Lets the messages that are waiting for a state wait for as long as they may.
+    pub(super) fn wait_a_moment(&mut self) {
+        self.engine.show_overdue_messages(Instant::now()).unwrap();
+        self.engine.show_overdue_messages(much_later()).unwrap();
+        self.run();
     }
 
     pub(super) fn take_a_turn(&mut self) {

@@ -252,10 +252,34 @@ fn a_server_that_the_resident_did_not_list_is_owed_what_we_sent_meanwhile() {
 
 #[test]
 fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
+    let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "edge"}));
+    let (story, mut server, boundary_event) = set_aside(name);
+    assert_eq!(story.withdrawn(&server), [&*boundary_event]);
+
+    server.supply_state(&story.model, &boundary_event);
+    assert!(
+        server.shown(Display::Quiet).contains(&boundary_event)
+            && !server.shown(Display::Live).contains(&boundary_event)
+    );
+}
+
+#[test]
+fn if_it_is_a_message_that_the_current_state_allows_it_stays_in_the_timeline() {
+    let (story, mut server, boundary_event) = set_aside(message(MALLORY, "edge"));
+
+    server.supply_state(&story.model, &boundary_event);
+
+    assert!(story.withdrawn(&server).is_empty());
+    let shown = server.shown(Display::Live);
+    assert_eq!(shown.iter().filter(|&id| *id == boundary_event).count(), 1);
+}
+
+/// The room turns full without the state before Mallory's event, which nobody supplies.
+fn set_aside(draft: wade_graph::Draft) -> (Story, Server, OwnedEventId) {
     let mut story = story();
     let unserved =
         story.model.add_after(message(MALLORY, "unserved"), &[story.mallorys_join.clone()], &[]);
-    let boundary_event = story.model.add_after(message(MALLORY, "edge"), &[unserved], &[]);
+    let boundary_event = story.model.add_after(draft, &[unserved], &[]);
     story.model.order.truncate(story.model.order.len() - 2);
     story.model.add(message(FOUNDER, "deep enough"));
     let mut server = story.ada_joins();
@@ -276,13 +300,7 @@ fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
             && status.boundary_events.contains_key(&boundary_event)
     );
     assert!(server.shown(Display::Live).contains(&hello));
-    assert_eq!(story.withdrawn(&server), [&*boundary_event]);
-
-    server.supply_state(&story.model, &boundary_event);
-    assert!(
-        server.shown(Display::Quiet).contains(&boundary_event)
-            && !server.shown(Display::Live).contains(&boundary_event)
-    );
+    (story, server, boundary_event)
 }
 
 #[test]

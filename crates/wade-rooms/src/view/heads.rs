@@ -179,7 +179,7 @@ impl View {
             }
             missed.end = log_index.next();
             missed.has_more = missed.end < within.end;
-            if !theirs.contains(&event) {
+            if !theirs.contains(&event) && !self.meta(event)?.is_only_shown_at(log_index) {
                 missed.events.extend(self.worth_passing_on(event, peer)?);
             }
         }
@@ -208,7 +208,10 @@ impl View {
             }
             let meta = self.meta(row.event)?;
             let is_fit = !self.is_history(&event, &meta) && !meta.is_rejected();
-            let Some(state) = meta.state_before().filter(|_| is_fit) else { continue };
+            // Our neighbours need not wait for a state that we are not waiting for ourselves.
+            let is_early = meta.is_only_shown_at(row.log_index) && row.display == Display::Live;
+            let state = meta.state_before().or(is_early.then_some(row.state));
+            let Some(state) = state.filter(|_| is_fit) else { continue };
             let visibility = match last {
                 Some((same, visibility)) if same == state => visibility,
                 _ => HistoryVisibility::in_state(self, state)?,

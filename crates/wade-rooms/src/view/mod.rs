@@ -131,8 +131,14 @@ impl View {
     /// `None` for an event that clients are not shown: an outlier, or one that is rejected,
     /// soft-failed or withdrawn.
     pub fn log_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
-        let Some(log_index) = self.meta(event)?.log_index else { return Ok(None) };
-        Ok(self.log(log_index..log_index.next(), Direction::Forward, Display::Quiet, 1)?.pop())
+        let meta = self.meta(event)?;
+        let entry = |at: LogIndex| {
+            Ok(self.log(at..at.next(), Direction::Forward, Display::Quiet, 1)?.pop())
+        };
+        [meta.shown_early, meta.log_index]
+            .into_iter()
+            .find_map(|at| entry(at?).transpose())
+            .transpose()
     }
 
     fn entry(&self, row: LogRow) -> Result<LogEntry> {

@@ -1,6 +1,7 @@
 //! The jobs that wait for a room's writer, and when it takes them.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -27,8 +28,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 #[derive(PartialEq, Eq)]
 pub(crate) enum Urgency {
     AtOnce,
-    /// On the next beat, unless this server is the only one that is sending. It sends nothing more
-    /// until it is answered, so then there would be nothing to wait for.
+    /// For a small transaction from this server. In a busy room it waits to share a commit.
     Batched(OwnedServerName),
 }
 
@@ -78,7 +78,7 @@ pub(crate) struct Queue {
 impl Queue {
     pub(super) fn new() -> (Self, Arrivals) {
         let (sender, jobs) = mpsc::channel(QUEUE_LIMIT);
-        let arrivals = Arrivals { jobs, last_turn: Instant::now(), last_sender: Urgency::AtOnce };
+        let arrivals = Arrivals { jobs, last_turn: Instant::now(), traffic: Traffic::default() };
         (Self { jobs: sender, is_status_behind: Arc::default() }, arrivals)
     }
 
@@ -113,7 +113,32 @@ impl Queue {
 pub(super) struct Arrivals {
     jobs: mpsc::Receiver<Queued>,
     last_turn: Instant,
-    last_sender: Urgency,
+    traffic: Traffic,
+}
+
+/// When the latest small transactions came, and from whom.
+#[derive(Default)]
+struct Traffic(VecDeque<(Instant, OwnedServerName)>);
+
+impl Traffic {
+    /// Enough to tell a busy room from a few servers that happened to send at once.
+    const REMEMBERED: u32 = 8;
+
+    fn record(&mut self, now: Instant, urgency: Urgency) {
+        if let Urgency::Batched(origin) = urgency {
+            self.0.truncate(Self::REMEMBERED as usize - 1);
+            self.0.push_front((now, origin));
+        }
+    }
+
+    /// Whether another transaction is likely to come within a [`BATCH_INTERVAL`]. A server sends
+    /// nothing more until it is answered, so that takes at least two servers.
+    fn is_busy(&self, now: Instant) -> bool {
+        self.0.get(Self::REMEMBERED as usize - 1).is_some_and(|(oldest, origin)| {
+            now - *oldest < Self::REMEMBERED * BATCH_INTERVAL
+                && self.0.iter().any(|(_, other)| other != origin)
+        })
+    }
 }
 
 impl Arrivals {
@@ -121,14 +146,18 @@ impl Arrivals {
         self.jobs.is_closed()
     }
 
-    /// Waits for a job, and then for as long as all that have come can wait.
-    pub(super) async fn next_group(&mut self) -> Vec<Box<dyn Job>> {
+    /// Waits for a job, or until `due`. In a busy room it then waits for more to share the commit,
+    /// for as long as all that have come can wait.
+    pub(super) async fn next_group(&mut self, due: Option<Instant>) -> Vec<Box<dyn Job>> {
         let mut group = Vec::new();
-        self.jobs.recv_many(&mut group, QUEUE_LIMIT).await;
-        let (beat, mut seen) = (self.last_turn + BATCH_INTERVAL, 0);
-        let is_alone = matches!(&group[..], [(urgency, _)] if *urgency == self.last_sender);
+        let first = self.jobs.recv_many(&mut group, QUEUE_LIMIT);
+        match due {
+            Some(due) => time::timeout_at(due.into(), first).await.unwrap_or_default(),
+            None => first.await,
+        };
+        let (now, deadline, mut seen) = (Instant::now(), self.last_turn + BATCH_INTERVAL, 0);
         let can_wait = |(urgency, _): &Queued| *urgency != Urgency::AtOnce;
-        if !is_alone && Instant::now() < beat {
+        if self.traffic.is_busy(now) && now < deadline {
             let gather = async {
                 while (seen + 1..QUEUE_LIMIT).contains(&group.len())
                     && group[seen..].iter().all(can_wait)
@@ -137,16 +166,37 @@ impl Arrivals {
                     self.jobs.recv_many(&mut group, QUEUE_LIMIT - seen).await;
                 }
             };
-            time::timeout_at(beat.into(), gather).await.ok();
+            time::timeout_at(deadline.into(), gather).await.ok();
         }
         self.last_turn = Instant::now();
-        let (senders, jobs): (Vec<_>, _) = group.into_iter().unzip();
-        // After a turn in company, nobody is taken to be alone.
-        self.last_sender = <[_; 1]>::try_from(senders).map_or(Urgency::AtOnce, |[only]| only);
+        let (urgencies, jobs): (Vec<_>, _) = group.into_iter().unzip();
+        urgencies.into_iter().for_each(|urgency| self.traffic.record(self.last_turn, urgency));
         jobs
     }
 
     pub(super) fn those_waiting(&mut self) -> Vec<Box<dyn Job>> {
         (0..QUEUE_LIMIT).map_while(|_| self.jobs.try_recv().ok()).map(|(_, job)| job).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_busy(origins: &str, every: Duration) -> bool {
+        let (mut traffic, mut now) = (Traffic::default(), Instant::now());
+        for origin in origins.chars() {
+            now += every;
+            traffic.record(now, Urgency::Batched(origin.to_string().try_into().unwrap()));
+        }
+        traffic.is_busy(now)
+    }
+
+    #[test]
+    fn a_transaction_waits_for_others_only_while_several_servers_keep_sending() {
+        assert!(is_busy("abababab", BATCH_INTERVAL / 2));
+        assert!(!is_busy("abc", Duration::ZERO));
+        assert!(!is_busy("aaaaaaaa", Duration::ZERO));
+        assert!(!is_busy("abababab", 2 * BATCH_INTERVAL));
     }
 }

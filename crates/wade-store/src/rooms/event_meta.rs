@@ -25,7 +25,12 @@ pub struct EventMeta {
     pub provisional: Option<Provisional>,
     /// The judgement under full state.
     pub under_full_state: Option<AuthResult>,
+    /// The row at which it was added to the graph.
     pub log_index: Option<LogIndex>,
+    /// The row of a message that was shown before the state there was known.
+    pub shown_early: Option<LogIndex>,
+    /// It was added to the graph at that row, under partial state, and later taken out again.
+    pub was_set_aside: bool,
     /// The first row whose settled judgement relied on it as an auth event.
     pub first_cited: Option<LogIndex>,
 }
@@ -61,6 +66,11 @@ pub enum Provenance {
 }
 
 impl EventMeta {
+    /// Whether the row at `log_index` only shows the event, and so may come before its parents'.
+    pub fn is_only_shown_at(&self, log_index: LogIndex) -> bool {
+        self.shown_early == Some(log_index) && !self.was_set_aside
+    }
+
     /// Whether it is rejected under full state.
     pub fn is_rejected(&self) -> bool {
         self.fails_auth_events

@@ -21,3 +21,4 @@ mod rooms;
 mod security;
 mod serving;
 mod syncing;
+mod waiting;

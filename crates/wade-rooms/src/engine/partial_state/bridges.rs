@@ -50,10 +50,18 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn check_bridges_from(&mut self, parent: EventHash) -> Result<()> {
+    /// Whether a child of `parent` was added to the graph without it.
+    pub(crate) fn is_bridged(&self, parent: EventHash) -> bool {
+        self.bridged_children(parent).next().is_some()
+    }
+
+    fn bridged_children(&self, parent: EventHash) -> impl Iterator<Item = EventIndex> {
         let range = self.bridges.range((parent, EventIndex(0))..=(parent, EventIndex(u32::MAX)));
-        let children = range.map(|&(_, child)| child).collect();
-        self.check_bridges(children)
+        range.map(|&(_, child)| child)
+    }
+
+    pub(crate) fn check_bridges_from(&mut self, parent: EventHash) -> Result<()> {
+        self.check_bridges(self.bridged_children(parent).collect())
     }
 
     /// For the end of a review, which passes such an event before it passes the parents.

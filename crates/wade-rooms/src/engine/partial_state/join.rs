@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
 use wade_store::rooms::{LogIndex, OutboxIndex, Provenance};
 
-use super::assumed_state::Rounds;
 use crate::engine::{
     Engine,
     backfill::join_boundary::JoinBoundary,
@@ -48,8 +47,6 @@ pub(crate) struct PartialJoin {
     pub(crate) confirmed: State,
     /// The edges that were placed by a guess and still await their state, with their origins.
     pub(crate) assumed: BTreeMap<EventIndex, OwnedServerName>,
-    #[serde(skip)]
-    pub(crate) rounds: Rounds,
     pub(crate) last_supplied: State,
     /// See [`super::gather`].
     pub(crate) gathered: State,
@@ -94,7 +91,6 @@ impl Engine {
             assumed_state: state,
             confirmed: state,
             assumed: BTreeMap::new(),
-            rounds: Rounds::default(),
             last_supplied: State::EMPTY,
             gathered: State::EMPTY,
             unverified: match &members {
@@ -198,6 +194,17 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether a boundary event is added to the graph with an assumed state. The room cannot turn
+    /// full until every assumption has been replaced, so they end once the state at the join is
+    /// known. Otherwise a stream of invented events could keep the room partial for ever.
+    pub(crate) fn may_assume_state(&self) -> bool {
+        self.partial.is_some() && !self.has_state_at_join()
+    }
+
+    pub(crate) fn has_state_at_join(&self) -> bool {
+        self.reauthorized_until.is_some_and(|until| until != self.progress.floor)
+    }
+
     pub(crate) fn has_assumed_state(&self, event: EventIndex) -> bool {
         self.partial.as_ref().is_some_and(|partial| partial.assumed.contains_key(&event))
     }
@@ -228,7 +235,7 @@ impl Engine {
         self.pending.stop_waiting(&join);
         for &event in without_state {
             if self.buffer.meta(event)?.under_full_state.is_none() {
-                self.withdraw(event)?;
+                self.keep_as_shown_early_or_withdraw(event)?;
                 let stored = self.stored_as_received(event)?;
                 self.pending.add(stored, &partial.resident, NeededAs::Parent, Arrival::Pushed);
             }

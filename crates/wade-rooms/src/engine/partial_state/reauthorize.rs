@@ -135,6 +135,10 @@ impl Engine {
     }
 
     fn reauthorize_row(&mut self, reauth: &mut Reauthorization, row: LogRow) -> Result<()> {
+        // A message that was shown early gets another row when it is added to the graph.
+        if self.buffer.meta(row.event)?.is_only_shown_at(row.log_index) {
+            return Ok(());
+        }
         let event = self.buffer.event(row.event)?;
         self.buffer.expect_children(&event);
         let is_first = row.log_index == LogIndex::start_of(row.log_index.participation());
@@ -158,10 +162,7 @@ impl Engine {
                 }
                 return Ok(());
             }
-            Err(before) => {
-                if matches!(before, Before::Unknown) && !is_first {
-                    self.await_assumed(row.log_index);
-                }
+            Err(_) => {
                 reauth.is_blocked = true;
                 return Ok(());
             }
@@ -197,12 +198,8 @@ impl Engine {
 
     /// The resolution of the review's heads. If that is costly, the review is blocked meanwhile.
     fn state_so_far(&mut self, reauth: &mut Reauthorization) -> Result<Option<State>> {
-        let heads = reauth.heads.merge();
-        let state = self.resolve_for_reauth(&heads)?;
-        if state.is_none() {
-            self.merges.request(heads, None);
-            reauth.is_blocked = true;
-        }
+        let state = self.resolve_for_reauth(reauth.heads.merge())?;
+        reauth.is_blocked |= state.is_none();
         Ok(state)
     }
 
@@ -237,11 +234,7 @@ impl Engine {
         let Some(parents) = self.parents(AuthMode::Full, event)? else {
             return Ok(meta.under_full_state.map_or(Before::Unknown, |s| Before::Known(s.before)));
         };
-        let resolved = self.resolve_for_reauth(&parents.states)?;
-        if resolved.is_none() {
-            self.merges.request(parents.states, None);
-        }
-        Ok(resolved.map_or(Before::Merging, Before::Known))
+        Ok(self.resolve_for_reauth(parents.states)?.map_or(Before::Merging, Before::Known))
     }
 
     fn conclude(&mut self, reauth: Reauthorization) -> Result<()> {

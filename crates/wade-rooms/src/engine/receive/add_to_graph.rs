@@ -25,6 +25,9 @@ impl Engine {
             self.checkpoint_if_due(log_index, None);
         }
         let auth_result = self.authorize(mode, event, basis, log_index)?;
+        if auth_result.verdict == Verdict::Rejected && self.early_row(event.index)?.is_some() {
+            self.withdraw(event.index)?;
+        }
         let is_shown =
             auth_result.verdict == Verdict::Accepted && !self.soft_fails(event, auth_result)?;
         let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
@@ -102,7 +105,7 @@ impl Engine {
     }
 
     /// Where an accepted event is shown. A sync timeline gets it only if it would be in order there.
-    fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
+    pub(crate) fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
         // What came with the join's answer is history, and backfill will show it where it belongs.
         if is_dummy(event) || self.precedes_join(event) {
             return Ok(Display::Hidden);
@@ -125,18 +128,34 @@ impl Engine {
             Some(Display::Hidden) => display.min(Display::Quiet),
             Some(Display::Quiet | Display::Live) => Display::Hidden,
         };
-        let log_index = self.progress.log_end;
-        self.progress.log_end = log_index.next();
-        self.buffer.set_log_row(LogRow { log_index, event, display, state: self.state() });
-        if earlier.is_none_or(|row| row.display == Display::Hidden) {
+        let log_index = self.append_row(event, display);
+        let is_shown_early = self.early_row(event)?.is_some();
+        if is_shown_early || earlier.is_none_or(|row| row.display == Display::Hidden) {
             self.buffer.amend(event, |meta| meta.log_index = Some(log_index))?;
         }
         Ok(display)
     }
 
+    pub(crate) fn append_row(&mut self, event: EventIndex, display: Display) -> LogIndex {
+        let log_index = self.progress.log_end;
+        self.progress.log_end = log_index.next();
+        self.buffer.set_log_row(LogRow { log_index, event, display, state: self.state() });
+        log_index
+    }
+
+    /// The row in which a message was shown early, unless it has been withdrawn.
+    fn early_row(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
+        let Some(log_index) = self.buffer.meta(event)?.shown_early else { return Ok(None) };
+        Ok(self.buffer.log_row(log_index)?.filter(|row| row.display != Display::Hidden))
+    }
+
     /// The row that decides whether the event is shown.
     pub(crate) fn row_of(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
-        let log_index = self.buffer.meta(event)?.log_index;
+        if let Some(row) = self.early_row(event)? {
+            return Ok(Some(row));
+        }
+        let meta = self.buffer.meta(event)?;
+        let log_index = meta.log_index.or(meta.shown_early);
         Ok(log_index.map(|log_index| self.buffer.log_row(log_index)).transpose()?.flatten())
     }
 

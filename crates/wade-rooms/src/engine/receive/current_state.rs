@@ -2,12 +2,13 @@
 //!
 //! While a deep fork arrives, resolving after each of its events would be quadratic. Then the
 //! state is *interim*: the last resolution, with each change since that conflicts with nothing.
-//! One resolution at a time runs in the background, until one finds the heads unchanged.
+//! One resolution at a time runs in the background, until one finds the heads unchanged. After
+//! each there is a pause, so that they leave most of the time for taking the fork in.
 
 use wade_graph::{Edits, Event, Prefix, State};
 use wade_store::rooms::AuthResult;
 
-use super::resolve::Merge;
+use super::{merge_queue::Payer, resolve::Merge};
 use crate::Result;
 use crate::engine::Engine;
 
@@ -37,7 +38,7 @@ impl BackgroundMerge {
     }
 
     fn record_outrun(&mut self) {
-        let was_flooded = std::mem::take(&mut self.changes) >= FLOOD;
+        let was_flooded = self.changes >= FLOOD;
         self.outrun += 1;
         self.barely_outrun = if was_flooded { 0 } else { self.barely_outrun + 1 };
     }
@@ -85,10 +86,13 @@ impl Engine {
         let heads = self.heads.merge();
         if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
             self.set_current(state);
-        } else if self.background.running.is_none() {
+        } else if !self.progress.is_interim {
             self.progress.is_interim = true;
+        }
+        if self.needs_background_merge() {
             self.background.running = Some((heads.clone(), self.progress.state));
-            self.merges.request(heads, None);
+            self.background.changes = 0;
+            self.merges.request(Payer::Heads, heads, None);
         }
         self.announce()
     }
@@ -102,7 +106,9 @@ impl Engine {
     }
 
     pub(crate) fn needs_background_merge(&self) -> bool {
-        self.progress.is_interim && self.background.running.is_none()
+        self.progress.is_interim
+            && self.background.running.is_none()
+            && self.merges.is_idle(&Payer::Heads)
     }
 
     pub(crate) fn catch_up_current(&mut self, merge: &Merge, resolved: State) -> Result<()> {

@@ -22,6 +22,8 @@ const USUAL_PARENTS: usize = 10;
 
 /// With this many heads, no more hidden ones are taken in unasked. The peak makes 77 at most.
 const CROWD: usize = 128;
+/// With this many, no more heads of any kind are taken in unasked.
+const MAX_HEADS: usize = 1024;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Heads {
@@ -101,6 +103,14 @@ impl Heads {
         CROWD.saturating_sub(self.states.len())
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.states.len() >= MAX_HEADS
+    }
+
+    pub(crate) fn contains(&self, event: EventIndex) -> bool {
+        self.states.contains_key(&event)
+    }
+
     pub(crate) fn merge(&self) -> Merge {
         Merge::from_iter(self.states.values().map(|&(state, _)| state))
             .partial_since(self.partial_since)
@@ -146,7 +156,7 @@ impl Heads {
 
     /// The least that a new event can cite, which merges no fork.
     pub(crate) fn to_follow(&self) -> Vec<EventIndex> {
-        let own = Vec::from_iter(self.own.iter().copied());
+        let own = Vec::from_iter(self.own.iter().rev().take(MAX_PARENTS).copied());
         if own.is_empty() { self.to_cite().into_iter().take(1).collect() } else { own }
     }
 

@@ -5,7 +5,11 @@ use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 use ruma::{EventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
 
-use super::authorize::{AuthMode, Basis};
+use super::{
+    authorize::{AuthMode, Basis},
+    merge_queue::{Payer, Waiter},
+    pending::Waiting,
+};
 use crate::engine::{Demand, Engine};
 use crate::{Error, MissingEvent, NeededAs, Result};
 
@@ -112,9 +116,7 @@ impl Engine {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
         let needed_as = waiting.needed_as;
-        // Anyone can replay an old event. Only its own server can have it shown as news.
-        let is_replay = self.is_boundary_event(&copy) && origin != copy.sender().server_name();
-        let arrival = if is_replay { Arrival::Fetched } else { waiting.arrival };
+        let arrival = self.arrival_of(id).unwrap_or(waiting.arrival);
 
         let stored = self.store_or_request_auth(&copy, &origin)?;
         match stored {
@@ -130,6 +132,14 @@ impl Engine {
             None => {}
         }
         Ok(())
+    }
+
+    /// How a pending event is taken to have arrived. Anyone can replay an old event, so only its
+    /// own server can have it shown as news.
+    pub(crate) fn arrival_of(&self, id: &EventId) -> Option<Arrival> {
+        let Waiting { event, origin, arrival, .. } = self.pending.get(id)?;
+        let is_replay = self.is_boundary_event(event) && origin != event.sender().server_name();
+        Some(if is_replay { Arrival::Fetched } else { *arrival })
     }
 
     fn store_or_request_auth(
@@ -165,14 +175,31 @@ impl Engine {
             self.pending.remove(event.id());
             return Ok(());
         }
+        if meta.fails_auth_events && meta.shown_early.is_some() {
+            self.withdraw(event.index)?;
+        }
+        // Anyone can send an event that fails its own auth events. It gets no work done for it
+        // until one that passes them descends from it.
+        let deserves_work = !meta.fails_auth_events
+            || self.pending.is_cited(event.id())
+            || self.is_bridged(event.hash());
         if meta.supplied_state.is_none() && self.would_crowd_the_heads(event)? {
             self.pending.defer(event.id());
+            if self.lacks_only_state(event)? {
+                self.wait_for_state(event);
+            }
             return Ok(());
         }
         let parents = if self.is_join_parent(event) { None } else { self.parents(mode, event)? };
         if let Some(parents) = parents {
+            if !deserves_work && self.merges.known(&parents.states).is_none() {
+                return Ok(());
+            }
             let Some(state) = self.resolve_if_cheap(&parents.states)? else {
-                self.merges.request(parents.states, Some(event.id().to_owned()));
+                let payer = Payer::Server(event.sender().server_name().to_owned());
+                let waiter = Waiter::Pending(event.id().to_owned());
+                self.merges.request(payer, parents.states, Some(waiter));
+                self.wait_for_state(event);
                 return Ok(());
             };
             if self.partial.is_none() {
@@ -185,8 +212,7 @@ impl Engine {
             let auth_result = self.add_to_graph(event, Basis::firm(state), arrival)?;
             self.seek_holes(event, origin)?;
             self.push_out_if_lost(event, auth_result)?;
-        } else if meta.fails_auth_events && !self.pending.is_needed(event.id()) {
-            // Anyone can send these, so they are not worth a request until something cites them.
+        } else if !deserves_work {
             event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
         } else if meta.supplied_state.is_some()
             || self.is_boundary_event(event) && self.may_assume_state()
@@ -195,22 +221,48 @@ impl Engine {
             self.add_with_assumed_state(event, origin, arrival)?;
             self.seek_holes(event, origin)?;
         } else if self.is_boundary_event(event) {
-            event.prev_events().iter().for_each(|parent| self.pending.wait(event.id(), parent));
+            for parent in event.prev_events() {
+                self.pending.wait(event.id(), parent);
+                self.pending.mark_cited(parent);
+            }
             self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
+            self.wait_for_state(event);
         } else {
             self.request_parents(event, origin)?;
+            if self.pending.boundary_events.contains_key(event.id())
+                || self.lacks_only_state(event)?
+            {
+                self.wait_for_state(event);
+            }
         }
         self.announce()
     }
 
-    /// A banned user can mint heads on old parents for ever, and no plain peer merges them away. So
-    /// in a crowd, what the current state would hide waits until something cites it (ruling 3).
+    /// Whether `event` must wait until something cites it, or until the heads are fewer.
+    ///
+    /// A banned user can make new heads on old parents for ever, and no plain peer merges them
+    /// away. So in a crowd, an event that the current state would hide is not taken in. And since
+    /// resolving the heads takes memory in proportion to the square of their number, there is a
+    /// limit even for valid events.
     fn would_crowd_the_heads(&mut self, event: &Event) -> Result<bool> {
+        if self.heads.vacancies() > 0 || self.pending.is_needed(event.id()) {
+            return Ok(false);
+        }
         let (mode, current) = (self.mode(), self.progress.state);
-        Ok(self.heads.vacancies() == 0
-            && mode == AuthMode::Full
-            && !self.pending.is_needed(event.id())
-            && self.check_at(mode, event, &event.auth, current)?.is_err())
+        if mode == AuthMode::Full && self.check_at(mode, event, &event.auth, current)?.is_err() {
+            return Ok(true);
+        }
+        Ok(self.heads.is_full() && self.would_add_a_head(event)?)
+    }
+
+    /// Whether all the parents of `event` are in the graph, and none of them is a head.
+    fn would_add_a_head(&mut self, event: &Event) -> Result<bool> {
+        for parent in event.prev_events() {
+            if self.buffer.find(parent)?.is_some_and(|parent| self.heads.contains(parent)) {
+                return Ok(false);
+            }
+        }
+        Ok(self.parents(self.mode(), event)?.is_some())
     }
 
     /// Whether we would sooner be told the state before it than follow its parents.
@@ -229,9 +281,17 @@ impl Engine {
         origin: &ServerName,
     ) -> Result<()> {
         // A child is looked at again whenever any of its ten parents gets further.
-        if self.pending.is_needed_by(parent, child.id()) {
-            return Ok(());
+        if !self.pending.is_needed_by(parent, child.id()) {
+            self.begin_waiting(parent, child, origin)?;
         }
+        // A child whose auth events are still missing may be anybody's.
+        if self.pending.get(parent).is_some() && self.buffer.find(child.id())?.is_some() {
+            self.pending.mark_cited(parent);
+        }
+        Ok(())
+    }
+
+    fn begin_waiting(&mut self, parent: &EventId, child: &Pdu, origin: &ServerName) -> Result<()> {
         let is_on_its_way =
             self.pending.get(parent).is_some() || self.pending.missing.contains_key(parent);
         if !is_on_its_way && let Some((index, meta)) = self.buffer.find_meta(parent)? {

@@ -46,6 +46,10 @@ pub(crate) struct Waiting {
     pub(crate) needed_as: NeededAs,
     pub(crate) arrival: Arrival,
     is_needed: bool,
+    /// An event that passes its own auth events descends from it.
+    is_cited: bool,
+    /// It has all its ancestors that are needed, and waits only for the state before one of them.
+    is_waiting_for_state: bool,
     is_ready: bool,
     is_saved: bool,
 }
@@ -124,6 +128,8 @@ impl Pending {
                 needed_as,
                 arrival,
                 is_needed: false,
+                is_cited: false,
+                is_waiting_for_state: false,
                 is_ready: false,
                 is_saved: false,
             }
@@ -236,6 +242,39 @@ impl Pending {
         if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_ready) {
             waiting.is_ready = true;
             self.ready.push_back(id.to_owned());
+        }
+    }
+
+    /// Whether an event that passes its own auth events descends from this pending one.
+    pub(crate) fn is_cited(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|waiting| waiting.is_cited)
+    }
+
+    pub(crate) fn mark_cited(&mut self, id: &EventId) {
+        if let Some(waiting) = self.events.get_mut(id).filter(|waiting| !waiting.is_cited) {
+            waiting.is_cited = true;
+            self.look_again(id);
+        }
+    }
+
+    pub(crate) fn is_waiting_for_state(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|waiting| waiting.is_waiting_for_state)
+    }
+
+    /// Says whether that is news. If so, its children may now be waiting for a state too.
+    pub(crate) fn mark_waiting_for_state(&mut self, id: &EventId) -> bool {
+        let Some(waiting) = self.events.get_mut(id) else { return false };
+        let is_news = !std::mem::replace(&mut waiting.is_waiting_for_state, true);
+        if is_news {
+            self.children_of(id).iter().for_each(|(child, _)| self.look_again(child));
+        }
+        is_news
+    }
+
+    /// Has a fetched event saved at the commit, as pushed ones are.
+    pub(crate) fn keep_on_disk(&mut self, id: &EventId) {
+        if self.get(id).is_some_and(|waiting| !waiting.is_saved) {
+            self.unsaved.push(id.to_owned());
         }
     }
 

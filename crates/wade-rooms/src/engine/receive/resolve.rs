@@ -1,28 +1,34 @@
-//! Resolving states: at once if it is cheap, and otherwise on another thread.
+//! State resolution: on the writer's thread if it is cheap, and otherwise in the background.
 
 use std::{
     cell::Cell,
-    collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use quick_cache::unsync::Cache;
-use ruma::OwnedEventId;
 use wade_graph::{
-    Event, EventIndex, Graph, Node, NodeId, Resolution, RoomVersion, State, resolve_partial,
+    Event, EventIndex, Graph, Memo, Node, NodeId, Resolution, RoomVersion, State, resolve_partial,
 };
 
-use crate::engine::{Engine, buffer::WriteBuffer};
-use crate::{Error, Result, cache::ReadCache, scratch::Scratch};
+use super::merge_queue::{MergeQueue, Payer, Waiter};
+use crate::{
+    Error, Result,
+    cache::ReadCache,
+    engine::{Engine, buffer::WriteBuffer},
+};
 
 /// A wide graph merges the same few sets of states again and again.
 const RESOLUTIONS_KEPT: usize = 1024;
 /// How many events and nodes a resolution may read on the writer's thread: a millisecond or two.
 /// The tests' rooms are tiny, so there it is set where they take both ways.
-const READS_AT_ONCE: u32 = if cfg!(test) { 150 } else { 3000 };
-/// A review can do nothing else meanwhile, and would lose two turns by asking another thread.
-const READS_DURING_REAUTH: u32 = if cfg!(test) { 200 } else { 30_000 };
-const RUNNING_AT_ONCE: usize = 2;
+const READS_AT_ONCE: u32 = if cfg!(test) { 80 } else { 2000 };
+/// A re-authorization can do nothing else meanwhile, and would lose two turns by asking another
+/// thread.
+const READS_DURING_REAUTH: u32 = if cfg!(test) { 110 } else { 20_000 };
+/// How long the [`Memo`] outlives the last costly resolution. Other servers' merges of the same
+/// fork arrive within this time.
+const MEMO_LIFETIME: Duration = Duration::from_secs(10);
 
 /// States to be resolved, sorted and distinct. If they are partial, with the depth of our join.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,8 +40,13 @@ impl Merge {
         Self(self.0, join_depth)
     }
 
-    fn resolve<G: Graph>(&self, graph: &G, version: RoomVersion) -> Result<Resolution, G::Error> {
-        resolve_partial(graph, version, &self.0, self.1)
+    fn resolve<G: Graph>(
+        &self,
+        memo: &Memo,
+        graph: &G,
+        version: RoomVersion,
+    ) -> Result<Resolution, G::Error> {
+        resolve_partial(memo, graph, version, &self.0, self.1)
     }
 }
 
@@ -48,64 +59,72 @@ impl FromIterator<State> for Merge {
     }
 }
 
-/// A merge that is to be worked out away from the writer.
+/// A merge that is to be resolved away from the writer.
 #[derive(Clone)]
 pub(crate) struct MergeJob {
     merge: Merge,
-    edition: Edition,
+    memo: Arc<Memo>,
 }
 
-/// Stands for the events' contents between two changes. No two are equal, even across a reload.
-#[derive(Clone, Default)]
-struct Edition(Arc<()>);
+/// The outcome of a [`MergeJob`], and what it cost.
+pub(crate) struct Resolved {
+    resolution: Resolution,
+    took: Duration,
+    ended: Instant,
+}
 
 impl MergeJob {
     /// The work itself, for any thread. The states must have been committed.
-    pub(crate) fn work_out(&self, cache: &ReadCache) -> Result<Resolution> {
-        self.merge.resolve(&Scratch::over(cache), cache.version)
+    pub(crate) fn work_out(&self, cache: &ReadCache) -> Result<Resolved> {
+        let began = Instant::now();
+        let resolution = self.merge.resolve(&self.memo, cache, cache.version)?;
+        let ended = Instant::now();
+        tracing::debug!(states = self.merge.0.len(), took = ?ended - began, "resolved a fork");
+        Ok(Resolved { resolution, took: ended - began, ended })
     }
 }
 
 pub(crate) struct Merges {
     known: Cache<Merge, State>,
-    edition: Edition,
-    /// Every merge that is queued or running, with the pending events that wait for it.
-    awaited: BTreeMap<Merge, Vec<OwnedEventId>>,
-    queued: VecDeque<Merge>,
+    queue: MergeQueue,
+    /// What the recent costly resolutions have read, and when the last of them ended.
+    memo: Option<(Arc<Memo>, Instant)>,
 }
 
 impl Default for Merges {
     fn default() -> Self {
-        Self {
-            known: Cache::new(RESOLUTIONS_KEPT),
-            edition: Edition::default(),
-            awaited: BTreeMap::new(),
-            queued: VecDeque::new(),
-        }
+        Self { known: Cache::new(RESOLUTIONS_KEPT), queue: MergeQueue::default(), memo: None }
     }
 }
 
 impl Merges {
-    /// Has `merge` worked out in the background, and `waiter` looked at again afterwards.
-    pub(crate) fn request(&mut self, merge: Merge, waiter: Option<OwnedEventId>) {
-        if !self.awaited.contains_key(&merge) {
-            self.queued.push_back(merge.clone());
-        }
-        self.awaited.entry(merge).or_default().extend(waiter);
+    /// Has `merge` resolved in the background, and `waiter` told afterwards.
+    pub(crate) fn request(&mut self, payer: Payer, merge: Merge, waiter: Option<Waiter>) {
+        self.queue.push(payer, merge, waiter);
+    }
+
+    pub(crate) fn is_idle(&self, payer: &Payer) -> bool {
+        self.queue.is_idle(payer)
     }
 
     pub(crate) fn known(&self, merge: &Merge) -> Option<State> {
-        if let [state] = merge.0[..] { Some(state) } else { self.known.get(merge).copied() }
+        match merge.0[..] {
+            [] => Some(State::EMPTY),
+            [state] => Some(state),
+            _ => self.known.get(merge).copied(),
+        }
     }
 
     /// For when an event's content has changed, and with it what resolves to what.
     pub(crate) fn forget(&mut self) {
         self.known.clear();
-        self.edition = Edition::default();
+        self.memo = None;
     }
 
-    pub(crate) fn job(&self, merge: Merge) -> MergeJob {
-        MergeJob { merge, edition: self.edition.clone() }
+    /// When [`Engine::merges_to_start`] next has something to do.
+    pub(crate) fn next_due(&self, now: Instant) -> Option<Instant> {
+        let expiry = self.memo.as_ref().map(|(_, last_used)| *last_used + MEMO_LIFETIME);
+        expiry.filter(|&expiry| expiry > now).into_iter().chain(self.queue.next_due(now)).min()
     }
 }
 
@@ -115,51 +134,65 @@ impl Engine {
         self.resolve_within(merge, READS_AT_ONCE)
     }
 
-    pub(crate) fn resolve_for_reauth(&mut self, merge: &Merge) -> Result<Option<State>> {
-        self.resolve_within(merge, READS_DURING_REAUTH)
+    /// `None` if it is costly. It is then resolved in the background, which unblocks the
+    /// re-authorization.
+    pub(crate) fn resolve_for_reauth(&mut self, merge: Merge) -> Result<Option<State>> {
+        let state = self.resolve_within(&merge, READS_DURING_REAUTH)?;
+        if state.is_none() {
+            self.merges.request(Payer::Reauthorization, merge, None);
+        }
+        Ok(state)
     }
 
     fn resolve_within(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
         let known = self.merges.known(merge);
-        if known.is_some() || self.merges.awaited.contains_key(merge) {
+        if known.is_some() || self.merges.queue.contains(merge) {
             return Ok(known);
         }
         let metered = Metered { buffer: &self.buffer, reads_left: Cell::new(reads) };
-        match merge.resolve(&metered, self.version) {
+        match merge.resolve(&Memo::default(), &metered, self.version) {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),
             Err(Stop::Failed(error)) => Err(error),
         }
     }
 
+    /// Resolves on the writer's thread, whatever it costs.
     pub(crate) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
-        match self.merges.known(merge) {
-            Some(state) => Ok(state),
-            None => self.remember(merge, merge.resolve(&self.buffer, self.version)?),
+        if let Some(state) = self.merges.known(merge) {
+            return Ok(state);
         }
+        let memo = self.merges.memo.clone().map(|(memo, _)| memo).unwrap_or_default();
+        self.remember(merge, merge.resolve(&memo, &self.buffer, self.version)?)
     }
 
     /// The merges to [work out](MergeJob::work_out) now. Call it after a commit.
-    pub(crate) fn merges_to_start(&mut self) -> Vec<MergeJob> {
-        let Merges { awaited, queued, .. } = &mut self.merges;
-        let free = RUNNING_AT_ONCE.saturating_sub(awaited.len() - queued.len());
-        let starting = Vec::from_iter(queued.drain(..free.min(queued.len())));
-        starting.into_iter().map(|merge| self.merges.job(merge)).collect()
+    pub(crate) fn merges_to_start(&mut self, now: Instant) -> Vec<MergeJob> {
+        let Merges { queue, memo, .. } = &mut self.merges;
+        if queue.is_empty() && !self.progress.is_interim {
+            memo.take_if(|(_, last_used)| *last_used + MEMO_LIFETIME <= now);
+        }
+        let job =
+            |merge| MergeJob { merge, memo: memo.get_or_insert((Arc::default(), now)).0.clone() };
+        std::iter::from_fn(|| queue.start(now)).map(job).collect()
     }
 
-    pub(crate) fn merged(&mut self, job: &MergeJob, resolution: Resolution) -> Result<()> {
-        let MergeJob { merge, edition } = job;
-        // After a reload, it may have been queued anew while it ran.
-        self.merges.queued.retain(|queued| queued != merge);
-        if !Arc::ptr_eq(&edition.0, &self.merges.edition.0) {
-            if self.merges.awaited.contains_key(merge) {
-                self.merges.queued.push_back(merge.clone());
-            }
-            return Ok(());
-        }
+    pub(crate) fn merged(&mut self, job: &MergeJob, resolved: Resolved) -> Result<()> {
+        let (MergeJob { merge, memo }, Resolved { resolution, took, ended }) = (job, resolved);
+        self.merges.queue.charge(merge, ended, took, self.heads.vacancies() == 0);
+        // If the memo has been dropped meanwhile, the job may have read an event that has since
+        // changed. It is still in the queue, and so is run again.
+        let current = self.merges.memo.as_mut().filter(|(current, _)| Arc::ptr_eq(current, memo));
+        let Some((_, last_used)) = current else { return Ok(()) };
+        *last_used = ended;
+
         let state = self.remember(merge, resolution)?;
-        for waiter in self.merges.awaited.remove(merge).into_iter().flatten() {
-            self.pending.look_again(&waiter);
+        for waiter in self.merges.queue.remove(merge) {
+            match waiter {
+                Waiter::Pending(event) => self.pending.look_again(&event),
+                // A caller that has gone away no longer needs to know.
+                Waiter::Caller(caller) => caller.send(()).unwrap_or_default(),
+            }
         }
         self.unblock_reauth();
         self.catch_up_current(merge, state)

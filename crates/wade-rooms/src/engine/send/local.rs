@@ -6,6 +6,7 @@ use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
     events::TimelineEventType,
 };
+use tokio::sync::oneshot;
 use wade_graph::{
     AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, RoomState,
     RoomVersion, Slot, State, Verified,
@@ -19,7 +20,8 @@ use crate::engine::{
         authorize::Basis,
         heads::MAX_PARENTS,
         intake::Arrival,
-        resolve::{Merge, MergeJob},
+        merge_queue::{Payer, Waiter},
+        resolve::Merge,
     },
 };
 use crate::{Error, Result};
@@ -110,6 +112,10 @@ impl Engine {
         let merge = self.merge_of(&all)?;
         if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.background.is_hopeless() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
+            // If there are more heads than an event can cite, nothing else would resolve these.
+            if !self.progress.is_interim && self.merges.is_idle(&Payer::Heads) {
+                self.merges.request(Payer::Heads, merge, None);
+            }
             let own_side = self.build_after(&self.heads.to_follow(), draft, now);
             if !matches!(own_side, Err(Error::Unauthorized(_))) {
                 return own_side;
@@ -201,17 +207,23 @@ impl Engine {
         slots.iter().filter_map(event).collect()
     }
 
-    /// Whoever asks may have chosen the parents, so a costly merge of them is handed back.
+    /// Whoever asks may have chosen the parents, so a costly merge of them is not waited for. The
+    /// receiver then says when to try again.
     pub(crate) fn admit_if_cheap(
         &mut self,
         event: Verified,
-    ) -> Result<Result<Arc<Event>, MergeJob>> {
-        match self.parents(self.mode(), &event)? {
-            Some(parents) if self.resolve_if_cheap(&parents.states)?.is_none() => {
-                Ok(Err(self.merges.job(parents.states)))
+    ) -> Result<Result<Arc<Event>, oneshot::Receiver<()>>> {
+        if let Some(parents) = self.parents(self.mode(), &event)? {
+            let auth = self.stored_authorizers(&event)?;
+            self.check_cited(&event, &auth)??;
+            if self.resolve_if_cheap(&parents.states)?.is_none() {
+                let payer = Payer::Server(event.sender().server_name().to_owned());
+                let (caller, resolved) = oneshot::channel();
+                self.merges.request(payer, parents.states, Some(Waiter::Caller(caller)));
+                return Ok(Err(resolved));
             }
-            _ => self.admit(event).map(Ok),
         }
+        self.admit(event).map(Ok)
     }
 
     /// Accepts an event at once and queues it for delivery, or refuses it and changes nothing.

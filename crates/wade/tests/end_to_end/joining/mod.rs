@@ -26,7 +26,7 @@ use wade_graph::{Citations, Draft, Identity, RoomVersion, Verified};
 use crate::harness::{Answer, Puppet, Server, User, escape, eventually};
 
 /// A public room with a name, so that a partial join learns of no member but the creator.
-async fn public_room(hub: &Server) -> (User, String) {
+pub(crate) async fn public_room(hub: &Server) -> (User, String) {
     let ada = hub.user("ada").await;
     let options = json!({ "preset": "public_chat", "name": "Workshop", "room_version": "12" });
     let room = ada.create_room(options).await;
@@ -83,6 +83,17 @@ impl<'a> Pen<'a> {
         content: Value,
         parent: &str,
     ) -> Verified {
+        self.merge(kind, state_key, content, &[parent])
+    }
+
+    /// An event with any number of parents.
+    pub(crate) fn merge(
+        &self,
+        kind: &str,
+        state_key: Option<&str>,
+        content: Value,
+        parents: &[&str],
+    ) -> Verified {
         let draft = Draft {
             sender: self.sender.parse().unwrap(),
             kind: kind.into(),
@@ -90,7 +101,7 @@ impl<'a> Pen<'a> {
             content: serde_json::from_value(content).unwrap(),
         };
         let citations = Citations {
-            prev_events: vec![parent.parse().unwrap()],
+            prev_events: parents.iter().map(|id| id.parse().unwrap()).collect(),
             auth_events: self.auth_events.iter().map(|id| id.parse().unwrap()).collect(),
             depth: self.depth,
             origin_server_ts: MilliSecondsSinceUnixEpoch::now(),

@@ -1,0 +1,145 @@
+//! Showing messages while the state before them is still unknown.
+//!
+//! An event cannot be authorized until the state before it is known, and that can take minutes: a
+//! peer may have to supply it, or a deep fork be resolved. In a busy room every later event soon
+//! descends from the one that waits. So a message that has waited a moment is shown *early* if its
+//! own auth events and the current state allow it. It stays pending, is authorized like any other
+//! event once the state is known, and is withdrawn if it then fails.
+//!
+//! Nothing else follows from being shown early. The message is no head, and state events and
+//! redactions take effect only once they are authorized.
+//!
+//! A message does not pass a parent that is merely still on its way, since its sender's earlier
+//! messages would then be too late for the sync timeline.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use ruma::{OwnedEventId, events::TimelineEventType};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
+use wade_store::rooms::Display;
+
+use super::authorize::AuthMode;
+use crate::{Result, engine::Engine};
+
+/// Between Wade servers a state nearly always comes within this time. It leaves the rest of a
+/// second for the message's journey.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(700);
+
+/// The pending events that wait for nothing but a state, each after its parents.
+#[derive(Default)]
+pub(crate) struct EarlyMessages {
+    /// Those that began to wait in this turn.
+    new: Vec<OwnedEventId>,
+    /// The rest, each with the time until which it may wait.
+    waiting: VecDeque<(Instant, OwnedEventId)>,
+}
+
+impl EarlyMessages {
+    pub(crate) fn next_due(&self) -> Option<Instant> {
+        self.waiting.front().map(|&(due, _)| due)
+    }
+
+    fn pop_overdue(&mut self, now: Instant) -> Option<OwnedEventId> {
+        self.waiting.extend(self.new.drain(..).map(|id| (now + LONGEST_WAIT, id)));
+        self.next_due().filter(|&due| due <= now)?;
+        self.waiting.pop_front().map(|(_, id)| id)
+    }
+}
+
+impl Engine {
+    /// Records that a pending event waits for the state before itself or an ancestor.
+    pub(crate) fn wait_for_state(&mut self, event: &Event) {
+        if self.pending.mark_waiting_for_state(event.id()) {
+            self.early.new.push(event.id().to_owned());
+        }
+    }
+
+    /// Whether each parent of `event` is in the graph, or waits for nothing but a state.
+    pub(crate) fn lacks_only_state(&mut self, event: &Event) -> Result<bool> {
+        for parent in event.prev_events() {
+            if !self.pending.is_waiting_for_state(parent) {
+                let found = self.buffer.find_meta(parent)?;
+                if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Shows the messages that have waited long enough. Call it at the end of each turn.
+    pub(crate) fn show_overdue_messages(&mut self, now: Instant) -> Result<()> {
+        while let Some(id) = self.early.pop_overdue(now) {
+            let Some(arrival) = self.arrival_of(&id) else { continue };
+            let Some((index, meta)) = self.buffer.find_meta(&id)? else { continue };
+            let event = self.buffer.event(index)?;
+            if meta.log_index.or(meta.shown_early).is_none()
+                && self.may_be_shown_early(&event)?
+                && self.display(&event, arrival)? == Display::Live
+            {
+                self.show_early(&event)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn show_early(&mut self, message: &Event) -> Result<()> {
+        let log_index = self.progress.log_end;
+        if self.mode() == AuthMode::Full {
+            self.checkpoint_if_due(log_index, None);
+        }
+        self.record_skip(message);
+        self.append_row(message.index, Display::Live);
+        self.record_shown(message, log_index)?;
+        // Even if it was fetched, a restart must not forget to authorize it.
+        self.pending.keep_on_disk(message.id());
+        tracing::debug!(id = %message.id(), "showed a message before its state was known");
+        self.buffer.amend(message.index, |meta| meta.shown_early = Some(log_index))
+    }
+
+    /// For an event that was accepted under partial state, and whose full state nobody supplies.
+    pub(crate) fn keep_as_shown_early_or_withdraw(&mut self, event: EventIndex) -> Result<()> {
+        match self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
+            Some(row) if self.may_be_shown_early(&*self.buffer.event(event)?)? => {
+                self.buffer.amend(event, |meta| {
+                    meta.was_set_aside |= meta.shown_early.is_none();
+                    meta.shown_early.get_or_insert(row.log_index);
+                })
+            }
+            _ => self.withdraw(event),
+        }
+    }
+
+    /// Whether `event` is a message that its own auth events and the current state allow.
+    fn may_be_shown_early(&mut self, event: &Event) -> Result<bool> {
+        if event.state_key().is_some()
+            || *event.kind() == TimelineEventType::RoomRedaction
+            || self.buffer.meta(event.index)?.fails_auth_events
+        {
+            return Ok(false);
+        }
+        Ok(self.passes_current_state(event)? || self.passes_with_waiting_membership(event)?)
+    }
+
+    fn passes_current_state(&mut self, event: &Event) -> Result<bool> {
+        Ok(self.check_at(self.mode(), event, &event.auth, self.progress.state)?.is_ok())
+    }
+
+    /// The sender's join may be waiting too. It stands in for the sender's membership if the
+    /// current state allows it.
+    fn passes_with_waiting_membership(&mut self, message: &Event) -> Result<bool> {
+        let cited = AuthEvents::load(&self.buffer, &message.auth)?;
+        let member = Slot::member(message.sender());
+        let is_waiting = |join: &&Arc<Event>| self.pending.get(join.id()).is_some();
+        let Some(join) = cited.in_slot(member).filter(is_waiting) else { return Ok(false) };
+        let Ok(mut slots) = message.auth_slots(self.version) else { return Ok(false) };
+        slots.retain(|&slot| slot != member);
+        let current = AuthEvents::select(&self.buffer, self.state(), &slots, &cited)?;
+        let with_join = AuthEvents::from_iter(current.iter().chain([join]).cloned());
+        Ok(self.passes_current_state(join)? && with_join.check(self.version, message).is_ok())
+    }
+}

@@ -1,0 +1,123 @@
+//! Messages that are shown before the state there is known.
+
+use ruma::OwnedEventId;
+use serde_json::json;
+use wade_graph::RoomVersion;
+use wade_store::{Sqlite, Store};
+
+use super::{
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, draft, member, message, topic},
+    server::{Server, Urgency},
+};
+use crate::Display;
+
+/// Ada's server has full state. The room then builds on an old event, whose state it must ask for.
+fn behind_an_old_event() -> (Server, Model, OwnedEventId) {
+    let mut model = room();
+    let old = model.add(message(MALLORY, "long ago"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let parents = [model.heads(), vec![old.clone()]].concat();
+    let merge = model.add_after(message(FOUNDER, "remember that?"), &parents, &[]);
+    follow(&mut server, &model, model.number(&merge));
+    assert!(server.engine.status().boundary_events.contains_key(&old));
+    (server, model, merge)
+}
+
+#[test]
+fn they_are_shown_once_and_in_order_while_changes_of_state_and_redactions_wait() {
+    let (mut server, mut model, first) = behind_an_old_event();
+    let (start, before) = (model.order.len(), server.engine.status());
+    let ban = model.add(member(MALLORY, "@eve:rogue", "ban"));
+    let redaction = model.add(draft(MALLORY, "m.room.redaction", None, json!({"redacts": first})));
+    let second = model.add(message(FOUNDER, "second"));
+    follow(&mut server, &model, start);
+    assert!(!server.shown(Display::Quiet).contains(&first), "it did not wait at all");
+
+    server.wait_a_moment();
+    server.restart();
+    server.fetch_all(&model);
+    server.wait_a_moment();
+
+    assert!(server.shown(Display::Live).ends_with(&[first.clone(), second.clone()]));
+    let now = server.engine.status();
+    assert_eq!((now.state, now.heads), (before.state, before.heads));
+    server.resync(&model);
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Live).ends_with(&[first, second, ban, redaction]));
+}
+
+#[test]
+fn a_change_of_state_that_its_senders_message_has_passed_stays_out_of_the_sync_timeline() {
+    let (mut server, mut model, _) = behind_an_old_event();
+    let start = model.order.len();
+    let join = model.add(member("@bo:far", "@bo:far", "join"));
+    let hello = model.add(message("@bo:far", "hello"));
+    follow(&mut server, &model, start);
+
+    server.wait_a_moment();
+    server.resync(&model);
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Live).ends_with(&[hello]));
+    assert!(server.shown(Display::Quiet).contains(&join));
+}
+
+#[test]
+fn a_banned_user_gets_nothing_shown_not_even_by_way_of_a_join_that_waits() {
+    let mut model = room();
+    let (old, before_the_ban) = (model.add(message(FOUNDER, "long ago")), model.heads());
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, shown) = (model.order.len(), server.shown(Display::Quiet));
+    let join = model.add_after(member(MALLORY, MALLORY, "join"), &before_the_ban, &[]);
+    model.add_after(message(MALLORY, "spam"), &[join], &[]);
+    model.add_after(message(MALLORY, "more spam"), &[old], &[]);
+    follow(&mut server, &model, start);
+
+    server.wait_a_moment();
+
+    assert_eq!(server.shown(Display::Quiet), shown);
+}
+
+#[test]
+fn a_message_does_not_pass_a_parent_that_is_still_on_its_way() {
+    let (mut server, mut model, first) = behind_an_old_event();
+    let [second, third] = ["second", "third"].map(|body| model.add(message(FOUNDER, body)));
+    server.push(&model, &third);
+    server.wait_a_moment();
+    assert!(server.shown(Display::Live).ends_with(&[first]));
+
+    server.push(&model, &second);
+    server.wait_a_moment();
+
+    assert!(server.shown(Display::Live).ends_with(&[second, third]));
+}
+
+#[test]
+fn they_go_on_while_a_deep_fork_is_resolved() {
+    let mut model = Model::new(RoomVersion::V11, 1);
+    let fork = model.heads();
+    for user in (0..100).map(|n| format!("@user{n}:far")) {
+        model.add(member(&user, &user, "join"));
+    }
+    model.add_after(topic(FOUNDER, "the other side"), &fork, &[]);
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::founding(&store, "near", &model);
+    server.urgency = Urgency::OneTurn;
+    follow(&mut server, &model, 0);
+    let start = model.order.len();
+    chatter(&mut model);
+    model.order[start..].iter().for_each(|id| server.push(&model, id));
+
+    server.wait_a_moment();
+
+    assert_eq!(server.engine.status().pending, 10);
+    assert!(server.shown(Display::Live).ends_with(&model.order[start..]));
+    server.resync(&model);
+    server.assert_agrees(&model);
+}
