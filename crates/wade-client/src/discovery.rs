@@ -47,7 +47,6 @@ pub(crate) async fn capabilities(
     let mut capabilities = Capabilities::new();
     capabilities.room_versions =
         RoomVersionsCapability::new(settings.default_room_version.id(), available.into());
-    capabilities.change_password.enabled = false;
     capabilities.thirdparty_id_changes.enabled = false;
     Ok(capabilities.into())
 }

@@ -1,10 +1,11 @@
 //! The client-server API.
 //!
-//! This crate owns accounts, sessions and the shape of everything a client sees. It never knows
+//! This crate owns the shape of everything a client sees. It never knows
 //! how an event is authorized, stored or sent to another server.
 
 mod account;
 mod account_data;
+mod devices;
 mod directory;
 mod discovery;
 mod encryption;
@@ -22,25 +23,24 @@ mod settings;
 mod sync;
 #[cfg(test)]
 mod tests;
+mod third_party;
+mod voip;
 
 use axum::Router;
-use wade_directory::Directory;
-use wade_encryption::Encryption;
-use wade_federation::Remote;
+use wade_federation::{Features, Remote};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::services::Services;
-pub use self::settings::{Registration, Settings};
+pub use self::settings::{Registration, Settings, Turn};
 
 pub fn router(
     settings: Settings,
     store: Store,
     rooms: Rooms,
     remote: Remote,
-    directory: Directory,
-    encryption: Encryption,
+    features: Features,
 ) -> Router {
-    let services = Services::new(settings, store, rooms, remote, directory, encryption);
+    let services = Services::new(settings, store, rooms, remote, features);
     wade_http::allow_browsers(routes::all(services).into_router())
 }

@@ -7,8 +7,8 @@ use http::Method;
 use wade_http::Routes;
 
 use crate::{
-    account, account_data, directory, discovery, encryption, filters, profile, push_rules, rooms,
-    services::Services, sync,
+    account, account_data, devices, directory, discovery, encryption, filters, profile, push_rules,
+    rooms, services::Services, sync, third_party, voip,
 };
 
 type Api = Routes<Services>;
@@ -17,6 +17,7 @@ pub(crate) fn all(services: Services) -> Api {
     let modules = [
         account,
         account_data,
+        devices,
         directory,
         discovery,
         encryption,
@@ -25,6 +26,8 @@ pub(crate) fn all(services: Services) -> Api {
         push_rules,
         rooms,
         sync,
+        third_party,
+        voip,
     ];
     modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
 }
@@ -34,9 +37,13 @@ fn account(routes: Api) -> Api {
         .serve(account::login::login_types)
         .serve_raw(Method::POST, "/_matrix/client/r0/login", account::login::login)
         .serve_raw(Method::POST, "/_matrix/client/v3/login", account::login::login)
+        .serve(account::login::refresh)
         .serve(account::login::logout)
         .serve(account::login::logout_all)
         .serve(account::login::whoami)
+        .serve(account::manage::change_password)
+        .serve(account::manage::deactivate)
+        .serve(account::manage::openid)
         .serve(account::register::register)
         .serve(account::register::availability)
         .serve(account::register::check_token)
@@ -53,6 +60,16 @@ fn account_data(routes: Api) -> Api {
         .serve(account_data::tags::get)
         .serve_with_raw(account_data::tags::create)
         .serve(account_data::tags::delete)
+}
+
+fn devices(routes: Api) -> Api {
+    routes
+        .serve(devices::get_all)
+        .serve(devices::get_one)
+        .serve(devices::update)
+        .serve(devices::delete_one)
+        .serve(devices::delete_many)
+        .serve(devices::whois)
 }
 
 fn directory(routes: Api) -> Api {
@@ -94,6 +111,8 @@ fn encryption(routes: Api) -> Api {
         .serve(encryption::keys::upload)
         .serve(encryption::keys::query)
         .serve(encryption::keys::claim)
+        .serve(encryption::keys::changes)
+        .serve(encryption::to_device::send)
 }
 
 fn filters(routes: Api) -> Api {
@@ -145,4 +164,15 @@ fn rooms(routes: Api) -> Api {
 
 fn sync(routes: Api) -> Api {
     routes.serve_with_raw(sync::sync)
+}
+
+fn third_party(routes: Api) -> Api {
+    let refuse =
+        |routes: Api, path| routes.serve_raw(Method::POST, path, third_party::request_token);
+    let routes = third_party::REQUEST_TOKEN_PATHS.into_iter().fold(routes, refuse);
+    routes.serve(third_party::get_ids).serve(third_party::get_protocols)
+}
+
+fn voip(routes: Api) -> Api {
+    routes.serve(voip::turn_server)
 }

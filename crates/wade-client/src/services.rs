@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use wade_account_data::AccountData;
+use wade_accounts::{Accounts, OpenIdTokens, Sessions};
 use wade_directory::Directory;
-use wade_encryption::{Backups, Encryption, IdentityKeys, OneTimeKeys};
-use wade_federation::Remote;
+use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
+use wade_federation::{Features, Remote};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
 use crate::{
-    account::{Accounts, Nonces, PasswordStage},
+    account::{Nonces, PasswordStage},
     filters::Filters,
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, Patience},
-    session::Sessions,
     settings::Settings,
-    sync::{Poller, SentMembersCache},
+    sync::{EncryptionSync, Poller, SentMembersCache},
 };
 
 macro_rules! services {
@@ -38,10 +38,14 @@ macro_rules! services {
 
 services! {
     account_data: AccountData,
-    accounts: Arc<Accounts>,
+    accounts: Accounts,
     aliases: Aliases,
     backups: Backups,
+    device_lists: DeviceLists,
     directory: Directory,
+    encryption_sync: EncryptionSync,
+    openid_tokens: OpenIdTokens,
+    to_device: ToDevice,
     identity_keys: IdentityKeys,
     one_time_keys: OneTimeKeys,
     filters: Filters,
@@ -66,14 +70,23 @@ impl Services {
         store: Store,
         rooms: Rooms,
         remote: Remote,
-        directory: Directory,
-        encryption: Encryption,
+        features: Features,
     ) -> Self {
+        let Features { directory, encryption, openid_tokens, .. } = features;
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
-        let accounts = Arc::new(Accounts::new(us.clone(), store.clone()));
+        let accounts = Accounts::new(us.clone(), store.clone());
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
         Self {
+            encryption_sync: EncryptionSync::new(&encryption),
+            sessions: Sessions::new(
+                store.clone(),
+                encryption.device_lists.clone(),
+                settings.access_token_lifetime,
+            ),
+            device_lists: encryption.device_lists,
+            to_device: encryption.to_device,
+            openid_tokens,
             account_data: AccountData::new(store.clone()),
             password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
             accounts,
@@ -92,7 +105,6 @@ impl Services {
             remote,
             rooms,
             sent_members: SentMembersCache::default(),
-            sessions: Sessions::new(store.clone()),
             settings: Arc::new(settings),
             store,
         }

@@ -11,6 +11,9 @@ pub struct Settings {
     pub server_name: OwnedServerName,
     /// Where clients reach this API, if they are to learn that from `/.well-known/matrix/client`.
     pub public_url: Option<String>,
+    /// For clients that ask for a refresh token.
+    pub access_token_lifetime: Duration,
+    pub turn: Option<Turn>,
     pub registration: Registration,
     /// Whoever knows this may create accounts, whatever `registration` says.
     pub shared_secret: Option<String>,
@@ -27,4 +30,11 @@ pub enum Registration {
     /// Whoever knows this token.
     Token(String),
     Open,
+}
+
+/// A TURN server that relays our users' calls.
+#[derive(Clone, Debug)]
+pub struct Turn {
+    pub uris: Vec<String>,
+    pub shared_secret: String,
 }

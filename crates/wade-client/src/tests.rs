@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::Body;
+use axum::{body::Body, extract::FromRef};
 use http::{StatusCode, header};
 use ruma::{owned_server_name, user_id};
 use tempfile::TempDir;
 use tower::ServiceExt;
-use wade_edus::{EduHandlers, EduQueue};
+use wade_accounts::{NewSession, Sessions};
 use wade_federation::{Features, Federation};
 use wade_graph::{Identity, RoomVersion};
 use wade_http::Route;
@@ -15,7 +15,6 @@ use wade_limits::RateLimits;
 use wade_net::Transport;
 
 use super::*;
-use crate::session::Sessions;
 
 struct Api {
     router: Router,
@@ -31,22 +30,14 @@ impl Api {
         let store = Store::open_in(folder.path()).unwrap();
         let rooms = Rooms::open(store.clone(), identity.clone()).await.unwrap();
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
-        let directory =
-            Directory::new(server_name.clone(), store.clone(), rooms.clone(), transport.clone());
-        let encryption = Encryption::new(server_name.clone(), store.clone(), transport.clone());
-        let features = Features {
-            edu_queue: EduQueue::open(store.clone()).await.unwrap(),
-            edu_handlers: EduHandlers::default(),
-            directory: directory.clone(),
-            encryption: encryption.clone(),
-        };
+        let features = Features::start(&server_name, &store, &rooms, &transport).await.unwrap();
         let (spool, conduct) = (folder.path(), Default::default());
         let federation = Federation::start(
             identity,
             store.clone(),
             rooms.clone(),
             transport,
-            features,
+            features.clone(),
             spool,
             conduct,
         );
@@ -54,21 +45,17 @@ impl Api {
         let settings = Settings {
             server_name,
             public_url: None,
+            access_token_lifetime: Duration::from_hours(1),
+            turn: None,
             registration: Registration::Open,
             shared_secret: Some("hush".into()),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
             rate_limits: RateLimits::Off,
         };
-        let routes = routes::all(Services::new(
-            settings,
-            store.clone(),
-            rooms,
-            remote,
-            directory,
-            encryption,
-        ));
-        let (table, sessions) = (routes.table().to_vec(), Sessions::new(store));
+        let services = Services::new(settings, store, rooms, remote, features);
+        let (sessions, routes) = (Sessions::from_ref(&services), routes::all(services));
+        let table = routes.table().to_vec();
         Self { router: routes.into_router(), table, sessions, _folder: folder }
     }
 
@@ -95,8 +82,9 @@ async fn no_route_fails_on_a_body_that_it_does_not_expect() {
     for route in &api.table {
         for body in ["", "{", "{}", "[]", "null", r#"{"auth":{},"type":7}"#] {
             // A new session each time, since one of the routes ends it.
-            let session = api.sessions.start(user_id!("@ada:a.test"), None, None).await.unwrap();
-            let status = api.ask(route, &session.access_token, body).await;
+            let session =
+                api.sessions.start(user_id!("@ada:a.test"), NewSession::default()).await.unwrap();
+            let status = api.ask(route, &session.tokens.access_token, body).await;
             assert!(!status.is_server_error(), "{route:?} with {body:?}: {status}");
         }
     }

@@ -2,23 +2,27 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ruma::{
-    DeviceId, OneTimeKeyAlgorithm, OwnedDeviceId, OwnedOneTimeKeyId, UserId,
-    api::federation::keys::claim_keys::v1 as claim, encryption, serde::Raw,
+    DeviceId, OneTimeKeyAlgorithm, OwnedDeviceId, OwnedOneTimeKeyId, OwnedUserId, ServerName,
+    UserId, api::federation::keys::claim_keys::v1 as claim, encryption, serde::Raw,
 };
 use serde::Serialize;
 use serde_json::Value;
-use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
-use wade_store::{Batch, Store, encryption::OneTimeKey};
+use wade_limits::{RateLimiter, RateLimits};
+use wade_store::{Batch, Store, change_index::Kind, encryption::OneTimeKey};
 
 use crate::{
     limits,
+    locks::UserLocks,
+    memo::Memo,
     peers::{ByUser, Failures, Peers},
 };
 
+pub type Claims = ByUser<Wanted>;
 /// The algorithm of the key that is wanted from each device.
-pub type Claims = ByUser<BTreeMap<OwnedDeviceId, OneTimeKeyAlgorithm>>;
+type Wanted = BTreeMap<OwnedDeviceId, OneTimeKeyAlgorithm>;
 type KeysById = BTreeMap<OwnedOneTimeKeyId, Raw<encryption::OneTimeKey>>;
 
 #[derive(Debug, Serialize)]
@@ -40,17 +44,26 @@ pub struct KeyStock {
 pub struct OneTimeKeys {
     store: Store,
     peers: Peers,
-    /// Held from reading keys until the change to them is on disk, so that no key is given twice.
-    changing: Arc<Mutex<()>>,
+    /// Held from reading a user's keys until the change is on disk, so that none is given twice.
+    locks: UserLocks,
+    stocks: Memo<KeyStock>,
+    claims_by_strangers: Arc<RateLimiter<(OwnedUserId, OwnedDeviceId)>>,
 }
 
 impl OneTimeKeys {
     pub(crate) fn new(store: Store, peers: Peers) -> Self {
-        Self { store, peers, changing: Arc::default() }
+        let claims_by_strangers =
+            RateLimiter::new(limits::CLAIMS_BY_STRANGERS, RateLimits::Enforced).into();
+        let (locks, stocks) = (UserLocks::new(), Memo::new(Kind::OneTimeKeys));
+        Self { store, peers, locks, stocks, claims_by_strangers }
     }
 
     /// This blocks.
     pub fn stock(&self, user: &UserId, device: &DeviceId) -> wade_store::Result<KeyStock> {
+        self.stocks.get(&self.store, (user, device).into(), || self.read_stock(user, device))
+    }
+
+    fn read_stock(&self, user: &UserId, device: &DeviceId) -> wade_store::Result<KeyStock> {
         let mut counts = self.store.one_time_key_counts(user, device)?;
         // Some clients take a missing count for "unchanged", and would never upload more.
         counts.entry(OneTimeKeyAlgorithm::SignedCurve25519.to_string()).or_insert(0);
@@ -67,7 +80,7 @@ impl OneTimeKeys {
         fallback: &KeysById,
     ) -> Result<KeyStock> {
         let (one_time, fallback) = (records(one_time)?, records(fallback)?);
-        let _changing = self.changing.lock().await;
+        let _lock = self.locks.lock(user).await;
         let ids = (user.to_owned(), device.to_owned());
         let (user, device) = ids.clone();
         let batch =
@@ -82,10 +95,10 @@ impl OneTimeKeys {
 
     /// Claims keys for one of our users, from any server.
     pub async fn claim(&self, claims: Claims, wait: Option<Duration>) -> Result<ClaimAnswer> {
-        limits::check_users(claims.len())?;
+        limits::check_users(claims.len(), limits::USERS_PER_REQUEST)?;
         let (local, remote) = self.peers.partition(claims);
         let (local, (answers, failures)) = tokio::join!(
-            self.claim_local(local),
+            self.claim_local(local, false),
             self.peers.ask(remote, wait, claim::Request::new)
         );
         let mut one_time_keys = local?;
@@ -96,15 +109,69 @@ impl OneTimeKeys {
         Ok(ClaimAnswer { one_time_keys, failures })
     }
 
-    /// Gives each device's oldest one-time key, or its fallback key if it has none left.
-    pub async fn claim_local(&self, claims: Claims) -> Result<claim::OneTimeKeys> {
-        limits::check_users(claims.len())?;
-        let _changing = self.changing.lock().await;
-        let (claimed, batch) = self.store.read(move |store| take(store, claims)).await?;
-        if !batch.is_empty() {
-            self.store.commit(batch).await?;
-        }
+    /// Claims our own users' keys for another server.
+    pub async fn claim_for(
+        &self,
+        server: &ServerName,
+        claims: Claims,
+    ) -> Result<claim::OneTimeKeys> {
+        let is_stranger = self.peers.is_stranger(server);
+        limits::check_users(claims.len(), limits::users_per_peer_request(is_stranger))?;
+        self.claim_local(self.peers.partition(claims).0, is_stranger).await
+    }
+
+    async fn claim_local(&self, claims: Claims, is_stranger: bool) -> Result<claim::OneTimeKeys> {
+        let claim_from = |(user, wanted): (OwnedUserId, Wanted)| async move {
+            let (_lock, keys, owner) = (self.locks.lock(&user).await, self.clone(), user.clone());
+            let (claimed, batch) =
+                self.store.read(move |_| keys.take(&owner, &wanted, is_stranger)).await?;
+            if !batch.is_empty() {
+                self.store.commit(batch).await?;
+            }
+            Ok::<_, MatrixError>((user, claimed))
+        };
+        let claims = stream::iter(Vec::from_iter(claims.into_iter().map(claim_from)));
+        let mut claimed: claim::OneTimeKeys =
+            claims.buffer_unordered(limits::CLAIMS_AT_ONCE).try_collect().await?;
+        claimed.retain(|_, keys| !keys.is_empty());
         Ok(claimed)
+    }
+
+    /// Each device's oldest one-time key, or its fallback key if it has none to spare, and the
+    /// batch that must be on disk before they are given.
+    fn take(
+        &self,
+        user: &UserId,
+        wanted: &Wanted,
+        is_stranger: bool,
+    ) -> Result<(BTreeMap<OwnedDeviceId, KeysById>, Batch)> {
+        let (mut claimed, mut batch) = (BTreeMap::new(), Batch::default());
+        // Going by the devices that exist bounds the work, however many the claim makes up.
+        for device in self.store.devices(user)?.into_iter().map(|device| device.device_id) {
+            let Some(algorithm) = wanted.get(&device).map(OneTimeKeyAlgorithm::as_str) else {
+                continue;
+            };
+            let may_have_one = |_: &OneTimeKey| {
+                !is_stranger
+                    || self.claims_by_strangers.admit(&(user.to_owned(), device.clone())).is_ok()
+            };
+            let oldest = self.store.oldest_one_time_key(user, &device, algorithm)?;
+            let key = if let Some(key) = oldest.filter(may_have_one) {
+                batch.remove_one_time_key(user, &device, &key);
+                key
+            } else if let Some(key) = self.store.fallback_key(user, &device, algorithm)? {
+                if self.stock(user, &device)?.unused_fallback.contains(&key.algorithm) {
+                    batch.use_fallback_key(user, &device, &key);
+                }
+                key
+            } else {
+                continue;
+            };
+            let id = OwnedOneTimeKeyId::try_from(format!("{}:{}", key.algorithm, key.name));
+            let json = Raw::from_json_string(key.json).map_err(MatrixError::internal)?;
+            claimed.insert(device, [(id.map_err(MatrixError::internal)?, json)].into());
+        }
+        Ok((claimed, batch))
     }
 }
 
@@ -150,31 +217,4 @@ fn additions(
         return Err(MatrixError::invalid_param("The device has too many fallback keys"));
     }
     Ok(batch)
-}
-
-/// The keys to give, and the batch that must be on disk before they are given.
-fn take(store: &Store, claims: Claims) -> Result<(claim::OneTimeKeys, Batch)> {
-    let (mut claimed, mut batch) = (claim::OneTimeKeys::new(), Batch::default());
-    for (user, wanted) in claims {
-        // Going by the devices that exist bounds the work, however many the claim makes up.
-        for device in store.device_identities(&user)?.into_iter().map(|device| device.device_id) {
-            let Some(algorithm) = wanted.get(&device).map(OneTimeKeyAlgorithm::as_str) else {
-                continue;
-            };
-            let key = if let Some(key) = store.oldest_one_time_key(&user, &device, algorithm)? {
-                batch.remove_one_time_key(&user, &device, &key);
-                key
-            } else if let Some(key) = store.fallback_key(&user, &device, algorithm)? {
-                batch.use_fallback_key(&user, &device, &key);
-                key
-            } else {
-                continue;
-            };
-            let id = OwnedOneTimeKeyId::try_from(format!("{}:{}", key.algorithm, key.name));
-            let json = Raw::from_json_string(key.json).map_err(MatrixError::internal)?;
-            let key = [(id.map_err(MatrixError::internal)?, json)];
-            claimed.entry(user.clone()).or_default().insert(device, key.into());
-        }
-    }
-    Ok((claimed, batch))
 }

@@ -1,14 +1,15 @@
-//! Putting one client's question about many users to each of their servers.
+//! Other servers: which of them we know, and asking many of them on behalf of one client.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::{StreamExt, stream};
-use ruma::{OwnedServerName, OwnedUserId, UserId};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_net::{FederationRequest, Transport};
+use wade_rooms::Rooms;
 
 use crate::limits;
 
@@ -19,16 +20,22 @@ pub(crate) type Failures = BTreeMap<OwnedServerName, Value>;
 #[derive(Clone)]
 pub(crate) struct Peers {
     server_name: OwnedServerName,
+    rooms: Rooms,
     transport: Transport,
 }
 
 impl Peers {
-    pub(crate) fn new(server_name: OwnedServerName, transport: Transport) -> Self {
-        Self { server_name, transport }
+    pub(crate) fn new(server_name: OwnedServerName, rooms: Rooms, transport: Transport) -> Self {
+        Self { server_name, rooms, transport }
     }
 
     pub(crate) fn is_local(&self, user: &UserId) -> bool {
         user.server_name() == self.server_name
+    }
+
+    /// Whether `server` shares no room with us.
+    pub(crate) fn is_stranger(&self, server: &ServerName) -> bool {
+        self.rooms.shared_with(server).next().is_none()
     }
 
     /// Our own users, and the others.

@@ -20,6 +20,7 @@ mod keys;
 mod large_answer;
 mod membership;
 mod offer;
+mod openid;
 mod pace;
 pub(crate) mod peer;
 mod query;
@@ -28,6 +29,7 @@ mod send;
 mod state;
 mod welcome;
 
+use wade_accounts::OpenIdTokens;
 use wade_delivery::{
     gossip::Gossip,
     inbound::Inbox,
@@ -81,6 +83,7 @@ parts! {
     edu_handlers: EduHandlers,
     identity_keys: IdentityKeys,
     one_time_keys: OneTimeKeys,
+    openid_tokens: OpenIdTokens,
     callers: Callers,
     entry_rates: EntryRates,
     snapshots: Snapshots,
@@ -143,6 +146,8 @@ impl Api {
             .serve(directory::hierarchy)
             .serve(directory::list)
             .serve(directory::search)
+            .serve(encryption::devices)
+            .serve(openid::user_info)
             .with_body_limit(sizes::KEY_QUERY, |routes| {
                 routes.serve(encryption::claim).serve(encryption::query)
             })

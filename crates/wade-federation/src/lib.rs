@@ -4,6 +4,7 @@
 //! whether an event is authorized or what a room's state is, and it never knows a client.
 
 mod api;
+mod features;
 mod gate;
 mod membership;
 mod preview;
@@ -20,9 +21,6 @@ use wade_delivery::{
     repair::Repair,
     roster::Rosters,
 };
-use wade_directory::Directory;
-use wade_edus::{EduHandlers, EduQueue};
-use wade_encryption::Encryption;
 use wade_graph::Identity;
 use wade_keys::KeyRing;
 use wade_keys::verify::Verifier;
@@ -43,6 +41,7 @@ use self::api::{
     Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers,
 };
 pub use self::{
+    features::Features,
     membership::Remote,
     restricted::{AUTHORISER, vouch_for},
 };
@@ -66,14 +65,6 @@ pub struct Settings {
     /// In a room with more other servers than this, Wade servers pass events on for each other.
     pub relay_above: usize,
     pub rate_limits: RateLimits,
-}
-
-/// The features that are not about rooms' events, and that other servers take part in.
-pub struct Features {
-    pub edu_queue: EduQueue,
-    pub edu_handlers: EduHandlers,
-    pub directory: Directory,
-    pub encryption: Encryption,
 }
 
 /// This server's part in the federation.
@@ -190,6 +181,7 @@ impl Federation {
         Ok(Self {
             api: Api {
                 directory: features.directory,
+                openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,
                 identity_keys: features.encryption.identity_keys,
                 one_time_keys: features.encryption.one_time_keys,

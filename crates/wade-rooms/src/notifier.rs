@@ -15,6 +15,7 @@ pub(crate) struct Notifier {
     pub(crate) repairs: DirtyRooms,
     pub(crate) checks: DirtyRooms,
     pub(crate) destination_changes: DirtyRooms,
+    pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
     pub(crate) join_confirmations: DirtyRooms,
 }
@@ -28,6 +29,7 @@ impl Notifier {
         }
         if before.is_none_or(|before| before.state != now.state) {
             self.destination_changes.mark(room);
+            self.device_lists.mark(room);
         }
         if now.destinations.has_any() && before.is_none_or(|before| !before.destinations.has_any())
         {

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use parking_lot::RwLock;
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
-    events::AnyStrippedStateEvent, serde::Raw,
+    ServerName, events::AnyStrippedStateEvent, serde::Raw,
 };
 use wade_graph::{Draft, EventHash, Identity, Membership, Pdu, RoomVersion};
 use wade_store::{
@@ -75,6 +75,15 @@ impl Rooms {
 
     pub fn all(&self) -> Vec<Room> {
         self.0.by_number.read().values().filter(|room| is_established(room)).cloned().collect()
+    }
+
+    /// The rooms in which both we and `server` have members, as far as we know.
+    pub fn shared_with(&self, server: &ServerName) -> impl Iterator<Item = Room> {
+        self.all().into_iter().filter(move |room| {
+            let status = room.watch();
+            let status = status.borrow();
+            status.local_members > 0 && status.destinations.contains(server)
+        })
     }
 
     /// The rooms that may hold `event`: nearly always one or none.
@@ -187,6 +196,11 @@ impl Rooms {
     /// reported once at the start.
     pub async fn awaiting_destination_changes(&self) -> Vec<Room> {
         self.attend(&self.0.news.destination_changes).await
+    }
+
+    /// [`Self::awaiting_destination_changes`] for the one caller that announces device lists.
+    pub async fn awaiting_device_lists(&self) -> Vec<Room> {
+        self.attend(&self.0.news.device_lists).await
     }
 
     /// Waits for rooms that have become [due for backfill](crate::Status::is_due_for_backfill). For

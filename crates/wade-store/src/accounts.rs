@@ -1,8 +1,6 @@
-//! This server's name, and its users with their profiles, devices and filters.
+//! This server's name, and its users with their profiles and filters.
 
-use ruma::{
-    DeviceId, OwnedDeviceId, OwnedMxcUri, OwnedServerName, OwnedUserId, ServerName, UserId,
-};
+use ruma::{OwnedMxcUri, OwnedServerName, ServerName, UserId};
 use serde::Serialize;
 
 use crate::{Batch, Result, Store, value::params};
@@ -22,9 +20,12 @@ pub enum ProfileChange {
     AvatarUrl(Option<OwnedMxcUri>),
 }
 
-/// All that is kept of an access token.
-#[derive(Clone, Copy, Debug)]
-pub struct TokenHash(pub [u8; 32]);
+#[derive(Clone, Debug)]
+pub struct Account {
+    pub password_hash: Option<String>,
+    pub is_admin: bool,
+    pub is_deactivated: bool,
+}
 
 impl Store {
     /// The server name that this database was made for, unless it is new.
@@ -39,17 +40,14 @@ impl Store {
         Ok(row.map(|(displayname, url)| Profile { displayname, avatar_url: url.map(Into::into) }))
     }
 
-    pub fn password_hash(&self, user: &UserId) -> Result<Option<String>> {
-        let sql = "SELECT password_hash FROM accounts WHERE user_id = ?1";
-        self.value(sql, params![user]).map(Option::flatten)
-    }
-
-    pub fn device_with_token(
-        &self,
-        token: TokenHash,
-    ) -> Result<Option<(OwnedUserId, OwnedDeviceId)>> {
-        let sql = "SELECT user_id, device_id FROM devices WHERE token_hash = ?1";
-        self.row(sql, params![token.0.as_slice()])
+    pub fn account(&self, user: &UserId) -> Result<Option<Account>> {
+        let sql = "SELECT password_hash, is_admin, is_deactivated FROM accounts WHERE user_id = ?1";
+        let account = |(password_hash, is_admin, is_deactivated)| Account {
+            password_hash,
+            is_admin,
+            is_deactivated,
+        };
+        Ok(self.row(sql, params![user])?.map(account))
     }
 
     pub fn filter(&self, user: &UserId, filter_id: &str) -> Result<Option<String>> {
@@ -64,9 +62,32 @@ impl Batch {
     }
 
     /// The batch ends in a conflict if the user ID is taken.
-    pub fn add_account(&mut self, user: &UserId, password_hash: Option<String>, displayname: &str) {
-        let params = params![user, password_hash, displayname];
-        self.push("INSERT INTO accounts VALUES (?1, ?2, ?3, NULL)", params);
+    pub fn add_account(&mut self, user: &UserId, account: Account, displayname: &str) {
+        let Account { password_hash, is_admin, is_deactivated } = account;
+        let params = params![user, password_hash, displayname, is_admin, is_deactivated];
+        self.push("INSERT INTO accounts VALUES (?1, ?2, ?3, NULL, ?4, ?5)", params);
+    }
+
+    pub fn set_password_hash(&mut self, user: &UserId, hash: String) {
+        let sql =
+            "UPDATE accounts SET password_hash = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
+        self.push(sql, params![user, hash]);
+    }
+
+    /// Also removes the user's profile, and what they have stored for their own use.
+    pub fn deactivate_account(&mut self, user: &UserId) {
+        for sql in [
+            "UPDATE accounts SET is_deactivated = 1, is_admin = 0, password_hash = NULL,
+                displayname = NULL, avatar_url = NULL
+             WHERE user_id = ?1",
+            "DELETE FROM account_data WHERE user_id = ?1",
+            "DELETE FROM backed_up_keys WHERE user_id = ?1",
+            "DELETE FROM filters WHERE user_id = ?1",
+            "DELETE FROM key_backups WHERE user_id = ?1",
+            "DELETE FROM user_signatures WHERE signer = ?1",
+        ] {
+            self.push(sql, params![user]);
+        }
     }
 
     pub fn change_profile(&mut self, user: &UserId, change: ProfileChange) {
@@ -79,33 +100,6 @@ impl Batch {
             }
         };
         self.push(sql, params![user, value]);
-    }
-
-    /// A device that exists keeps its name, and its earlier token stops working.
-    pub fn log_in(
-        &mut self,
-        user: &UserId,
-        device: &DeviceId,
-        name: Option<String>,
-        token: TokenHash,
-    ) {
-        self.push(
-            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4)
-             ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash",
-            params![user, device, name, token.0.as_slice()],
-        );
-    }
-
-    /// Also removes the device's keys.
-    pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
-        for sql in [
-            "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
-            "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
-            "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
-            "DELETE FROM fallback_keys WHERE user_id = ?1 AND device_id = ?2",
-        ] {
-            self.push(sql, params![user, device]);
-        }
     }
 
     /// Does nothing if the user already has a filter with this ID.

@@ -59,6 +59,8 @@ pub enum Kind {
     DeviceLists,
     /// The messages that wait for a device.
     ToDevice,
+    /// A device's one-time and fallback keys.
+    OneTimeKeys,
     /// A user's pushers.
     Pushers,
     /// Who is typing in a room. This is only in memory.
@@ -75,6 +77,7 @@ impl Kind {
         Self::Receipts,
         Self::DeviceLists,
         Self::ToDevice,
+        Self::OneTimeKeys,
         Self::Pushers,
     ];
     const IN_MEMORY: &[Self] = &[Self::Typing, Self::Presence];

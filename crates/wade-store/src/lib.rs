@@ -18,6 +18,7 @@ mod commit;
 mod damage;
 mod database;
 mod delivery;
+pub mod devices;
 pub mod edus;
 pub mod encryption;
 mod error;

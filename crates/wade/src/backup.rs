@@ -7,7 +7,7 @@ use ruma::ServerName;
 use wade_store::{Sqlite, SqliteFile};
 
 use crate::{
-    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE},
+    data_dir::{DataDir, REGISTRATION_TOKEN_FILE, RESTORED_FILE, SIGNING_KEY_FILE},
     settings::Settings,
 };
 
@@ -18,7 +18,7 @@ pub(crate) fn backup(settings: &Settings, folder: &Path) -> Result<()> {
              back that up with `pg_dump` or your usual tools, as docs/postgresql.md describes"
         );
     }
-    copy(&settings.data_dir, folder, &settings.server_name)?;
+    copy(&settings.data_dir, folder, &settings.server_name, Purpose::Backup)?;
     println!("Backed up {} to {}", settings.server_name, folder.display());
     Ok(())
 }
@@ -30,13 +30,19 @@ pub(crate) fn restore(settings: &Settings, folder: &Path) -> Result<()> {
              `pg_restore`, or restore a SQLite backup without `storage.url` and run `wade migrate`"
         );
     }
-    copy(folder, &settings.data_dir, &settings.server_name)?;
+    copy(folder, &settings.data_dir, &settings.server_name, Purpose::Restore)?;
     println!("Restored {} from {}", settings.server_name, folder.display());
     Ok(())
 }
 
+#[derive(PartialEq, Eq)]
+enum Purpose {
+    Backup,
+    Restore,
+}
+
 /// Overwrites nothing. The database comes last, so a folder that has one is complete.
-fn copy(from: &Path, to: &Path, server_name: &ServerName) -> Result<()> {
+fn copy(from: &Path, to: &Path, server_name: &ServerName, purpose: Purpose) -> Result<()> {
     let path = from.join(Sqlite::FILE);
     let cannot_use = || format!("cannot use {}", path.display());
     let database = SqliteFile::open(&path).with_context(cannot_use)?;
@@ -55,6 +61,9 @@ fn copy(from: &Path, to: &Path, server_name: &ServerName) -> Result<()> {
         if secret.try_exists()? && !kept.try_exists()? {
             to.create(name, |draft| Ok(fs::copy(&secret, draft).map(drop)?))?;
         }
+    }
+    if purpose == Purpose::Restore {
+        to.create(RESTORED_FILE, |_| Ok(()))?;
     }
     to.create(Sqlite::FILE, |draft| Ok(database.copy_to(draft)?))
 }

@@ -9,6 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 
+/// Says that the database has been put back to an earlier copy. The next start removes it.
+pub(crate) const RESTORED_FILE: &str = "restored";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 

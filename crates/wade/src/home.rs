@@ -1,6 +1,6 @@
 //! A server's own things, opened from its storage: who it is, and what it keeps.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
@@ -11,7 +11,10 @@ use ruma::{
 use wade_graph::Identity;
 use wade_store::{Batch, Store};
 
-use crate::{data_dir::SIGNING_KEY_FILE, storage::Storage};
+use crate::{
+    data_dir::{RESTORED_FILE, SIGNING_KEY_FILE},
+    storage::Storage,
+};
 
 pub(crate) struct Home {
     pub identity: Arc<Identity>,
@@ -52,6 +55,13 @@ impl Home {
                 batch.set_owner(server_name);
                 store.commit(batch).await?;
             }
+        }
+        let restored = storage.folder.path().join(RESTORED_FILE);
+        if restored.try_exists()? {
+            let mut batch = Batch::default();
+            batch.distrust_restored_keys();
+            store.commit(batch).await.with_context(|| storage.cannot_use())?;
+            fs::remove_file(restored)?;
         }
         // Only now, so that a start with the wrong key or name leaves nothing in the database.
         storage.share_secret(SIGNING_KEY_FILE, &key)?;

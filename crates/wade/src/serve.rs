@@ -8,9 +8,6 @@ use futures_util::future::OptionFuture;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
-use wade_directory::Directory;
-use wade_edus::{EduHandlers, EduQueue};
-use wade_encryption::Encryption;
 use wade_federation::{Features, Federation};
 use wade_http::Connections;
 use wade_net::Transport;
@@ -87,23 +84,14 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
-    let us = &identity.server_name;
-    let directory = Directory::new(us.clone(), store.clone(), rooms.clone(), transport.clone());
-    let encryption = Encryption::new(us.clone(), store.clone(), transport.clone());
-    let edu_queue = EduQueue::open(store.clone()).await.with_context(|| storage.cannot_use())?;
-    let edu_handlers = EduHandlers::default();
-    let features = Features {
-        edu_queue: edu_queue.clone(),
-        edu_handlers: edu_handlers.clone(),
-        directory: directory.clone(),
-        encryption: encryption.clone(),
-    };
+    let features = Features::start(&identity.server_name, store, &rooms, &transport).await;
+    let features = features.with_context(|| storage.cannot_use())?;
     let federation = Federation::start(
         identity.clone(),
         store.clone(),
         rooms.clone(),
         transport,
-        features,
+        features.clone(),
         storage.folder.path(),
         conduct,
     )
@@ -112,6 +100,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
 
     let client_settings = wade_client::Settings {
         server_name: settings.server_name,
+        access_token_lifetime: settings.access_token_lifetime,
+        turn: settings.turn,
         public_url: settings.client_public_url,
         registration: registration(&settings.registration, storage)?,
         shared_secret: settings.registration.shared_secret,
@@ -119,14 +109,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         partial_state_wait: settings.partial_state_wait,
         rate_limits: settings.rate_limits,
     };
-    let client_api = wade_client::router(
-        client_settings,
-        store.clone(),
-        rooms,
-        federation.remote(),
-        directory,
-        encryption,
-    );
+    let client_api =
+        wade_client::router(client_settings, store.clone(), rooms, federation.remote(), features);
     Ok((client_api, federation.router()))
 }
 

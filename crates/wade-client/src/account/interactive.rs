@@ -12,9 +12,9 @@ use ruma::{
     },
 };
 use serde_json::{Map, value::to_raw_value};
+use wade_accounts::Accounts;
 use wade_http::{MatrixError, Reply, Result};
 
-use super::Accounts;
 use crate::rate_limit::Limiters;
 
 /// The answer of an endpoint that may first ask the user to authenticate.
@@ -52,13 +52,26 @@ pub(super) fn random_word() -> String {
 /// Has a user who is logged in give their password again, before something that cannot be undone.
 #[derive(Clone)]
 pub(crate) struct PasswordStage {
-    accounts: Arc<Accounts>,
+    accounts: Accounts,
     limiters: Arc<Limiters>,
 }
 
 impl PasswordStage {
-    pub(crate) fn new(accounts: Arc<Accounts>, limiters: Arc<Limiters>) -> Self {
+    pub(crate) fn new(accounts: Accounts, limiters: Arc<Limiters>) -> Self {
         Self { accounts, limiters }
+    }
+
+    /// Does `action` if `attempt` has the user's password, and otherwise asks for that.
+    pub(crate) async fn guard<T>(
+        &self,
+        user: &UserId,
+        attempt: Option<AuthData>,
+        action: impl Future<Output = Result<T>>,
+    ) -> Result<Interactive<T>> {
+        Ok(match self.challenge(user, attempt).await? {
+            Some(challenge) => Interactive::Challenged(challenge),
+            None => Interactive::Done(action.await?),
+        })
     }
 
     /// `None` if `attempt` has the user's password.
@@ -71,11 +84,11 @@ impl PasswordStage {
             let UserIdentifier::Matrix(identifier) = &given.identifier else {
                 return Err(MatrixError::forbidden("Authenticate with a username"));
             };
-            if self.accounts.identify(&identifier.user)? != user {
+            if self.accounts.identify(&identifier.user).as_deref() != Some(user) {
                 return Err(MatrixError::forbidden("That is not the user who is logged in"));
             }
             self.limiters.password_checks.admit(&user.to_owned())?;
-            if self.accounts.has_password(user, given.password.clone()).await? {
+            if self.accounts.prove(user, given.password.clone()).await?.is_some() {
                 return Ok(None);
             }
         }

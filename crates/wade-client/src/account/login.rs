@@ -12,6 +12,7 @@ use ruma::{
                 login::v3 as login,
                 logout::v3 as logout,
                 logout_all::v3 as logout_all,
+                refresh_token::v3 as refresh,
             },
             uiaa::UserIdentifier,
         },
@@ -19,14 +20,11 @@ use ruma::{
     },
 };
 use serde::Deserialize;
+use wade_accounts::{Accounts, NewSession, Sessions, Started};
 use wade_http::{Anyone, Incoming, MatrixError, Result};
 use wade_limits::Address;
 
-use super::Accounts;
-use crate::{
-    rate_limit::Limiters,
-    session::{Session, Sessions},
-};
+use crate::{rate_limit::Limiters, session::Session};
 
 pub(crate) async fn login_types(
     (): (),
@@ -46,10 +44,12 @@ struct Login {
     password: Option<String>,
     device_id: Option<OwnedDeviceId>,
     initial_device_display_name: Option<String>,
+    #[serde(default)]
+    refresh_token: bool,
 }
 
 pub(crate) async fn login(
-    (accounts, sessions, limiters): (Arc<Accounts>, Sessions, Arc<Limiters>),
+    (accounts, sessions, limiters): (Accounts, Sessions, Arc<Limiters>),
     address: Address,
     request: Incoming,
 ) -> Result<login::Response> {
@@ -67,12 +67,35 @@ pub(crate) async fn login(
         login.password.ok_or_else(|| MatrixError::missing_param("`password` is missing"))?;
 
     limiters.logins.admit(&address)?;
-    let user_id = accounts.identify(&name)?;
+    let wrong = || MatrixError::forbidden("Wrong username or password");
+    let user_id = accounts.identify(&name).ok_or_else(wrong)?;
     limiters.admit_login_to(&user_id, address)?;
-    accounts.check_password(&user_id, password).await?;
-    let started =
-        sessions.start(&user_id, login.device_id, login.initial_device_display_name).await?;
-    Ok(login::Response::new(user_id, started.access_token, started.device_id))
+    let proof = accounts.prove(&user_id, password).await?.ok_or_else(wrong)?;
+    let new = NewSession {
+        device_id: login.device_id,
+        display_name: login.initial_device_display_name,
+        wants_refresh_token: login.refresh_token,
+    };
+    let Started { device_id, tokens } = sessions.start(&user_id, new).await?;
+    // A change of password ends the sessions that it finds, and may have come just before this one.
+    if !accounts.is_current(&user_id, proof).await? {
+        sessions.end(&user_id, |device| device == device_id).await?;
+        return Err(wrong());
+    }
+    let mut response = login::Response::new(user_id, tokens.access_token, device_id);
+    (response.refresh_token, response.expires_in) = tokens.refresh_token.unzip();
+    Ok(response)
+}
+
+pub(crate) async fn refresh(
+    sessions: Sessions,
+    _: Anyone,
+    request: refresh::Request,
+) -> Result<refresh::Response> {
+    let tokens = sessions.refresh(&request.refresh_token).await?;
+    let mut response = refresh::Response::new(tokens.access_token);
+    (response.refresh_token, response.expires_in_ms) = tokens.refresh_token.unzip();
+    Ok(response)
 }
 
 pub(crate) async fn logout(
@@ -80,7 +103,7 @@ pub(crate) async fn logout(
     session: Session,
     _: logout::Request,
 ) -> Result<logout::Response> {
-    sessions.end(&session).await?;
+    sessions.end(&session.user_id, |device| device == session.device_id).await?;
     Ok(logout::Response::new())
 }
 
@@ -89,7 +112,7 @@ pub(crate) async fn logout_all(
     session: Session,
     _: logout_all::Request,
 ) -> Result<logout_all::Response> {
-    sessions.end_all(&session.user_id).await?;
+    sessions.end(&session.user_id, |_| true).await?;
     Ok(logout_all::Response::new())
 }
 

@@ -11,14 +11,12 @@ use ruma::api::client::{
     uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
+use wade_accounts::{Accounts, NewSession, Role, Sessions};
 use wade_http::{Anyone, MatrixError, Result};
 use wade_limits::Address;
 
-use super::{
-    Accounts,
-    interactive::{Interactive, challenge, random_word},
-};
-use crate::{Settings, rate_limit::Limiters, session::Sessions, settings::Registration};
+use super::interactive::{Interactive, challenge, random_word};
+use crate::{Settings, rate_limit::Limiters, settings::Registration};
 
 impl Registration {
     /// The one stage of user-interactive authentication that leads to an account.
@@ -44,12 +42,7 @@ impl Registration {
 }
 
 pub(crate) async fn register(
-    (settings, accounts, sessions, limiters): (
-        Arc<Settings>,
-        Arc<Accounts>,
-        Sessions,
-        Arc<Limiters>,
-    ),
+    (settings, accounts, sessions, limiters): (Arc<Settings>, Accounts, Sessions, Arc<Limiters>),
     address: Address,
     request: register::Request,
 ) -> Result<Interactive<register::Response>> {
@@ -64,19 +57,24 @@ pub(crate) async fn register(
         return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref())));
     }
 
-    accounts.create(&user_id, request.password).await?;
+    accounts.create(&user_id, request.password, Role::User).await?;
     let mut response = register::Response::new(user_id);
     if !request.inhibit_login {
-        let name = request.initial_device_display_name;
-        let started = sessions.start(&response.user_id, request.device_id, name).await?;
-        response.access_token = Some(started.access_token);
+        let new = NewSession {
+            device_id: request.device_id,
+            display_name: request.initial_device_display_name,
+            wants_refresh_token: request.refresh_token,
+        };
+        let started = sessions.start(&response.user_id, new).await?;
+        response.access_token = Some(started.tokens.access_token);
+        (response.refresh_token, response.expires_in) = started.tokens.refresh_token.unzip();
         response.device_id = Some(started.device_id);
     }
     Ok(Interactive::Done(response))
 }
 
 pub(crate) async fn availability(
-    (settings, accounts): (Arc<Settings>, Arc<Accounts>),
+    (settings, accounts): (Arc<Settings>, Accounts),
     _: Anyone,
     request: availability::Request,
 ) -> Result<availability::Response> {

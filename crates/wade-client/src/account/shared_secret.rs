@@ -13,11 +13,11 @@ use ruma::api::error::ErrorCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sha1::Sha1;
+use wade_accounts::{Accounts, NewSession, Role, Sessions};
 use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
 use wade_store::accounts::ProfileChange;
 
-use super::Accounts;
-use crate::{profile::Profiles, session::Sessions, settings::Settings};
+use crate::{profile::Profiles, settings::Settings};
 
 pub(crate) const PATH: &str = "/_synapse/admin/v1/register";
 const NONCE_LIFETIME: Duration = Duration::from_secs(60);
@@ -54,7 +54,6 @@ struct Request {
     username: String,
     password: String,
     displayname: Option<String>,
-    /// Part of what is signed. It grants nothing, as there is no administrators' API.
     #[serde(default)]
     admin: bool,
     user_type: Option<String>,
@@ -95,7 +94,7 @@ pub(crate) async fn register(
     (settings, nonces, accounts, profiles, sessions): (
         Arc<Settings>,
         Arc<Nonces>,
-        Arc<Accounts>,
+        Accounts,
         Profiles,
         Sessions,
     ),
@@ -106,17 +105,21 @@ pub(crate) async fn register(
     let request: Request = request.json()?;
     nonces.spend(&request.nonce)?;
     request.check_mac(secret)?;
+    if request.user_type.is_some() {
+        return Err(MatrixError::invalid_param("This server has no types of user"));
+    }
 
     let user_id = accounts.available(&request.username).await?;
-    accounts.create(&user_id, Some(request.password)).await?;
+    let role = if request.admin { Role::Admin } else { Role::User };
+    accounts.create(&user_id, Some(request.password), role).await?;
     if request.displayname.is_some() {
         profiles.change(&user_id, ProfileChange::Displayname(request.displayname)).await?;
     }
-    let started = sessions.start(&user_id, None, None).await?;
+    let started = sessions.start(&user_id, NewSession::default()).await?;
     Ok(Json(json!({
         "user_id": user_id,
         "home_server": settings.server_name,
-        "access_token": started.access_token,
+        "access_token": started.tokens.access_token,
         "device_id": started.device_id,
     })))
 }

@@ -1,13 +1,18 @@
 //! Uploading, querying and claiming keys.
 
 use ruma::api::client::keys::{
-    claim_keys::v3 as claim, get_keys::v3 as query, upload_keys::v3 as upload,
+    claim_keys::v3 as claim, get_key_changes::v3 as changes, get_keys::v3 as query,
+    upload_keys::v3 as upload,
 };
 use serde_json::{Value, json};
-use wade_encryption::{ClaimAnswer, IdentityKeys, KeysAnswer, OneTimeKeys};
-use wade_http::{Json, Result};
+use wade_encryption::{
+    ClaimAnswer, DeviceListChanges, DeviceLists, IdentityKeys, KeysAnswer, OneTimeKeys,
+    PartialRooms, Window,
+};
+use wade_http::{Json, MatrixError, Result};
+use wade_store::{Store, change_index::Kinds};
 
-use crate::session::Session;
+use crate::{reading::Token, session::Session};
 
 pub(crate) async fn upload(
     (identity_keys, one_time_keys): (IdentityKeys, OneTimeKeys),
@@ -36,4 +41,23 @@ pub(crate) async fn claim(
     request: claim::Request,
 ) -> Result<Json<ClaimAnswer>> {
     Ok(Json(keys.claim(request.one_time_keys, request.timeout).await?))
+}
+
+pub(crate) async fn changes(
+    (store, device_lists): (Store, DeviceLists),
+    Session { user_id, .. }: Session,
+    request: changes::Request,
+) -> Result<Json<DeviceListChanges>> {
+    let position = |token: &str| -> Result<_> {
+        let token = Token::parse(Some(token), &store)?;
+        Ok(token.ok_or_else(|| MatrixError::missing_param("A token is empty"))?.cursor()?.position)
+    };
+    let (since, until) = (position(&request.from)?, position(&request.to)?);
+    let changes = store.read(move |store| {
+        let window = Window { user: &user_id, since, until, partial_rooms: PartialRooms::Shown };
+        let rooms =
+            store.memberships(&user_id)?.into_iter().map(|record| (record.room_id, Kinds::ALL));
+        device_lists.changes(window, Kinds::ALL, rooms)
+    });
+    Ok(Json(changes.await?))
 }

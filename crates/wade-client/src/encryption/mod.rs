@@ -3,3 +3,4 @@
 pub(crate) mod backups;
 pub(crate) mod cross_signing;
 pub(crate) mod keys;
+pub(crate) mod to_device;

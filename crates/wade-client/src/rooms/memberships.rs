@@ -101,6 +101,20 @@ impl Memberships {
         self.patience.send(&room, leave, None).await.map(drop)
     }
 
+    /// Leaves each of the user's rooms, and ends their invites and knocks.
+    pub(crate) async fn leave_all(&self, user: &UserId) -> Result<()> {
+        let owner = user.to_owned();
+        for MembershipRecord { room_id, .. } in
+            self.store.read(move |store| store.memberships(&owner)).await?
+        {
+            // One room that cannot be left must not keep the user in the others.
+            if let Err(error) = self.leave(&room_id, user, None).await {
+                tracing::warn!(room = %room_id, %user, "a room could not be left: {error}");
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn forget(&self, id: &RoomId, user: &UserId) -> Result<()> {
         let Some(record) = self.record(id, user).await? else { return Ok(()) };
         if !matches!(record.membership, Membership::Leave | Membership::Ban) {

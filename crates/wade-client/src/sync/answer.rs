@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ruma::{OwnedRoomId, RoomId, serde::Raw};
 use serde_json::value::{RawValue, to_raw_value};
+use wade_encryption::PartialRooms;
 use wade_graph::{Membership, Slot};
 use wade_rooms::{MembershipRecord, Outside, Result, View};
 use wade_store::{Store, change_index::Kind};
@@ -11,6 +12,7 @@ use wade_store::{Store, change_index::Kind};
 use super::{
     Ask, Style,
     account_data::AccountDataUpdate,
+    encryption::EncryptionSync,
     poll::Snapshot,
     response::{
         BasicEvent, Events, Extras, Preview, RawFields, Response, RoomEntry, Sections, StateEvents,
@@ -24,6 +26,7 @@ use crate::reading::{allows_room, allows_type};
 
 pub(super) fn answer(
     store: &Store,
+    encryption: &EncryptionSync,
     snapshot: &Snapshot,
     ask: &Ask,
     sent: &mut SentMembers,
@@ -38,7 +41,10 @@ pub(super) fn answer(
 
     let Answer { account_data: AccountDataUpdate { global, .. }, rooms, .. } = answer;
     let filter = &ask.filter.account_data;
+    let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
     Ok(Response {
+        to_device: encryption.to_device(snapshot, &ask.session, ask.position())?,
+        keys: encryption.keys(snapshot, &ask.session, ask.position(), partial_rooms)?,
         next_batch: snapshot.token(),
         account_data: filtered(global, filter.types.as_deref(), &filter.not_types),
         rooms,

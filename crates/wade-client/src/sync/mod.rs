@@ -10,6 +10,7 @@
 mod account_data;
 mod answer;
 mod ask;
+mod encryption;
 mod poll;
 mod response;
 mod room;
@@ -30,11 +31,17 @@ use self::{
     ask::{Ask, Style},
     sent_members::SentMembers,
 };
-pub(crate) use self::{poll::Poller, sent_members::SentMembersCache};
+pub(crate) use self::{encryption::EncryptionSync, poll::Poller, sent_members::SentMembersCache};
 use crate::{filters::Filters, session::Session};
 
 pub(crate) async fn sync(
-    (store, filters, poller, cache): (Store, Filters, Poller, SentMembersCache),
+    (store, filters, poller, cache, encryption): (
+        Store,
+        Filters,
+        Poller,
+        SentMembersCache,
+        EncryptionSync,
+    ),
     session: Session,
     request: Request,
     incoming: Incoming,
@@ -49,9 +56,9 @@ pub(crate) async fn sync(
     };
     let (poll, mut seen) = (poller.poll(&ask.session, ask.timeout), ask.since);
     loop {
-        let (asked, mut sent) = (ask.clone(), sent.clone());
+        let (asked, mut sent, encryption) = (ask.clone(), sent.clone(), encryption.clone());
         let read = poll.next(seen, move |store, snapshot| {
-            let response = answer::answer(store, snapshot, &asked, &mut sent)?;
+            let response = answer::answer(store, &encryption, snapshot, &asked, &mut sent)?;
             Ok((response.is_empty(), response.into_body()?, snapshot.cursor, sent))
         });
         let (is_empty, body, next_batch, sent) = read.await?;

@@ -7,7 +7,11 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use wade_http::{JsonStream, MatrixError, Result};
 
-use super::{Style, summary::Summary};
+use super::{
+    Style,
+    encryption::{KeysSection, ToDeviceSection},
+    summary::Summary,
+};
 use crate::reading::{ClientEvent, Listing, Token, stream};
 
 /// An answer with more events than this is written while it is sent.
@@ -18,12 +22,18 @@ pub(super) struct Response {
     pub next_batch: Token,
     pub account_data: Events<BasicEvent>,
     pub rooms: Sections,
+    pub to_device: ToDeviceSection,
+    #[serde(flatten)]
+    pub keys: KeysSection,
 }
 
 impl Response {
     /// Whether it has no news, so that a client would rather go on waiting.
     pub(super) fn is_empty(&self) -> bool {
-        self.rooms.is_empty() && self.account_data.is_empty()
+        self.rooms.is_empty()
+            && self.account_data.is_empty()
+            && self.to_device.events.is_empty()
+            && self.keys.device_lists.is_empty()
     }
 
     /// This blocks. The usual answer is a few messages, and not worth a thread of its own.

@@ -70,12 +70,10 @@ impl Backups {
 
     /// Describes the backup with `version`, or the latest.
     pub async fn info(&self, user: &UserId, version: Option<&str>) -> Result<BackupInfo> {
-        let (Backup { version, algorithm, etag }, user) =
-            (self.find(user, version).await?, user.to_owned());
+        let Backup { version, algorithm, etag, key_count: count } =
+            self.find(user, version).await?;
         let algorithm =
             serde_json::from_str(&algorithm.unwrap_or_default()).map_err(MatrixError::internal)?;
-        let count =
-            self.store.read(move |store| store.count_backed_up_keys(&user, version)).await?;
         Ok(BackupInfo { algorithm, version: version.to_string(), count, etag: etag.0.to_string() })
     }
 
@@ -124,8 +122,8 @@ impl Backups {
                 keys.push(ranked(BackedUpKey { room_id, session_id, json })?);
             }
         }
-        let owner = user.to_owned();
-        if self.store.read(move |store| count_all(store, &owner)).await? >= limits::BACKED_UP_KEYS {
+        let held: u32 = self.all(user).await?.iter().map(|backup| backup.key_count).sum();
+        if held >= limits::BACKED_UP_KEYS {
             return Err(MatrixError::too_large("Your key backups are full"));
         }
         let mut batch = Batch::default();
@@ -194,11 +192,6 @@ impl Algorithm {
         limits::check_size("A backup's description", json.get(), limits::IDENTITY_KEY_BYTES)?;
         serde_json::from_str(json.get()).map_err(MatrixError::bad_json)
     }
-}
-
-fn count_all(store: &Store, user: &UserId) -> wade_store::Result<u32> {
-    let backups = store.key_backups(user)?.into_iter();
-    backups.map(|backup| store.count_backed_up_keys(user, backup.version)).sum()
 }
 
 /// A key with its inferiority. Of two copies of a key, the better is the verified one, then that

@@ -40,7 +40,7 @@ impl IdentityKeys {
         let self_signing = parse(user, &new.self_signing, KeyUsage::SelfSigning)?;
         let user_signing = parse(user, &new.user_signing, KeyUsage::UserSigning)?;
 
-        let _changing = self.changing.lock().await;
+        let _lock = self.locks.lock(user).await;
         let mut keys = self.of_local(user).await?;
         let has_identity = keys.master.is_some();
         let mut has_changed = replace(user, &mut keys.master, master);
@@ -65,7 +65,8 @@ impl IdentityKeys {
         }
         let mut batch = Batch::default();
         batch.set_cross_signing_keys(user, keys.stored_cross_signing_keys()?);
-        self.store.commit(batch).await?;
+        batch.change_device_list(user, None);
+        self.device_lists.commit(batch).await?;
         Ok(Ok(()))
     }
 }

@@ -19,11 +19,15 @@ impl IdentityKeys {
             return Err(MatrixError::bad_json("Those are the keys of another device"));
         }
         let mut keys = Signed::parse(keys.json().get())?;
-        let _changing = self.changing.lock().await;
+        let _lock = self.locks.lock(user).await;
         let earlier = self.of_local(user).await?.devices.remove(device);
         keys.inherit_signatures(user, earlier.as_ref());
+        if earlier.map(|earlier| earlier.stored()).transpose()? == Some(keys.stored()?) {
+            return Ok(());
+        }
         let mut batch = Batch::default();
         batch.set_device_keys(user, device, keys.stored()?);
-        Ok(self.store.commit(batch).await.map(drop)?)
+        batch.change_device_list(user, Some(device));
+        self.device_lists.commit(batch).await
     }
 }

@@ -2,36 +2,34 @@
 
 mod cross_signing;
 mod devices;
+mod for_peers;
 mod query;
 mod signatures;
-mod user_keys;
-
-use std::sync::Arc;
 
 use ruma::UserId;
-use tokio::sync::Mutex;
 use wade_http::Result;
 use wade_store::Store;
 
-use self::user_keys::UserKeys;
 pub use self::{
     cross_signing::{Authority, NeedsPassword, NewSigningKeys},
+    for_peers::UserDevices,
     query::{KeyQuery, KeysAnswer},
     signatures::{SignatureFailures, SignedObjects},
 };
-use crate::peers::Peers;
+use crate::{device_lists::DeviceLists, locks::UserLocks, peers::Peers, user_keys::UserKeys};
 
 #[derive(Clone)]
 pub struct IdentityKeys {
     store: Store,
     peers: Peers,
+    device_lists: DeviceLists,
     /// Held from reading a user's keys until the change to them is on disk.
-    changing: Arc<Mutex<()>>,
+    locks: UserLocks,
 }
 
 impl IdentityKeys {
-    pub(crate) fn new(store: Store, peers: Peers) -> Self {
-        Self { store, peers, changing: Arc::default() }
+    pub(crate) fn new(store: Store, peers: Peers, device_lists: DeviceLists) -> Self {
+        Self { store, peers, device_lists, locks: UserLocks::new() }
     }
 
     async fn of_local(&self, user: &UserId) -> Result<UserKeys> {

@@ -1,4 +1,4 @@
-//! Answering questions about users' identity keys.
+//! Answering our users' questions about identity keys.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -28,7 +28,7 @@ pub struct KeysAnswer {
 }
 
 impl KeysAnswer {
-    fn add(&mut self, user: OwnedUserId, mut keys: UserKeys, wanted: &[OwnedDeviceId]) {
+    pub(super) fn add(&mut self, user: OwnedUserId, mut keys: UserKeys, wanted: &[OwnedDeviceId]) {
         keys.devices.retain(|device, _| wanted.is_empty() || wanted.contains(device));
         self.master_keys.extend(keys.master.map(|key| (user.clone(), key)));
         self.self_signing_keys.extend(keys.self_signing.map(|key| (user.clone(), key)));
@@ -44,9 +44,10 @@ impl IdentityKeys {
         query: KeyQuery,
         wait: Option<Duration>,
     ) -> Result<KeysAnswer> {
-        limits::check_users(query.len())?;
+        limits::check_users(query.len(), limits::USERS_PER_REQUEST)?;
         let (local, remote) = self.peers.partition(query);
-        let (mut found, failures) = self.of_remote(remote.keys().cloned().collect(), wait).await?;
+        let (mut found, failures) =
+            self.of_remote(asker, remote.keys().cloned().collect(), wait).await?;
         let asker = asker.to_owned();
         let answer = move |store: &Store| {
             let mut answer = KeysAnswer { failures, ..KeysAnswer::default() };
@@ -69,35 +70,26 @@ impl IdentityKeys {
         self.store.read(answer).await
     }
 
-    /// Answers another server, which is told only about our own users.
-    pub async fn query_local(&self, query: KeyQuery) -> Result<KeysAnswer> {
-        limits::check_users(query.len())?;
-        let (local, _) = self.peers.partition(query);
-        let answer = move |store: &Store| {
-            let mut answer = KeysAnswer::default();
-            for (user, wanted) in local {
-                let keys = UserKeys::load(store, &user)?;
-                answer.add(user, keys, &wanted);
-            }
-            Ok(answer)
-        };
-        self.store.read(answer).await
-    }
-
     /// The keys of other servers' users. Those whose servers fail are left out.
     pub(super) async fn of_remote(
         &self,
+        asker: &UserId,
         users: Vec<OwnedUserId>,
         wait: Option<Duration>,
     ) -> Result<(ByUser<UserKeys>, Failures)> {
-        let all_devices = users.iter().map(|user| (user.clone(), Vec::new())).collect();
+        let (mut found, missing) = self.device_lists.cached(asker, users).await?;
+        let all_devices = missing.keys().map(|user| (user.clone(), Vec::new())).collect();
         let (answers, failures) = self.peers.ask(all_devices, wait, query::Request::new).await;
         let answers = BTreeMap::from_iter(answers);
-        let keys_of = |user: OwnedUserId| {
-            let keys = UserKeys::in_answer(answers.get(user.server_name())?, &user);
-            Some((user, keys))
-        };
-        Ok((users.into_iter().filter_map(keys_of).collect(), failures))
+        for (user, vacancy) in missing {
+            let Some(answer) = answers.get(user.server_name()) else { continue };
+            let keys = UserKeys::in_answer(answer, &user);
+            if let Some(vacancy) = vacancy {
+                vacancy.fill(keys.clone());
+            }
+            found.insert(user, keys);
+        }
+        Ok((found, failures))
     }
 }
 

@@ -53,7 +53,7 @@ impl IdentityKeys {
         user: &UserId,
         copies: Copies,
     ) -> Result<BTreeMap<String, Value>> {
-        let _changing = self.changing.lock().await;
+        let _lock = self.locks.lock(user).await;
         let (before, mut failures) = (self.of_local(user).await?, BTreeMap::new());
         let mut keys = before.clone();
         for (name, copy) in copies {
@@ -62,16 +62,18 @@ impl IdentityKeys {
                 failures.insert(name, failure.into());
             }
         }
+        let mut batch = Batch::default();
         for (device, signed) in keys.devices.iter().filter(|(id, key)| before.devices[*id] != **key)
         {
-            let mut batch = Batch::default();
             batch.set_device_keys(user, device, signed.stored()?);
-            self.store.commit(batch).await?;
+            batch.change_device_list(user, Some(device));
         }
         if keys.master != before.master {
-            let mut batch = Batch::default();
             batch.set_cross_signing_keys(user, keys.stored_cross_signing_keys()?);
-            self.store.commit(batch).await?;
+            batch.change_device_list(user, None);
+        }
+        if !batch.is_empty() {
+            self.device_lists.commit(batch).await?;
         }
         Ok(failures)
     }
@@ -85,7 +87,7 @@ impl IdentityKeys {
         let master = match self.peers.is_local(user) {
             true => self.of_local(user).await?.master,
             false => self
-                .of_remote(vec![user.to_owned()], None)
+                .of_remote(signer, vec![user.to_owned()], None)
                 .await?
                 .0
                 .remove(user)
@@ -114,6 +116,7 @@ impl IdentityKeys {
         let [master_key, key_id, signature] = [master_key, key_id, signature].map(str::to_owned);
         let mut batch = Batch::default();
         batch.set_user_signature(signer, user, UserSignature { master_key, key_id, signature });
+        batch.report_device_list_to_user(signer, user);
         self.store.commit(batch).await?;
         Ok(Ok(()))
     }

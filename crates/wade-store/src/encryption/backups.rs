@@ -11,6 +11,7 @@ pub struct Backup {
     pub algorithm: Option<String>,
     /// When its keys last changed.
     pub etag: StreamPosition,
+    pub key_count: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -31,15 +32,11 @@ pub enum Selection {
 impl Store {
     /// Oldest first.
     pub fn key_backups(&self, user: &UserId) -> Result<Vec<Backup>> {
-        let sql = "SELECT version, algorithm, etag FROM key_backups WHERE user_id = ?1
+        let sql = "SELECT version, algorithm, etag, key_count FROM key_backups WHERE user_id = ?1
                    ORDER BY version";
-        let backup = |(version, algorithm, etag)| Backup { version, algorithm, etag };
+        let backup =
+            |(version, algorithm, etag, key_count)| Backup { version, algorithm, etag, key_count };
         Ok(self.rows(sql, params![user])?.into_iter().map(backup).collect())
-    }
-
-    pub fn count_backed_up_keys(&self, user: &UserId, version: u64) -> Result<u32> {
-        let sql = "SELECT COUNT(*) FROM backed_up_keys WHERE user_id = ?1 AND version = ?2";
-        Ok(self.value(sql, params![user, version])?.unwrap_or(0))
     }
 
     /// The rooms that have keys in a backup.
@@ -76,7 +73,7 @@ impl Batch {
             "DELETE FROM key_backups WHERE user_id = ?1 AND algorithm IS NULL",
             params![user],
         );
-        let sql = "INSERT INTO key_backups VALUES (?1, ?2, ?3, ?4)";
+        let sql = "INSERT INTO key_backups VALUES (?1, ?2, ?3, ?4, 0)";
         self.push_at_position(sql, params![user, version, algorithm]);
     }
 
@@ -98,6 +95,13 @@ impl Batch {
     /// nothing if the backup has been deleted meanwhile.
     pub fn back_up_keys(&mut self, user: &UserId, version: u64, keys: Vec<(BackedUpKey, u64)>) {
         for (key, inferiority) in keys {
+            self.push(
+                "UPDATE key_backups SET key_count = key_count + 1
+                 WHERE user_id = ?1 AND version = ?2 AND NOT EXISTS (
+                    SELECT 1 FROM backed_up_keys
+                    WHERE user_id = ?1 AND version = ?2 AND room_id = ?3 AND session_id = ?4)",
+                params![user, version, &*key.room_id, &*key.session_id],
+            );
             self.push(
                 "INSERT INTO backed_up_keys
                  SELECT user_id, version, ?3, ?4, ?5, ?6 FROM key_backups
@@ -127,6 +131,12 @@ impl Batch {
                 params![user, version, room, session],
             ),
         }
+        self.push(
+            "UPDATE key_backups SET key_count =
+                (SELECT COUNT(*) FROM backed_up_keys WHERE user_id = ?1 AND version = ?2)
+             WHERE user_id = ?1 AND version = ?2",
+            params![user, version],
+        );
         self.advance_etag(user, version);
     }
 

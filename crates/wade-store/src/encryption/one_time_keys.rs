@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ruma::{DeviceId, UserId};
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{Batch, Result, Store, change_index::Kind, value::params};
 
 /// A key whose ID is `algorithm:name`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +74,7 @@ impl Store {
 impl Batch {
     /// Does nothing if the device has a key with this ID, or has been deleted meanwhile.
     pub fn add_one_time_key(&mut self, user: &UserId, device: &DeviceId, key: OneTimeKey) {
+        self.touch((user, device), Kind::OneTimeKeys);
         self.push_at_position(
             "INSERT INTO one_time_keys
              SELECT user_id, device_id, ?3, ?4, ?5, ?6 FROM devices
@@ -84,6 +85,7 @@ impl Batch {
     }
 
     pub fn remove_one_time_key(&mut self, user: &UserId, device: &DeviceId, key: &OneTimeKey) {
+        self.touch((user, device), Kind::OneTimeKeys);
         self.push(
             "DELETE FROM one_time_keys
              WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",
@@ -91,14 +93,9 @@ impl Batch {
         );
     }
 
-    /// Removes every device's one-time keys, and counts every fallback key as used.
-    pub fn discard_all_one_time_keys(&mut self) {
-        self.push("DELETE FROM one_time_keys", params![]);
-        self.push("UPDATE fallback_keys SET is_used = 1", params![]);
-    }
-
     /// A key that is uploaded a second time stays used.
     pub fn set_fallback_key(&mut self, user: &UserId, device: &DeviceId, key: OneTimeKey) {
+        self.touch((user, device), Kind::OneTimeKeys);
         self.push(
             "INSERT INTO fallback_keys
              SELECT user_id, device_id, ?3, ?4, ?5, 0 FROM devices
@@ -111,6 +108,7 @@ impl Batch {
     }
 
     pub fn use_fallback_key(&mut self, user: &UserId, device: &DeviceId, key: &OneTimeKey) {
+        self.touch((user, device), Kind::OneTimeKeys);
         self.push(
             "UPDATE fallback_keys SET is_used = 1
              WHERE user_id = ?1 AND device_id = ?2 AND algorithm = ?3 AND name = ?4",

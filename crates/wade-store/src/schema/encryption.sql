@@ -51,6 +51,7 @@ CREATE TABLE key_backups (
     version INTEGER NOT NULL,
     algorithm TEXT,
     etag INTEGER NOT NULL,
+    key_count INTEGER NOT NULL,
     PRIMARY KEY (user_id, version)
 );
 

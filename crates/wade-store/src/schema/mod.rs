@@ -19,6 +19,9 @@ const SCRIPTS: &[&str] = &[
     include_str!("encryption.sql"),
     include_str!("long_transactions.sql"),
     include_str!("outgoing_edus.sql"),
+    include_str!("device_lists.sql"),
+    include_str!("to_device.sql"),
+    include_str!("sessions.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

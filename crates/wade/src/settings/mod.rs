@@ -7,7 +7,7 @@ mod tests;
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    num::NonZeroU16,
+    num::{NonZeroU16, NonZeroU32},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -16,6 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use tracing_subscriber::filter::Targets;
+use wade_client::Turn;
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
 use wade_store::postgres;
@@ -29,6 +30,8 @@ pub(crate) struct Settings {
     pub log: Targets,
     pub client_listen: SocketAddr,
     pub client_public_url: Option<String>,
+    pub access_token_lifetime: Duration,
+    pub turn: Option<Turn>,
     pub federation: Federation,
     pub registration: Registration,
     pub default_room_version: RoomVersion,
@@ -89,6 +92,9 @@ impl Settings {
             Some(true) | None => RateLimits::Enforced,
         };
         let federation = Federation::read(&mut source, rate_limits)?;
+        let lifetime_s: Option<NonZeroU32> = source.take("client.access_token_lifetime_s")?;
+        let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
+        let turn_secret: Option<String> = source.take("turn.shared_secret")?;
         let registration = Registration::read(&mut source)?;
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
@@ -109,6 +115,10 @@ impl Settings {
                 .all(|url| url.starts_with("https://") || url.starts_with("http://")),
             "wrong value for `client.public_url`: it must begin with https:// or http://"
         );
+        ensure!(
+            turn_uris.is_empty() == turn_secret.is_none(),
+            "set both `turn.uris` and `turn.shared_secret`, or neither"
+        );
         let federation = federation
             .context("set both `federation.tls_cert` and `federation.tls_key`, or neither")?;
         if let Some(path) = federation.outgoing.extra_ca.iter().find(|path| !path.is_file()) {
@@ -121,6 +131,8 @@ impl Settings {
             log: format!("ruma=error,{log}").parse().context("wrong value for `log`")?,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
             client_public_url,
+            access_token_lifetime: Duration::from_secs(lifetime_s.map_or(3600, |s| s.get().into())),
+            turn: turn_secret.map(|shared_secret| Turn { uris: turn_uris, shared_secret }),
             federation,
             registration,
             default_room_version: room_version

@@ -6,6 +6,7 @@
 
 mod accounts;
 mod delegates;
+mod devices;
 mod directory;
 mod disks;
 mod encryption;

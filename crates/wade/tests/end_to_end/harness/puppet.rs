@@ -38,6 +38,7 @@ struct Inbox {
     events: Vec<Value>,
     /// The server that pushed each of them.
     bearers: Vec<String>,
+    edus: Vec<Value>,
     is_down: bool,
     shut_out: Option<String>,
     refused: usize,
@@ -176,6 +177,14 @@ impl Puppet {
         let arrival = inbox.wait_for(|inbox| inbox.events.iter().any(&wanted));
         patiently("an event is pushed", arrival).await.unwrap().events.clone()
     }
+
+    /// Waits for an EDU of `edu_type`, and returns all that were sent so far.
+    pub(crate) async fn is_sent_edu(&self, edu_type: &str) -> Vec<Value> {
+        let mut inbox = self.inbox.subscribe();
+        let arrival =
+            inbox.wait_for(|inbox| inbox.edus.iter().any(|edu| edu["edu_type"] == edu_type));
+        patiently(&format!("{edu_type} is sent"), arrival).await.unwrap().edus.clone()
+    }
 }
 
 pub(crate) fn key_document(identity: &Identity) -> Value {
@@ -214,6 +223,7 @@ async fn receive(
             (status, inbox.refused) = (StatusCode::BAD_GATEWAY, inbox.refused + 1);
         } else {
             inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
+            inbox.edus.extend(transaction["edus"].as_array().into_iter().flatten().cloned());
             inbox.bearers.resize(inbox.events.len(), origin);
         }
     });

@@ -44,8 +44,11 @@ enum Conduct {
 const UNRELATED: &[&str] = &[
     "/.well-known/",
     "/account/",
+    "/admin/whois/",
     "/capabilities",
     "/createRoom",
+    "/delete_devices",
+    "/devices",
     "/invite/",
     "/keys/claim",
     "/keys/device_signing/",
@@ -54,14 +57,20 @@ const UNRELATED: &[&str] = &[
     "/keys/upload",
     "/login",
     "/logout",
+    "/openid/",
     "/profile/",
     "/pushrules/",
     "/query/profile",
+    "/refresh",
     "/register",
     "/room_keys/",
+    "/sendToDevice/",
+    "/thirdparty/",
+    "/user/devices/",
     "/user/keys/",
     "/user/{user_id}/",
     "/version",
+    "/voip/",
     "/_matrix/key/",
     "/_synapse/admin/v1/register",
 ];
@@ -134,6 +143,11 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
         "PUT /directory/list/room/{room_id}" => {
             (Acts, bob.put(&listing, json!({ "visibility": "public" })).await)
+        }
+        // It names members as they become known, and the rest once the state is full.
+        "GET /keys/changes" => {
+            let token = bob.token_now().await;
+            (Acts, bob.get(&format!("/keys/changes?from={token}&to={token}")).await)
         }
         "PUT redact/{event_id}/{txn_id}" => {
             let oops = bob.say(room, "Oops").await;

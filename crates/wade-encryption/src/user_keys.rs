@@ -36,6 +36,12 @@ impl UserKeys {
         })
     }
 
+    /// The length of the keys as JSON.
+    pub(crate) fn bytes(&self) -> usize {
+        let keys = self.devices.values().chain(&self.master).chain(&self.self_signing);
+        keys.map(|key| key.json().len()).sum()
+    }
+
     pub(crate) fn stored_cross_signing_keys(&self) -> Result<CrossSigningKeys> {
         let stored = |key: &Option<Signed>| key.as_ref().map(Signed::stored).transpose();
         Ok(CrossSigningKeys {

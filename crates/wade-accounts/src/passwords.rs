@@ -11,23 +11,23 @@ const AT_ONCE: usize = 2;
 const MAX_WAITING: usize = 1024;
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(5);
 
-pub(super) struct Passwords {
+pub(crate) struct Passwords {
     running: Arc<Semaphore>,
     waiting: Semaphore,
 }
 
 impl Passwords {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { running: Arc::new(Semaphore::new(AT_ONCE)), waiting: Semaphore::new(MAX_WAITING) }
     }
 
-    pub(super) async fn hash(&self, password: String) -> Result<String> {
+    pub(crate) async fn hash(&self, password: String) -> Result<String> {
         let hash = self.run(move || Argon2::default().hash_password(password.as_bytes())).await?;
         Ok(hash.map_err(MatrixError::internal)?.to_string())
     }
 
     /// Takes as long without a hash as with one, so timing does not reveal who has a password.
-    pub(super) async fn matches(&self, password: String, hash: Option<String>) -> Result<bool> {
+    pub(crate) async fn matches(&self, password: String, hash: Option<String>) -> Result<bool> {
         let Some(hash) = hash else {
             return self.hash(password).await.map(|_| false);
         };

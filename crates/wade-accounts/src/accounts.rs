@@ -1,0 +1,128 @@
+//! Creating accounts, proving that one is yours, and closing them.
+
+use std::sync::Arc;
+
+use http::StatusCode;
+use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
+use wade_http::{MatrixError, Result};
+use wade_store::{Batch, Store, accounts::Account};
+
+use crate::passwords::Passwords;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    User,
+    Admin,
+}
+
+/// The password that a user has shown that they know, by its hash.
+#[derive(Debug)]
+pub struct PasswordProof(String);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Accounts {
+    server_name: OwnedServerName,
+    store: Store,
+    passwords: Arc<Passwords>,
+}
+
+impl Accounts {
+    pub fn new(server_name: OwnedServerName, store: Store) -> Self {
+        Self { server_name, store, passwords: Passwords::new().into() }
+    }
+
+    /// The user ID that `username` would get, if it is valid and free.
+    pub async fn available(&self, username: &str) -> Result<OwnedUserId> {
+        let user_id =
+            UserId::parse(format!("@{}:{}", username.to_ascii_lowercase(), self.server_name))
+                .ok()
+                .filter(|id| id.server_name() == self.server_name && id.validate_strict().is_ok())
+                .filter(|id| id.as_str().len() <= ID_MAX_BYTES)
+                .ok_or_else(|| {
+                    let message = "A username is short, and has only a-z, 0-9 and = _ - . / +";
+                    MatrixError::bad_request(ErrorCode::InvalidUsername, message)
+                })?;
+        let id = user_id.clone();
+        match self.store.read(move |store| store.profile(&id)).await? {
+            Some(_) => Err(user_in_use()),
+            None => Ok(user_id),
+        }
+    }
+
+    /// Without a password, the account is reachable only through the session it starts with.
+    pub async fn create(
+        &self,
+        user_id: &UserId,
+        password: Option<String>,
+        role: Role,
+    ) -> Result<()> {
+        let password_hash = match password {
+            Some(password) => Some(self.passwords.hash(password).await?),
+            None => None,
+        };
+        let account =
+            Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
+        let mut batch = Batch::default();
+        batch.add_account(user_id, account, user_id.localpart());
+        match self.store.commit(batch).await {
+            Ok(_) => Ok(()),
+            Err(wade_store::Error::Conflict) => Err(user_in_use()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The local user meant by a localpart or a whole user ID, in either case of letters.
+    pub fn identify(&self, name: &str) -> Option<OwnedUserId> {
+        let suffix = format!(":{}", self.server_name);
+        let localpart =
+            name.strip_prefix('@').and_then(|id| id.strip_suffix(&suffix)).unwrap_or(name);
+        UserId::parse(format!("@{}{suffix}", localpart.to_ascii_lowercase()))
+            .ok()
+            .filter(|id| id.as_str().len() <= ID_MAX_BYTES)
+    }
+
+    /// `None` if the password is wrong.
+    pub async fn prove(&self, user_id: &UserId, password: String) -> Result<Option<PasswordProof>> {
+        let account = self.find(user_id).await?;
+        if account.as_ref().is_some_and(|account| account.is_deactivated) {
+            let why = "The account has been deactivated";
+            return Err(MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::UserDeactivated, why));
+        }
+        let hash = account.and_then(|account| account.password_hash);
+        let matches = self.passwords.matches(password, hash.clone()).await?;
+        Ok(hash.filter(|_| matches).map(PasswordProof))
+    }
+
+    /// Whether the password has not been changed since `proof` was made.
+    pub async fn is_current(&self, user_id: &UserId, proof: PasswordProof) -> Result<bool> {
+        Ok(self.find(user_id).await?.and_then(|account| account.password_hash) == Some(proof.0))
+    }
+
+    pub async fn set_password(&self, user_id: &UserId, password: String) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_password_hash(user_id, self.passwords.hash(password).await?);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    /// Ends all future logins. The caller ends the sessions that exist, afterwards.
+    pub async fn deactivate(&self, user_id: &UserId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.deactivate_account(user_id);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    pub async fn role(&self, user_id: &UserId) -> Result<Role> {
+        let is_admin = self.find(user_id).await?.is_some_and(|account| account.is_admin);
+        Ok(if is_admin { Role::Admin } else { Role::User })
+    }
+
+    async fn find(&self, user_id: &UserId) -> Result<Option<Account>> {
+        let user_id = user_id.to_owned();
+        Ok(self.store.read(move |store| store.account(&user_id)).await?)
+    }
+}
+
+fn user_in_use() -> MatrixError {
+    MatrixError::bad_request(ErrorCode::UserInUse, "That username is taken")
+}

@@ -1,0 +1,183 @@
+//! Devices, each of which is one session: it exists from a login until its logout.
+
+use std::{sync::Arc, time::Duration};
+
+use http::StatusCode;
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId, api::error::ErrorCode};
+use wade_encryption::DeviceLists;
+use wade_http::{MatrixError, Result};
+use wade_store::{
+    Batch, Store,
+    devices::{Device, TokenHash},
+};
+
+use crate::tokens::{Tokens, hash, now};
+
+/// More than the devices that a large server has online.
+const TOKENS_KEPT: usize = 20_000;
+/// A login beyond this ends the session that has been unused for longest. Scripts that log in for
+/// each run would otherwise make everybody encrypt for thousands of dead devices.
+const MAX_DEVICES: usize = 500;
+/// How stale a device's time of last use may be. Each update is a commit.
+const LAST_SEEN_PRECISION: Duration = Duration::from_mins(10);
+
+/// What a client asks for when it logs in or registers.
+#[derive(Debug, Default)]
+pub struct NewSession {
+    /// Naming a device that the user already has ends its earlier session, and keeps its keys.
+    pub device_id: Option<OwnedDeviceId>,
+    pub display_name: Option<String>,
+    pub wants_refresh_token: bool,
+}
+
+#[derive(Debug)]
+pub struct Started {
+    pub device_id: OwnedDeviceId,
+    pub tokens: Tokens,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Sessions {
+    store: Store,
+    device_lists: DeviceLists,
+    /// That of an access token which comes with a refresh token.
+    token_lifetime: Duration,
+    recent: Arc<Mutex<Recent>>,
+}
+
+/// The tokens that were good when last looked up. A user's are forgotten whenever any of them ends.
+struct Recent {
+    devices: Cache<TokenHash, Device>,
+    /// Counts the times, so that a look-up which began before one of them is not kept after it.
+    forgotten: u64,
+}
+
+impl Sessions {
+    pub fn new(store: Store, device_lists: DeviceLists, token_lifetime: Duration) -> Self {
+        let recent = Recent { devices: Cache::new(TOKENS_KEPT), forgotten: 0 };
+        Self { store, device_lists, token_lifetime, recent: Arc::new(recent.into()) }
+    }
+
+    pub async fn start(&self, user: &UserId, new: NewSession) -> Result<Started> {
+        let device_id = new.device_id.unwrap_or_else(DeviceId::new);
+        if device_id.as_str().len() > ID_MAX_BYTES {
+            return Err(MatrixError::invalid_param("The device ID is too long"));
+        }
+        let (devices, mut batch) = (self.devices(user).await?, Batch::default());
+        if !devices.iter().any(|device| device.device_id == device_id) {
+            devices.iter().skip(MAX_DEVICES - 1).for_each(|oldest| remove(&mut batch, oldest));
+            batch.change_device_list(user, Some(&device_id));
+        }
+        let tokens = Tokens::new(new.wants_refresh_token.then_some(self.token_lifetime));
+        batch.log_in(user, &device_id, new.display_name.map(shortened), tokens.hashes(), now());
+        self.commit(user, batch).await?;
+        Ok(Started { device_id, tokens })
+    }
+
+    /// The device that an access token stands for.
+    pub async fn authenticate(&self, token: &str) -> Result<(OwnedUserId, OwnedDeviceId)> {
+        let (hash, now) = (hash(token), now());
+        let (known, forgotten) = {
+            let recent = self.recent.lock();
+            (recent.devices.get(&hash).cloned(), recent.forgotten)
+        };
+        let is_known = known.is_some();
+        let mut device = match known {
+            Some(device) => device,
+            None => self
+                .store
+                .read(move |store| store.device_with_token(hash))
+                .await?
+                .ok_or_else(|| unknown_token(false))?,
+        };
+        if device.token_expiry.is_some_and(|expiry| expiry <= now) {
+            return Err(unknown_token(true));
+        }
+        let is_news = device.has_unused_tokens
+            || now.abs_diff(device.last_seen) > LAST_SEEN_PRECISION.as_millis() as u64;
+        (device.last_seen, device.has_unused_tokens) =
+            (if is_news { now } else { device.last_seen }, false);
+        let ids = (device.user_id.clone(), device.device_id.clone());
+        if is_news || !is_known {
+            let mut recent = self.recent.lock();
+            if recent.forgotten == forgotten {
+                recent.devices.insert(hash, device);
+            }
+        }
+        if is_news {
+            let mut batch = Batch::default();
+            batch.see_device(hash, now);
+            // A full disk must not keep users from reading.
+            if let Err(error) = self.store.commit(batch).await {
+                tracing::debug!(%error, "the use of a device was not recorded");
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Replaces both tokens of the device that `refresh_token` belongs to.
+    pub async fn refresh(&self, refresh_token: &str) -> Result<Tokens> {
+        let used = hash(refresh_token);
+        let user = self.store.read(move |store| store.owner_of_refresh_token(used)).await?;
+        let user = user.ok_or_else(|| unknown_token(false))?;
+        let (tokens, mut batch) = (Tokens::new(Some(self.token_lifetime)), Batch::default());
+        batch.refresh_tokens(used, tokens.hashes());
+        self.commit(&user, batch).await?;
+        Ok(tokens)
+    }
+
+    /// Those that were used most recently come first.
+    pub async fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
+        let user = user.to_owned();
+        Ok(self.store.read(move |store| store.devices(&user)).await?)
+    }
+
+    pub async fn device(&self, user: &UserId, id: &DeviceId) -> Result<Device> {
+        let device = self.devices(user).await?.into_iter().find(|device| device.device_id == id);
+        device.ok_or_else(|| MatrixError::not_found("No such device"))
+    }
+
+    pub async fn rename(&self, device: &Device, name: String) -> Result<()> {
+        let (Device { user_id, device_id, .. }, mut batch) = (device, Batch::default());
+        batch.rename_device(user_id, device_id, shortened(name));
+        batch.change_device_list(user_id, Some(device_id));
+        self.device_lists.commit(batch).await
+    }
+
+    /// Logs out and deletes those of a user's devices that are `chosen`.
+    pub async fn end(&self, user: &UserId, chosen: impl Fn(&DeviceId) -> bool) -> Result<()> {
+        let mut batch = Batch::default();
+        for device in self.devices(user).await?.iter().filter(|device| chosen(&device.device_id)) {
+            remove(&mut batch, device);
+        }
+        self.commit(user, batch).await
+    }
+
+    /// Even a commit that fails may have reached the disk.
+    async fn commit(&self, user: &UserId, batch: Batch) -> Result<()> {
+        let outcome = self.device_lists.commit(batch).await;
+        let mut recent = self.recent.lock();
+        recent.devices.retain(|_, device| device.user_id != user);
+        recent.forgotten += 1;
+        outcome
+    }
+}
+
+fn remove(batch: &mut Batch, Device { user_id, device_id, .. }: &Device) {
+    batch.remove_device(user_id, device_id);
+    batch.change_device_list(user_id, Some(device_id));
+}
+
+fn shortened(name: String) -> String {
+    name.chars().take(ID_MAX_BYTES).collect()
+}
+
+/// After a soft logout, the client keeps its keys and may refresh its tokens.
+fn unknown_token(is_soft_logout: bool) -> MatrixError {
+    let why = if is_soft_logout { "The access token has expired" } else { "Unknown token" };
+    MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::UnknownToken, why)
+        .with_field("soft_logout", is_soft_logout)
+}

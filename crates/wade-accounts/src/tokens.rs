@@ -1,0 +1,44 @@
+//! Access tokens and refresh tokens.
+
+use std::time::Duration;
+
+use rand::distr::{Alphanumeric, SampleString};
+use ruma::MilliSecondsSinceUnixEpoch;
+use sha2::{Digest, Sha256};
+use wade_store::devices::{TokenHash, TokenHashes};
+
+/// What a device is given when it logs in or refreshes.
+#[derive(Debug)]
+pub struct Tokens {
+    pub access_token: String,
+    /// With the time for which the access token works. Without one, it never expires.
+    pub refresh_token: Option<(String, Duration)>,
+}
+
+impl Tokens {
+    pub(crate) fn new(lifetime: Option<Duration>) -> Self {
+        let token =
+            |prefix| format!("{prefix}_{}", Alphanumeric.sample_string(&mut rand::rng(), 40));
+        Self {
+            access_token: token("wade"),
+            refresh_token: lifetime.map(|time| (token("wade_refresh"), time)),
+        }
+    }
+
+    pub(crate) fn hashes(&self) -> TokenHashes {
+        let refresh = self.refresh_token.as_ref();
+        let refresh =
+            refresh.map(|(token, lifetime)| (hash(token), now() + lifetime.as_millis() as u64));
+        TokenHashes { access: hash(&self.access_token), refresh }
+    }
+}
+
+/// A copy of the database lets nobody in. Tokens are random, so a fast hash is enough.
+pub(crate) fn hash(token: &str) -> TokenHash {
+    TokenHash(Sha256::digest(token).into())
+}
+
+/// In milliseconds since 1970.
+pub(crate) fn now() -> u64 {
+    MilliSecondsSinceUnixEpoch::now().get().into()
+}

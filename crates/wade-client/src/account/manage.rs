@@ -1,0 +1,61 @@
+//! What a user who is logged in can do with their account.
+
+use ruma::{
+    api::client::account::{
+        ThirdPartyIdRemovalStatus, change_password::v3 as change_password,
+        deactivate::v3 as deactivate, request_openid_token::v3 as openid,
+    },
+    authentication::TokenType,
+};
+use wade_accounts::{Accounts, OpenIdTokens, Sessions};
+use wade_http::{MatrixError, Result};
+
+use super::{Interactive, PasswordStage};
+use crate::{rooms::Memberships, session::Session};
+
+pub(crate) async fn change_password(
+    (stage, accounts, sessions): (PasswordStage, Accounts, Sessions),
+    Session { user_id, device_id }: Session,
+    change_password::Request { auth, new_password, logout_devices, .. }: change_password::Request,
+) -> Result<Interactive<change_password::Response>> {
+    let change = async {
+        accounts.set_password(&user_id, new_password).await?;
+        if logout_devices {
+            sessions.end(&user_id, |device| device != device_id).await?;
+        }
+        Ok(change_password::Response::new())
+    };
+    stage.guard(&user_id, auth, change).await
+}
+
+pub(crate) async fn deactivate(
+    (stage, accounts, sessions, memberships): (PasswordStage, Accounts, Sessions, Memberships),
+    Session { user_id, .. }: Session,
+    request: deactivate::Request,
+) -> Result<Interactive<deactivate::Response>> {
+    if request.erase {
+        let why = "This server cannot hide your messages from those who join later. \
+                   Remove them first, or deactivate the account without that option";
+        return Err(MatrixError::invalid_param(why));
+    }
+    // The rooms come first, so that the user can try again if the server stops halfway.
+    let close = async {
+        memberships.leave_all(&user_id).await?;
+        accounts.deactivate(&user_id).await?;
+        sessions.end(&user_id, |_| true).await?;
+        // The account never had a third-party ID, so none is left bound.
+        Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
+    };
+    stage.guard(&user_id, request.auth, close).await
+}
+
+pub(crate) async fn openid(
+    tokens: OpenIdTokens,
+    session: Session,
+    request: openid::Request,
+) -> Result<openid::Response> {
+    session.require_own(&request.user_id)?;
+    let (token, server) =
+        (tokens.issue(&session.user_id), session.user_id.server_name().to_owned());
+    Ok(openid::Response::new(token, TokenType::Bearer, server, OpenIdTokens::LIFETIME))
+}

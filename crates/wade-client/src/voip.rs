@@ -1,0 +1,33 @@
+//! Credentials for the TURN server that relays calls.
+
+use std::{sync::Arc, time::Duration};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use hmac::{Hmac, KeyInit, Mac};
+use ruma::{SecondsSinceUnixEpoch, api::client::voip::get_turn_server_info::v3 as turn_server};
+use serde_json::{Value, json};
+use sha1::Sha1;
+use wade_http::{Json, MatrixError, Result};
+
+use crate::{session::Session, settings::Settings};
+
+/// A call that outlasts its credentials is cut off.
+const LIFETIME: Duration = Duration::from_hours(24);
+
+/// The password is a MAC of the username, which holds its expiry (draft-uberti-behave-turn-rest).
+pub(crate) async fn turn_server(
+    settings: Arc<Settings>,
+    session: Session,
+    _: turn_server::Request,
+) -> Result<Json<Value>> {
+    // Clients expect what Synapse answers when it has no TURN server.
+    let Some(turn) = &settings.turn else { return Ok(Json(json!({}))) };
+    let expiry = u64::from(SecondsSinceUnixEpoch::now().get()) + LIFETIME.as_secs();
+    let username = format!("{expiry}:{}", session.user_id);
+    let mac = Hmac::<Sha1>::new_from_slice(turn.shared_secret.as_bytes())
+        .map_err(MatrixError::internal)?;
+    let password = BASE64_STANDARD.encode(mac.chain_update(&username).finalize().into_bytes());
+    Ok(Json(
+        json!({ "username": username, "password": password, "uris": turn.uris, "ttl": LIFETIME.as_secs() }),
+    ))
+}

@@ -1,0 +1,184 @@
+//! The task that tells rooms and servers of changes to our users' device lists.
+//!
+//! It keeps no list of work. What is owed follows from the stored versions: of each list, of its
+//! last announcement, and of what each server was told. So it can look again at any time, and does
+//! after a change, a restart, a server's entry into a room, and the end of partial state.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use tokio::{sync::Notify, time::sleep};
+use wade_edus::{Durable, EduQueue};
+use wade_graph::{Graph, Membership, Prefix};
+use wade_http::Result;
+use wade_rooms::{Destinations, Room, Rooms, View};
+use wade_store::{Batch, Store, encryption::Reader};
+
+use super::{
+    recipients::{Reach, recipients},
+    tracking::{is_tracked, joined_rooms},
+    updates::{device_update, signing_update},
+};
+
+/// The pause after the store has failed.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Why a user's list is looked at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    Change,
+    /// It changed while we did not know all the servers in one of the user's rooms.
+    FullState,
+    /// A server that holds an old copy may be in one of the user's rooms.
+    StaleReader,
+}
+
+#[derive(Clone)]
+pub(super) struct Announcer {
+    store: Store,
+    rooms: Rooms,
+    edus: EduQueue,
+}
+
+/// What a room was like when it was last looked at.
+#[derive(Clone)]
+struct Seen {
+    destinations: Destinations,
+    is_partial: bool,
+}
+
+impl Seen {
+    fn of(room: &Room) -> Self {
+        let status = room.status();
+        Self { destinations: status.destinations, is_partial: status.state.is_partial() }
+    }
+}
+
+impl Announcer {
+    pub(super) fn new(store: Store, rooms: Rooms, edus: EduQueue) -> Self {
+        Self { store, rooms, edus }
+    }
+
+    pub(super) async fn run(self, changed: Arc<Notify>) {
+        while let Err(error) = self.follow(&changed).await {
+            tracing::warn!(%error, "changes to device lists cannot be announced for now");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Goes on until the store fails.
+    async fn follow(&self, changed: &Notify) -> Result<()> {
+        let seen = self.rooms.all().into_iter().map(|room| (room.id().to_owned(), Seen::of(&room)));
+        let mut seen: HashMap<OwnedRoomId, Seen> = seen.collect();
+        for user in self.store.read(Store::users_with_stale_readers).await? {
+            self.announce(user, Occasion::StaleReader).await?;
+        }
+        changed.notify_one();
+        loop {
+            tokio::select! {
+                biased;
+                () = changed.notified() => {
+                    for user in self.store.read(Store::unannounced_device_lists).await? {
+                        self.announce(user, Occasion::Change).await?;
+                    }
+                }
+                rooms = self.rooms.awaiting_device_lists() => for room in rooms {
+                    let now = Seen::of(&room);
+                    if let Some(before) = seen.insert(room.id().to_owned(), now.clone()) {
+                        self.follow_room(&room, &before, &now).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn follow_room(&self, room: &Room, before: &Seen, now: &Seen) -> Result<()> {
+        for user in self.stale_at_newcomers(&before.destinations, &now.destinations).await? {
+            self.announce(user, Occasion::StaleReader).await?;
+        }
+        if before.is_partial && !now.is_partial {
+            let store = self.store.clone();
+            for user in room.read(move |view| changed_since_joining(&store, view)).await? {
+                self.announce(user, Occasion::FullState).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A server may have been in a room for some time, holding a copy, before we learned of it.
+    async fn stale_at_newcomers(
+        &self,
+        before: &Destinations,
+        now: &Destinations,
+    ) -> Result<Vec<OwnedUserId>> {
+        let newcomers =
+            now.changed_since(before).filter(|it| now.contains(it) && !before.contains(it));
+        let newcomers = Vec::from_iter(newcomers.cloned());
+        if newcomers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let stale = move |store: &Store| {
+            newcomers.iter().map(|it| store.users_stale_at(it)).collect::<Result<Vec<_>, _>>()
+        };
+        Ok(self.store.read(stale).await?.concat())
+    }
+
+    async fn announce(&self, user: OwnedUserId, occasion: Occasion) -> Result<()> {
+        let (announcer, sender) = (self.clone(), user.clone());
+        let (batch, edus) = self.store.read(move |_| announcer.prepare(&user, occasion)).await?;
+        if !batch.is_empty() {
+            self.edus.commit(batch, &sender, edus).await?;
+        }
+        Ok(())
+    }
+
+    /// The version is read before the rooms. Whoever enters a room later fetches the new list.
+    fn prepare(&self, user: &UserId, occasion: Occasion) -> Result<(Batch, Vec<Durable>)> {
+        let (latest, mut batch) = (self.store.device_list_version(user)?, Batch::default());
+        let rooms = joined_rooms(&self.store, &self.rooms, user)?;
+        if occasion == Occasion::Change {
+            batch.set_device_list_announced(user, latest.version);
+            for view in rooms.iter().map(Room::view) {
+                if is_tracked(&view, view.status().state)? {
+                    batch.report_device_list_to_room(view.id(), user);
+                }
+            }
+        }
+        let reach =
+            if occasion == Occasion::StaleReader { Reach::Readers } else { Reach::Everyone };
+        let readers = self.store.device_list_readers(user)?;
+        let (device_update, signing_update) =
+            (device_update(&self.store, user, &latest)?, signing_update(&self.store, user)?);
+        let mut edus = Vec::new();
+        for server in recipients(&rooms, &readers, latest.version, reach)? {
+            let lacks_signing_keys =
+                readers.get(&server).map_or(0, |it| it.version) < latest.signing_version;
+            let signing_update = signing_update.as_ref().filter(|_| lacks_signing_keys);
+            for (what, edu) in
+                [("devices", device_update.as_ref()), ("signing keys", signing_update)]
+            {
+                let (destination, subject) = (server.clone(), Some(format!("{what} of {user}")));
+                edus.extend(edu.cloned().map(|edu| Durable { destination, subject, edu }));
+            }
+            let told = Reader { version: latest.version, has_asked: false, is_stranger: false };
+            batch.set_device_list_reader(user, &server, told);
+        }
+        Ok((batch, edus))
+    }
+}
+
+/// Our users in a room whose devices have changed since they joined it.
+fn changed_since_joining(store: &Store, view: &View) -> Result<Vec<OwnedUserId>> {
+    let mut users = Vec::new();
+    for member in view.status().state.known().entries(view, Prefix::server(&view.status().us)) {
+        let event = view.event(member?.event)?;
+        let Some(user) = event.target() else { continue };
+        if let Some(record) = view.membership(user)?
+            && record.membership == Membership::Join
+            && record.position < store.device_list_version(user)?.position
+        {
+            users.push(user.to_owned());
+        }
+    }
+    Ok(users)
+}

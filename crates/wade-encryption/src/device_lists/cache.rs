@@ -1,0 +1,132 @@
+//! Our copies of other servers' users' keys.
+//!
+//! A server announces changes only while we share a room with the user. So a copy is kept with the
+//! two member events that showed a shared room when it was fetched, and is used only while both are
+//! still in that room's state. A leave, a rejoin and a correction each end it, without any work
+//! when they happen.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quick_cache::{Weighter, unsync::Cache};
+use ruma::{OwnedUserId, UserId};
+use tokio::time::Instant;
+use wade_graph::{Entry, Membership, Slot};
+use wade_rooms::{Result, Room};
+
+use super::tracking::came_after_our_join;
+use crate::{limits, user_keys::UserKeys};
+
+/// Roughly what an entry takes beside its keys.
+const ENTRY_BYTES: usize = 512;
+
+#[derive(Clone)]
+pub(super) struct RemoteKeys(Arc<Mutex<Cache<OwnedUserId, Held, ByBytes>>>);
+
+#[derive(Clone)]
+struct Held {
+    shared_room: Arc<SharedRoom>,
+    /// `None` while they are being fetched.
+    keys: Option<Arc<UserKeys>>,
+    bytes: usize,
+}
+
+struct SharedRoom {
+    room: Room,
+    /// The joins of one of our users and of the other user.
+    joins: [Entry; 2],
+    found_at: Instant,
+}
+
+/// The place for keys that are being fetched. It is gone if a change is announced meanwhile,
+/// since the answer may then be older than that change.
+pub(crate) struct Vacancy {
+    cache: RemoteKeys,
+    user: OwnedUserId,
+    shared_room: Arc<SharedRoom>,
+}
+
+impl RemoteKeys {
+    pub(super) fn new() -> Self {
+        Self(Arc::new(Cache::with_weighter(1024, limits::REMOTE_KEYS_BYTES, ByBytes).into()))
+    }
+
+    /// This blocks.
+    pub(super) fn get(&self, user: &UserId) -> Result<Option<UserKeys>> {
+        let held = self.0.lock().get(user).cloned();
+        match held {
+            Some(Held { shared_room, keys: Some(keys), .. }) if shared_room.still_holds()? => {
+                Ok(Some(UserKeys::clone(&keys)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// `None` if `user` is in none of the `rooms` that `asker` has joined. This blocks.
+    pub(super) fn reserve(
+        &self,
+        rooms: &[Room],
+        asker: &UserId,
+        user: &UserId,
+    ) -> Result<Option<Vacancy>> {
+        let mut shared =
+            rooms.iter().filter_map(|room| SharedRoom::find(room, asker, user).transpose());
+        let Some(shared_room) = shared.next().transpose()?.map(Arc::new) else { return Ok(None) };
+        let held = Held { shared_room: shared_room.clone(), keys: None, bytes: 0 };
+        self.0.lock().insert(user.to_owned(), held);
+        Ok(Some(Vacancy { cache: self.clone(), user: user.to_owned(), shared_room }))
+    }
+
+    pub(super) fn forget(&self, user: &UserId) {
+        self.0.lock().remove(user);
+    }
+}
+
+impl Vacancy {
+    pub(crate) fn fill(self, keys: UserKeys) {
+        let Self { cache, user, shared_room } = self;
+        let (bytes, mut cache) = (keys.bytes(), cache.0.lock());
+        if cache.peek(&user).is_some_and(|held| Arc::ptr_eq(&held.shared_room, &shared_room)) {
+            cache.insert(user, Held { shared_room, keys: Some(keys.into()), bytes });
+        }
+    }
+}
+
+impl SharedRoom {
+    fn find(room: &Room, ours: &UserId, theirs: &UserId) -> Result<Option<Self>> {
+        let view = room.view();
+        let state = view.status().state;
+        let join_of = |user| -> Result<_> {
+            let member = state.known().get(&view, Slot::member(user))?;
+            Ok(member.filter(|member| member.membership == Some(Membership::Join)))
+        };
+        let Some(theirs) = join_of(theirs)? else { return Ok(None) };
+        let Some(ours) = join_of(ours)? else { return Ok(None) };
+        // Under partial state, an older join may have been followed by a leave that we lack.
+        let is_certain = !state.is_partial() || came_after_our_join(&view, &theirs)?;
+        Ok(is_certain.then(|| Self {
+            room: room.clone(),
+            joins: [ours, theirs],
+            found_at: Instant::now(),
+        }))
+    }
+
+    fn still_holds(&self) -> Result<bool> {
+        let view = self.room.view();
+        for join in self.joins {
+            if view.status().state.known().get(&view, join.slot)? != Some(join) {
+                return Ok(false);
+            }
+        }
+        Ok(self.found_at.elapsed() < limits::REMOTE_KEYS_LIFETIME)
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<OwnedUserId, Held> for ByBytes {
+    fn weight(&self, _: &OwnedUserId, held: &Held) -> u64 {
+        (ENTRY_BYTES + held.bytes) as u64
+    }
+}

@@ -1,0 +1,47 @@
+//! Handing a device its messages in a sync.
+//!
+//! A sync at some position has every message up to that position, so its token acknowledges exactly
+//! those. If they are too many for one answer, the rest are first moved to a later position. The
+//! token thus needs no part of its own for them.
+
+use ruma::{DeviceId, UserId};
+use serde_json::value::RawValue;
+use wade_store::{Batch, Error, Result, StreamPosition};
+
+use super::ToDevice;
+use crate::limits;
+
+impl ToDevice {
+    /// The messages for a sync from `since` to `until`. Those up to `since` have been received, and
+    /// are removed. This blocks.
+    pub fn messages(
+        &self,
+        (user, device): (&UserId, &DeviceId),
+        since: Option<StreamPosition>,
+        until: StreamPosition,
+    ) -> Result<Vec<Box<RawValue>>> {
+        let (store, since) = (&self.store, since.unwrap_or_default());
+        let oldest = self
+            .oldest
+            .get(store, (user, device).into(), || store.oldest_to_device(user, device))?;
+        let Some(oldest) = oldest else { return Ok(Vec::new()) };
+        if oldest <= since {
+            let mut batch = Batch::default();
+            batch.remove_to_device(user, device, since);
+            if let Err(error) = store.commit_blocking(batch) {
+                tracing::warn!(%error, "messages that a device has received are kept until its next sync");
+            }
+        }
+
+        let mut messages = store.to_device(user, device, since, limits::TO_DEVICE_PER_SYNC + 1)?;
+        messages.retain(|message| message.position <= until);
+        if let Some(first_too_many) = messages.get(limits::TO_DEVICE_PER_SYNC as usize) {
+            let mut batch = Batch::default();
+            batch.postpone_to_device(user, device, first_too_many.number);
+            store.commit_blocking(batch)?;
+            messages.pop();
+        }
+        let events = messages.into_iter().map(|message| RawValue::from_string(message.json));
+        events.collect::<Result<_, _>>().map_err(Error::damaged)
+    }
+}

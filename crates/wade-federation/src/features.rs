@@ -1,0 +1,51 @@
+//! Starting the features that both APIs serve.
+
+use ruma::ServerName;
+use wade_accounts::OpenIdTokens;
+use wade_directory::Directory;
+use wade_edus::{EduHandlers, EduQueue};
+use wade_encryption::Encryption;
+use wade_net::Transport;
+use wade_rooms::Rooms;
+use wade_store::{Result, Store};
+
+/// The features that are not about rooms' events, and that other servers take part in.
+#[derive(Clone)]
+pub struct Features {
+    pub edu_queue: EduQueue,
+    pub edu_handlers: EduHandlers,
+    pub directory: Directory,
+    pub encryption: Encryption,
+    pub openid_tokens: OpenIdTokens,
+}
+
+impl Features {
+    pub async fn start(
+        us: &ServerName,
+        store: &Store,
+        rooms: &Rooms,
+        transport: &Transport,
+    ) -> Result<Self> {
+        let (edu_queue, edu_handlers) =
+            (EduQueue::open(store.clone()).await?, EduHandlers::default());
+        Ok(Self {
+            directory: Directory::new(
+                us.to_owned(),
+                store.clone(),
+                rooms.clone(),
+                transport.clone(),
+            ),
+            encryption: Encryption::start(
+                us.to_owned(),
+                store.clone(),
+                rooms.clone(),
+                transport.clone(),
+                edu_queue.clone(),
+                &edu_handlers,
+            ),
+            openid_tokens: OpenIdTokens::default(),
+            edu_queue,
+            edu_handlers,
+        })
+    }
+}

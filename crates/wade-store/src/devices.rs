@@ -1,0 +1,128 @@
+//! Our users' devices, each of which exists for as long as it is logged in.
+
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
+
+use crate::{
+    Batch, Result, Store,
+    change_index::Kind,
+    value::{column_type, params},
+};
+
+/// All that is kept of an access token or a refresh token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TokenHash(pub [u8; 32]);
+
+column_type!(TokenHash as Blob: |hash| hash.0.into(), |bytes| bytes.try_into().ok().map(Self));
+
+/// Times are in milliseconds since 1970.
+#[derive(Clone, Debug)]
+pub struct Device {
+    pub user_id: OwnedUserId,
+    pub device_id: OwnedDeviceId,
+    pub display_name: Option<String>,
+    pub last_seen: u64,
+    pub token_expiry: Option<u64>,
+    /// Whether the tokens came from a refresh, and have not been used since.
+    pub has_unused_tokens: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TokenHashes {
+    pub access: TokenHash,
+    /// With the time at which the access token expires.
+    pub refresh: Option<(TokenHash, u64)>,
+}
+
+type Columns = (OwnedUserId, OwnedDeviceId, Option<String>, u64, Option<u64>, Option<TokenHash>);
+
+fn device(columns: Columns) -> Device {
+    let (user_id, device_id, display_name, last_seen, token_expiry, previous) = columns;
+    Device {
+        user_id,
+        device_id,
+        display_name,
+        last_seen,
+        token_expiry,
+        has_unused_tokens: previous.is_some(),
+    }
+}
+
+impl Store {
+    /// Those that were seen most recently come first.
+    pub fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
+        let sql = "SELECT user_id, device_id, display_name, last_seen, token_expiry,
+                   previous_refresh_hash FROM devices WHERE user_id = ?1 ORDER BY last_seen DESC";
+        Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
+    }
+
+    pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
+        let sql = "SELECT user_id, device_id, display_name, last_seen, token_expiry,
+                   previous_refresh_hash FROM devices WHERE token_hash = ?1";
+        Ok(self.row(sql, params![token])?.map(device))
+    }
+
+    pub fn owner_of_refresh_token(&self, token: TokenHash) -> Result<Option<OwnedUserId>> {
+        let sql =
+            "SELECT user_id FROM devices WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1";
+        self.value(sql, params![token])
+    }
+}
+
+impl Batch {
+    /// A device that exists keeps its name, and its earlier tokens stop working.
+    pub fn log_in(
+        &mut self,
+        user: &UserId,
+        device: &DeviceId,
+        name: Option<String>,
+        tokens: TokenHashes,
+        now: u64,
+    ) {
+        let (refresh, expiry) = tokens.refresh.unzip();
+        self.push(
+            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, NULL)
+             ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,
+                last_seen = excluded.last_seen, token_expiry = excluded.token_expiry,
+                refresh_hash = excluded.refresh_hash, previous_refresh_hash = NULL",
+            params![user, device, name, tokens.access, now, expiry, refresh],
+        );
+    }
+
+    /// Gives new tokens to the device whose refresh token is `used`, if there is one.
+    pub fn refresh_tokens(&mut self, used: TokenHash, tokens: TokenHashes) {
+        let (refresh, expiry) = tokens.refresh.unzip();
+        self.push(
+            "UPDATE devices SET token_hash = ?2, token_expiry = ?3, refresh_hash = ?4,
+                previous_refresh_hash = ?1
+             WHERE refresh_hash = ?1 OR previous_refresh_hash = ?1",
+            params![used, tokens.access, expiry, refresh],
+        );
+    }
+
+    /// Records that an access token was used, which ends the refresh token before it.
+    pub fn see_device(&mut self, token: TokenHash, now: u64) {
+        let sql =
+            "UPDATE devices SET last_seen = ?2, previous_refresh_hash = NULL WHERE token_hash = ?1";
+        self.push(sql, params![token, now]);
+    }
+
+    pub fn rename_device(&mut self, user: &UserId, device: &DeviceId, name: String) {
+        let sql = "UPDATE devices SET display_name = ?3 WHERE user_id = ?1 AND device_id = ?2";
+        self.push(sql, params![user, device, name]);
+    }
+
+    /// Also removes the device's keys, and the messages that wait for it.
+    pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
+        self.touch((user, device), Kind::OneTimeKeys);
+        self.touch((user, device), Kind::ToDevice);
+        for sql in [
+            "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM one_time_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM fallback_keys WHERE user_id = ?1 AND device_id = ?2",
+            "DELETE FROM to_device WHERE user_id = ?1 AND device_id = ?2",
+        ] {
+            self.push(sql, params![user, device]);
+        }
+    }
+}

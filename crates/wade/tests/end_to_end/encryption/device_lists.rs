@@ -1,0 +1,219 @@
+//! Learning that somebody's devices have changed.
+
+use futures_util::future::join_all;
+use ruma::api::federation::device::get_devices;
+use serde_json::json;
+
+use super::{
+    Syncs, cross_signing::Identity, device_keys, encrypted_room, key_of, push_edu, query,
+    upload_device_keys,
+};
+use crate::harness::{Gate, Puppet, User, World, texts};
+
+/// Does as a client does: asks for the keys each time that it is told of a change.
+async fn learns_key(syncs: &mut Syncs<'_>, about: &User, key: &str) {
+    loop {
+        syncs.until_listed("changed", &about.id).await;
+        if key_of(syncs.user, about).await.as_deref() == Some(key) {
+            return;
+        }
+    }
+}
+
+fn count(gate: &Gate, pattern: &str) -> usize {
+    gate.requests().iter().filter(|request| request.contains(pattern)).count()
+}
+
+#[tokio::test]
+async fn members_hear_of_each_others_devices_until_they_share_no_room() {
+    let server = World::new().wade().await;
+    let (ada, bob, eve) =
+        (server.user("ada").await, server.user("bob").await, server.user("eve").await);
+    let rooms = [encrypted_room(&ada).await, encrypted_room(&ada).await];
+    let mut syncs = Syncs::from_now(&ada).await;
+    let start = syncs.since.clone();
+    for room in &rooms {
+        bob.join(room, server.name()).await;
+        syncs.until_listed("changed", &bob.id).await;
+    }
+    upload_device_keys(&eve, "unrelated").await;
+    upload_device_keys(&bob, "new").await;
+    assert_eq!(syncs.until_listed("changed", &bob.id).await, [bob.id.as_str()]);
+    let changes = ada.get(&format!("/keys/changes?from={start}&to={}", syncs.since)).await.ok();
+    assert_eq!(changes, json!({ "changed": [bob.id], "left": [] }));
+    ada.on_another_device().await;
+    syncs.until_listed("changed", &ada.id).await;
+
+    bob.leave(&rooms[0]).await;
+    assert_eq!(syncs.next().await["device_lists"]["left"], json!([]));
+    ada.leave(&rooms[1]).await;
+    assert_eq!(syncs.until_listed("left", &bob.id).await, [bob.id.as_str()]);
+}
+
+#[tokio::test]
+async fn whoever_leaves_and_returns_between_two_syncs_is_told_to_fetch_everyones_keys() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, server.name()).await;
+    let mut syncs = Syncs::from_now(&bob).await;
+    bob.leave(&room).await;
+    bob.join(&room, server.name()).await;
+    assert!(texts(&syncs.next().await["device_lists"]["changed"], "").contains(&ada.id));
+}
+
+#[tokio::test]
+async fn a_copy_of_remote_keys_lasts_until_they_change_or_the_last_shared_room_is_left() {
+    let world = World::new();
+    let (home, (away, gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let (room, mut syncs) = (encrypted_room(&ada).await, Syncs::from_now(&ada).await);
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    syncs.until_listed("changed", &bob.id).await;
+    upload_device_keys(&bob, "first").await;
+    learns_key(&mut syncs, &bob, "first").await;
+    let asked = count(&gate, "/user/keys/query");
+    key_of(&ada, &bob).await;
+    assert_eq!(count(&gate, "/user/keys/query"), asked);
+
+    Identity::upload(&bob).await;
+    syncs.until_listed("changed", &bob.id).await;
+    let keys = query(&ada, &bob).await;
+    assert!(keys["master_keys"][&bob.id].is_object() && keys["user_signing_keys"] == json!({}));
+
+    bob.leave(&room).await;
+    syncs.until_listed("left", &bob.id).await;
+    upload_device_keys(&bob, "unannounced").await;
+    bob.join(&room, home.name()).await;
+    syncs.until_listed("changed", &bob.id).await;
+    assert_eq!(key_of(&ada, &bob).await.as_deref(), Some("unannounced"));
+}
+
+#[tokio::test]
+async fn a_change_reaches_a_server_that_was_down_though_its_origin_crashed_too() {
+    let world = World::new();
+    let (mut home, mut away) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, home.name()).await;
+    bob.state(&room).await;
+    let mut syncs = Syncs::from_now(&bob).await;
+    away.kill();
+    assert!(query(&ada, &bob).await["failures"][away.name()].is_object());
+    upload_device_keys(&ada, "new").await;
+    home.crash_and_restart().await;
+    away.start().await;
+    learns_key(&mut syncs, &ada, "new").await;
+}
+
+#[tokio::test]
+async fn a_server_that_the_resident_did_not_list_is_told_once_the_state_is_full() {
+    let world = World::new();
+    let ((hub, gate), omitted, newcomer) =
+        tokio::join!(world.gated_wade(), world.wade(), world.wade());
+    let (ada, cat, bob) =
+        (hub.user("ada").await, omitted.user("cat").await, newcomer.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    cat.join(&room, hub.name()).await;
+    cat.state(&room).await;
+    let (mut adas, mut cats) = (Syncs::from_now(&ada).await, Syncs::from_now(&cat).await);
+    let only_the_hub = json!([hub.name()]);
+    gate.falsify("/send_join/", move |answer| answer["servers_in_room"] = only_the_hub.clone());
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    cats.until_listed("changed", &bob.id).await;
+    assert_eq!(key_of(&cat, &bob).await, None);
+
+    upload_device_keys(&bob, "new").await;
+    learns_key(&mut adas, &bob, "new").await;
+    gate.release();
+    learns_key(&mut cats, &bob, "new").await;
+}
+
+#[tokio::test]
+async fn members_who_were_omitted_at_the_join_are_listed_once_the_state_is_full() {
+    let world = World::new();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, cat, bob) =
+        (hub.user("ada").await, hub.user("cat").await, newcomer.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    cat.join(&room, hub.name()).await;
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+    let mut syncs = Syncs::from_now(&bob).await;
+    for asked in [1, 2] {
+        key_of(&bob, &cat).await;
+        assert_eq!(count(&gate, "/user/keys/query"), asked, "no copy is kept of an unknown member");
+    }
+    gate.release();
+    syncs.until_listed("changed", &cat.id).await;
+}
+
+#[tokio::test]
+async fn in_a_large_unencrypted_room_only_a_server_that_asked_is_told() {
+    let world = World::new();
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, bob, cat) = (hub.user("ada").await, hub.user("bob").await, hub.user("cat").await);
+    let room = ada.create_public_room().await;
+    join_all((0..100).map(async |number| {
+        let body =
+            json!({ "username": format!("member{number}"), "auth": { "type": "m.login.dummy" } });
+        let member = User::from_login(&hub.client(), hub.client().post("/register", body).await);
+        member.join(&room, hub.name()).await
+    }))
+    .await;
+    bob.join(&room, hub.name()).await;
+    peer.join(&room, hub.name()).await;
+    cat.join(&encrypted_room(&ada).await, hub.name()).await;
+    let (since, mut cats) = (bob.token_now().await, Syncs::from_now(&cat).await);
+
+    // Cat hears of the change in the commit that queues its EDUs, and a later EDU comes after those.
+    upload_device_keys(&ada, "first").await;
+    cats.until_listed("changed", &ada.id).await;
+    ada.put("/sendToDevice/test/1", json!({ "messages": { peer.user(): { "*": {} } } })).await.ok();
+    assert_eq!(peer.is_sent_edu("m.direct_to_device").await.len(), 1);
+    let sync = bob.get(&format!("/sync?since={since}")).await.ok();
+    assert_eq!(sync["device_lists"]["changed"], json!([]));
+
+    let list =
+        peer.ask(hub.name(), get_devices::v1::Request::new(ada.id.parse().unwrap())).await.ok();
+    assert_eq!(texts(&list["devices"], "/device_id"), [ada.device_id.as_str()]);
+    upload_device_keys(&ada, "second").await;
+    let update = peer.is_sent_edu("m.device_list_update").await[1]["content"].take();
+    assert_eq!(update["prev_id"], json!([list["stream_id"]]));
+    assert_eq!(update["keys"], device_keys(&ada, "second"));
+}
+
+#[tokio::test]
+async fn a_server_that_asked_before_its_join_reached_us_is_told_what_it_missed() {
+    let world = World::new();
+    let (hub, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, hub.name()).await;
+    let mut syncs = Syncs::from_now(&bob).await;
+    peer.ask(hub.name(), get_devices::v1::Request::new(ada.id.parse().unwrap())).await.ok();
+    upload_device_keys(&ada, "missed").await;
+    syncs.until_listed("changed", &ada.id).await;
+
+    peer.join(&room, hub.name()).await;
+    let edus = peer.is_sent_edu("m.device_list_update").await;
+    assert_eq!(edus[0]["content"]["keys"], device_keys(&ada, "missed"));
+}
+
+#[tokio::test]
+async fn a_server_announces_only_its_own_members() {
+    let world = World::new();
+    let (server, peer) = tokio::join!(world.wade(), Puppet::new(&world));
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = encrypted_room(&ada).await;
+    bob.join(&room, server.name()).await;
+    peer.join(&room, server.name()).await;
+    let mut syncs = Syncs::from_now(&ada).await;
+    for user in [bob.id.clone(), format!("@outsider:{}", peer.name()), peer.user().to_string()] {
+        let update = json!({ "user_id": user, "device_id": "D", "stream_id": 1 });
+        push_edu(&peer, &server, "m.device_list_update", update).await.ok();
+    }
+    assert_eq!(syncs.until_listed("changed", peer.user().as_str()).await, [peer.user().as_str()]);
+}
