@@ -1,6 +1,8 @@
 //! One running process: its signals, its end, and what it used.
 
 use std::{
+    collections::HashMap,
+    ffi::OsString,
     fs, io,
     process::{Child, ChildStdin, ChildStdout, ExitStatus},
     time::Duration,
@@ -62,6 +64,17 @@ pub struct Process {
 impl Process {
     pub(crate) fn new(child: Child, machine: Machine) -> Self {
         Self { child, usage: Usage::default(), exit: None, _watched_by: machine }
+    }
+
+    /// How long each of its threads has been ready to run and waited for a core, by thread ID.
+    pub(crate) fn waits_for_a_core(&self) -> HashMap<OsString, Duration> {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.id())).into_iter().flatten();
+        let wait = |thread: fs::DirEntry| {
+            let counts = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            let nanoseconds = counts.split_whitespace().nth(1)?.parse().ok()?;
+            Some((thread.file_name(), Duration::from_nanos(nanoseconds)))
+        };
+        threads.flatten().filter_map(wait).collect()
     }
 
     pub fn id(&self) -> u32 {

@@ -1,6 +1,7 @@
 //! A server under test, through all its restarts.
 
 use std::{
+    collections::HashMap,
     ffi::OsString,
     fs::{self, File},
     io,
@@ -177,6 +178,11 @@ impl Server {
             process.signal(Signal::KILL)?;
         }
         Ok(self.used.followed_by(now))
+    }
+
+    /// How long each running thread has been ready to run and waited for a core, by thread ID.
+    pub fn waits_for_a_core(&self) -> HashMap<OsString, Duration> {
+        self.process.as_ref().map(Process::waits_for_a_core).unwrap_or_default()
     }
 
     /// Sends SIGTERM, and SIGKILL after `grace`. A clean stop is one whose status is a success.

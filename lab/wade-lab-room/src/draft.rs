@@ -55,6 +55,11 @@ impl Draft {
         Self::state(user, StateEventType::RoomMember, user.as_str(), content)
     }
 
+    pub(crate) fn invite(member: &UserId, user: &UserId) -> Self {
+        let content = strings([("membership", "invite")]);
+        Self::state(member, StateEventType::RoomMember, user.as_str(), content)
+    }
+
     pub(crate) fn ban(moderator: &UserId, user: &UserId) -> Self {
         let content = strings([("membership", "ban"), ("reason", "spam")]);
         Self::state(moderator, StateEventType::RoomMember, user.as_str(), content)

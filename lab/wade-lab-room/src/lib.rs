@@ -27,8 +27,9 @@ pub use self::{
     room::{Form, Room, StateEntry},
     server::{Fate, Server},
     sockets::{Socket, Sockets, Tcp},
-    spec::{RoomSpec, SpecError},
+    spec::{DeadKeys, RoomSpec, SpecError, Standing},
     standins::{
-        Conspiracy, Layout, Misbehaviour, Mischief, Scope, StandIns, StartError, Tally, Traffic,
+        Conspiracy, Layout, Misbehaviour, Mischief, Raid, Scope, StandIns, StartError, Tally,
+        Traffic,
     },
 };

@@ -8,7 +8,12 @@ use std::{
 use bytes::Bytes;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName, events::StateEventType};
 
-use crate::{RoomSpec, Server, SpecError, generate::Script, graph::Graph, pdu::Id};
+use crate::{
+    RoomSpec, Server, SpecError,
+    generate::Script,
+    graph::{Graph, Index},
+    pdu::Id,
+};
 
 /// How much of a room's history a file holds. Both forms end in the same heads and state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +72,20 @@ impl Room {
     /// The events that nothing cites yet.
     pub fn heads(&self) -> Vec<OwnedEventId> {
         self.graph.frontier.heads().into_iter().map(|head| head.id.into()).collect()
+    }
+
+    /// The recent events that stand-ins cite when they cite old parents.
+    pub fn old_parents(&self) -> Vec<OwnedEventId> {
+        self.old_parent_indexes().into_iter().map(|it| self.graph[it].node.id.into()).collect()
+    }
+
+    pub(crate) fn old_parent_indexes(&self) -> Vec<Index> {
+        /// Each costs the checker a whole state.
+        const COUNT: usize = 40;
+
+        // The oldest of the recent messages follows one that the short form lacks.
+        let (recent, end) = (self.spec.recent_messages - 1, self.pdus.len());
+        (end - recent..end).step_by(recent.div_ceil(COUNT).max(1)).map(Index).collect()
     }
 
     /// The state after all the heads, sorted.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, RoomVersionId};
+use ruma::{OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
 /// Create, the founder's join, power levels, join rules, history visibility, name, alias and topic.
@@ -45,6 +45,35 @@ pub struct RoomSpec {
     pub silent_share: f64,
     /// The share of all servers that signed their older events with a key they have since retired.
     pub rotated_share: f64,
+    /// Who still has the keys of the dead.
+    pub dead_keys: DeadKeys,
+    /// The room begins public, and is given each of these in turn before the recent messages. While
+    /// it is closed, a moderator invites whoever joins. These events and those for `outsiders` come on
+    /// top of `state_events`.
+    pub join_rules: Vec<String>,
+    pub history_visibility: String,
+    /// Users of servers that are not in the room, and what the founder has done about each.
+    pub outsiders: Vec<(OwnedUserId, Standing)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// The room has never heard of them.
+    #[default]
+    Stranger,
+    Invited,
+    Banned,
+}
+
+/// The stand-ins that answer, as notaries, for the keys of dead servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DeadKeys {
+    #[default]
+    AllStandIns,
+    BusiestStandIn,
+    Nobody,
 }
 
 /// Why no room fits a [`RoomSpec`].
@@ -98,6 +127,10 @@ impl RoomSpec {
             dead_share: 0.0,
             silent_share: 0.0,
             rotated_share: 0.0,
+            dead_keys: DeadKeys::default(),
+            join_rules: Vec::new(),
+            history_visibility: "shared".to_owned(),
+            outsiders: Vec::new(),
         }
     }
 

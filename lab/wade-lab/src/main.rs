@@ -16,6 +16,7 @@ mod progress;
 mod run;
 mod scenario;
 mod site;
+mod wild;
 
 use std::{
     env, fs,
@@ -121,12 +122,12 @@ fn main() -> ExitCode {
 }
 
 fn run(args: RunArgs) -> Result<u8> {
-    let mut scenario = Scenario::load(&args.scenario)?;
-    scenario.seed = args.seed.unwrap_or(scenario.seed);
+    let scenario = Scenario::load(&args.scenario, args.seed)?;
     ensure!(args.this < args.machines.len(), "--this counts from 0 among --machines");
     let roster = Roster { addresses: args.machines, this: args.this, port: args.port };
 
     on_site(args.local, args.out, roster, async |setup| {
+        fs::write(setup.out.join("scenario.toml"), &scenario.text)?;
         let mut machines = Machines::gather(&setup.roster).await?;
         let (block, _claim) = site::claim_block(&mut machines).await?;
         let lab = run::set_up(scenario, setup, &mut machines, block).await?;

@@ -179,6 +179,7 @@ fn settings(part: &Part, template: &Template) -> String {
     };
     if let Some(federation) = settings["federation"].as_table_mut() {
         federation.extend(template.federation.clone());
+        federation.extend(part.is_plain.then(|| ("extensions".to_owned(), false.into())));
     }
     settings.to_string()
 }

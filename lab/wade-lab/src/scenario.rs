@@ -7,7 +7,9 @@ use ruma::RoomVersionId;
 use serde::Deserialize;
 use wade_lab_check::history::Aims;
 use wade_lab_faults::{Limits, Link};
-use wade_lab_room::Traffic;
+use wade_lab_room::{DeadKeys, Standing, Traffic};
+
+use crate::wild;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -15,6 +17,9 @@ pub(crate) struct Scenario {
     /// The file's name, without its extension.
     #[serde(skip)]
     pub(crate) name: String,
+    /// The settings as a file would have them, with the seed that is used and all that it has drawn.
+    #[serde(skip)]
+    pub(crate) text: String,
     pub(crate) description: String,
     pub(crate) seed: u64,
     /// The load lasts this long, and then until every join and fault has ended.
@@ -30,6 +35,7 @@ pub(crate) struct Scenario {
     pub(crate) joins: Vec<Wave>,
     #[serde(default)]
     pub(crate) faults: Vec<Faults>,
+    pub(crate) raid: Option<RaidShape>,
     #[serde(default)]
     pub(crate) aims: Aims,
 }
@@ -46,6 +52,35 @@ pub(crate) struct RoomShape {
     pub(crate) graveyard: bool,
     /// Messages for the residents to hold. Other founders hold only the recent ones.
     pub(crate) history_messages: Option<usize>,
+    /// Those that it has had since it began as a public room, in order.
+    #[serde(default)]
+    pub(crate) join_rules: Vec<String>,
+    #[serde(default)]
+    pub(crate) dead_keys: DeadKeys,
+    // Each of these replaces what the Riverbend room has. `RoomSpec` explains them.
+    pub(crate) history_visibility: Option<String>,
+    pub(crate) other_state: Option<usize>,
+    pub(crate) power_level_edits: Option<usize>,
+    pub(crate) peak_per_s: Option<f64>,
+    pub(crate) messages_per_change: Option<usize>,
+    pub(crate) dead_share: Option<f64>,
+    pub(crate) rotated_share: Option<f64>,
+}
+
+/// Stand-ins bring in users who send spam. A moderator on the first resident bans each one, and
+/// closes the room when `lasting` is over.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RaidShape {
+    pub(crate) servers: usize,
+    pub(crate) joins: u32,
+    pub(crate) messages: u32,
+    #[serde(with = "humantime_serde")]
+    pub(crate) at: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) lasting: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) banned_after: Duration,
 }
 
 /// The real servers.
@@ -56,6 +91,9 @@ pub(crate) struct Servers {
     pub(crate) founders: usize,
     /// How many of the founders are joined through.
     pub(crate) residents: usize,
+    /// How many of the least busy founders speak plain Matrix, without extensions.
+    #[serde(default)]
+    pub(crate) plain_founders: usize,
     pub(crate) size: Size,
     /// Whether they take the busiest stand-in's word for other servers' keys.
     #[serde(default)]
@@ -86,6 +124,8 @@ pub(crate) struct Load {
     pub(crate) founder_churn: f64,
     pub(crate) stand_in_messages: f64,
     pub(crate) stand_in_churn: f64,
+    /// How many of the stand-ins' events also cite many parents from before the run.
+    pub(crate) old_parent_messages: f64,
     /// These two come at an even rate, from each joiner that is in and from each real server.
     pub(crate) joiner_messages: f64,
     pub(crate) side_room_messages: f64,
@@ -104,6 +144,12 @@ pub(crate) struct Wave {
     pub(crate) clumps: Option<usize>,
     #[serde(default)]
     pub(crate) through: Way,
+    /// What the room has done about each joiner's user beforehand.
+    #[serde(default)]
+    pub(crate) standing: Standing,
+    /// Each leaves this long after its join was due, and then tries to come back.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) leaves_after: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -164,6 +210,8 @@ pub(crate) enum Kind {
     BadSignatures,
     Forgery,
     Fork,
+    LossyLink,
+    Impersonation,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -205,7 +253,11 @@ impl Load {
     pub(crate) fn of_stand_ins(self) -> Traffic {
         match self.stand_in_messages + self.stand_in_churn {
             0.0 => Traffic::SILENCE,
-            per_s => Traffic { per_s, churn_share: self.stand_in_churn / per_s },
+            per_s => Traffic {
+                per_s,
+                churn_share: self.stand_in_churn / per_s,
+                old_parent_share: (self.old_parent_messages / per_s).min(1.0),
+            },
         }
     }
 }
@@ -215,14 +267,30 @@ fn one() -> usize {
 }
 
 impl Scenario {
-    pub(crate) fn load(path: &Path) -> Result<Self> {
+    /// `seed` replaces the file's own.
+    pub(crate) fn load(path: &Path, seed: Option<u64>) -> Result<Self> {
         let name = path.file_stem().unwrap_or_default().to_string_lossy();
-        let read = || Self::parse(&name, &fs::read_to_string(path)?);
+        let read = || Self::parse(&name, &fs::read_to_string(path)?, seed);
         read().with_context(|| format!("cannot use the scenario {}", path.display()))
     }
 
-    pub(crate) fn parse(name: &str, text: &str) -> Result<Self> {
-        let scenario = Self { name: name.to_owned(), ..toml::from_str(text)? };
+    pub(crate) fn parse(name: &str, text: &str, seed: Option<u64>) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Preamble {
+            seed: u64,
+            #[serde(with = "humantime_serde")]
+            duration: Duration,
+            wild: Option<wild::Bounds>,
+        }
+
+        let (mut settings, preamble): (toml::Table, Preamble) =
+            (text.parse()?, toml::from_str(text)?);
+        let seed = seed.unwrap_or(preamble.seed);
+        settings.insert("seed".into(), i64::try_from(seed)?.into());
+        settings.remove("wild");
+        settings.extend(preamble.wild.into_iter().flat_map(|it| it.draw(seed, preamble.duration)));
+        let text = settings.to_string();
+        let scenario = Self { name: name.to_owned(), text, ..settings.try_into()? };
         scenario.validate()?;
         Ok(scenario)
     }
@@ -233,13 +301,23 @@ impl Scenario {
             servers.residents <= servers.founders && servers.founders <= room.servers,
             "residents are among the founders, and founders among the room's servers"
         );
+        ensure!(
+            servers.residents + servers.plain_founders <= servers.founders,
+            "plain founders are among those that are not residents"
+        );
+        ensure!(
+            self.raid
+                .is_none_or(|raid| raid.joins > 0 && raid.servers > 0 && servers.residents > 0),
+            "a raid needs servers, joins, and a resident to moderate it"
+        );
         ensure!(room.servers >= 2, "a room needs at least two servers");
         let founders = [load.founder_messages, load.founder_churn];
         let stand_ins = [load.stand_in_messages, load.stand_in_churn];
-        let mut rates = founders
-            .into_iter()
-            .chain(stand_ins)
-            .chain([load.joiner_messages, load.side_room_messages]);
+        let mut rates = founders.into_iter().chain(stand_ins).chain([
+            load.old_parent_messages,
+            load.joiner_messages,
+            load.side_room_messages,
+        ]);
         ensure!(rates.all(|rate| (0.0..=1e6).contains(&rate)), "a rate is out of range");
         ensure!(
             joins.iter().all(|wave| wave.joiners > 0 && wave.clumps != Some(0)),
@@ -262,6 +340,11 @@ impl Scenario {
             ensure!(count > 0 || !needed, "it counts on {who}, and has none");
         }
         Ok(())
+    }
+
+    /// Whether a server may be given a redacted copy of what was sent before it joined.
+    pub(crate) fn hides_history(&self) -> bool {
+        matches!(self.room.history_visibility.as_deref(), Some("joined" | "invited"))
     }
 
     pub(crate) fn joiners(&self) -> usize {

@@ -35,8 +35,14 @@ pub struct Aims {
     pub fork_conflicts: usize,
     /// Users on every real server send and read at once throughout, here and in a side room.
     pub carry_on: bool,
-    /// Every newcomer also reads a non-resident, and is heard by one, within 3 s.
-    pub speak_at_once: bool,
+    /// The accepted events that are made during the run.
+    pub events: usize,
+    /// Between connected servers nobody waits over 3 s for a send, or for the next message.
+    pub no_waits: bool,
+    /// Every send is answered within this.
+    pub send_within_ms: Option<u64>,
+    /// Every message of a real server's user is shown within this on all connected real servers.
+    pub hear_within_ms: Option<u64>,
 }
 
 /// A machine that took part.
@@ -222,6 +228,9 @@ pub struct Usage {
     pub server: String,
     pub at: Time,
     pub cpu_us: u64,
+    /// The time that its threads were ready to run, and waited for a core.
+    #[serde(default)]
+    pub runnable_us: u64,
     /// The process's high-water mark, so that no peak falls between samples.
     pub peak_rss_bytes: u64,
     /// Federation traffic, where the links count it.
@@ -237,4 +246,11 @@ pub struct Upload {
     pub resident: String,
     pub storm: u32,
     pub bytes: u64,
+}
+
+/// The lab did something later than its own schedule had it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lag {
+    pub due: Time,
+    pub at: Time,
 }

@@ -7,7 +7,7 @@
 //! # What a runner must record
 //!
 //! Always: one [`Run`] and one [`Room`]; every [`Server`], [`Client`] and [`Fault`]; the [`Phase`]s;
-//! [`Usage`] about once a second; and, through [`Recorder::pdu`], every event made during the run,
+//! [`Usage`] about once a second; each [`Lag`]; and, through [`Recorder::pdu`], every event made during the run,
 //! from wherever it can be had (a stand-in's inbox, or federation `/event` and `/backfill`), with all
 //! its ancestors back to the generated room.
 //!
@@ -55,6 +55,29 @@ macro_rules! records {
 }
 
 records!(
-    Run, Machine, Server, Room, KnownState, Client, Phase, Fault, Usage, Upload, StoredSet, Pdu,
-    Sent, Join, Synced, Probe, Publish, Push, Delivery, Audit, SideSent, SideShown
+    Run,
+    Machine,
+    Server,
+    Room,
+    KnownState,
+    Client,
+    Phase,
+    Fault,
+    Usage,
+    Upload,
+    StoredSet,
+    Pdu,
+    Sent,
+    Join,
+    Synced,
+    Probe,
+    Publish,
+    Push,
+    Delivery,
+    Audit,
+    SideSent,
+    SideShown,
+    Lag,
+    Impersonation,
+    Recovery
 );

@@ -182,6 +182,24 @@ pub struct Publish {
     pub event: Id,
 }
 
+/// An event that a stand-in made in another server's name, without its key. There is no true copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Impersonation {
+    pub server: String,
+    pub at: Time,
+    pub event_id: String,
+}
+
+/// Whether a server that lost power still had the last event that it had acknowledged, when asked
+/// before any peer could have given it back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recovery {
+    pub server: String,
+    pub at: Time,
+    pub event: Id,
+    pub is_kept: bool,
+}
+
 /// Events that reached a stand-in, pushed or fetched.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
@@ -195,6 +213,7 @@ pub struct Delivery {
 /// Page back through `/messages` to the start of the run, and ask federation `/event` for each event
 /// of the run that did not turn up, since a hidden event is held too. Leave out a copy that has lost
 /// its content, and any event that the server got only because the paging made it backfill.
+/// Where history visibility is `joined` or `invited`, a copy without its content counts as served.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audit {
     pub server: String,

@@ -37,6 +37,9 @@ pub(crate) struct History {
     pub audits: Vec<Audit>,
     pub side_sent: Vec<SideSent>,
     pub side_shown: Vec<SideShown>,
+    pub lags: Vec<Lag>,
+    pub impersonations: Vec<Impersonation>,
+    pub recoveries: Vec<Recovery>,
     sets: HashMap<Id, StoredSet>,
 }
 
@@ -67,6 +70,9 @@ impl History {
                     Record::Audit(audit) => history.audits.push(audit),
                     Record::SideSent(send) => history.side_sent.push(send),
                     Record::SideShown(sync) => history.side_shown.push(sync),
+                    Record::Lag(lag) => history.lags.push(lag),
+                    Record::Impersonation(it) => history.impersonations.push(it),
+                    Record::Recovery(recovery) => history.recoveries.push(recovery),
                     Record::Synced(_) | Record::Push(_) | Record::Delivery(_) => {
                         return Err(Error::Malformed(
                             "a line is not as the recorder writes it".into(),

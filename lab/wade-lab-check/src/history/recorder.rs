@@ -6,17 +6,20 @@ use std::{
     io::{self, BufWriter, Write},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 
-use super::{Clock, Id, IdSet, Pdu, Record, StoredSet, Time, difference};
+use super::{Clock, Id, IdSet, Lag, Pdu, Record, StoredSet, Time, difference};
 
 /// Sets up to this size are written where they are used.
 const LONGEST_LIST: usize = 32;
 /// How many sets are kept to write others against: a few for each kind of large answer.
 const BASES: usize = 16;
+/// Timers are often late by less than this, and it is not recorded.
+const PUNCTUAL: Duration = Duration::from_millis(100);
 
 /// The writing end of a history. Clones share one file.
 ///
@@ -77,6 +80,14 @@ impl Recorder {
             && let Err(error) = line.and_then(|line| writer.write_all(&line))
         {
             *file = Err(error);
+        }
+    }
+
+    /// Notes that the lab is now doing what it had scheduled for `due`.
+    pub fn on_schedule(&self, due: Time) {
+        let at = self.now();
+        if at > due + PUNCTUAL {
+            self.record(Lag { due, at });
         }
     }
 

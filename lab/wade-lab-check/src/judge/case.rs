@@ -7,7 +7,7 @@ use std::{
 };
 
 use roaring::RoaringBitmap;
-use ruma::events::room::member::MembershipState;
+use ruma::events::{StateEventType, room::member::MembershipState};
 
 use super::outages::Outages;
 use crate::{
@@ -47,7 +47,7 @@ pub(crate) struct Stay<'h> {
     pub join: Option<&'h Join>,
     pub join_event: Option<Ix>,
     pub from: Time,
-    /// When it lost the disk that knew of the room, or joined afresh.
+    /// When its user left, it lost the disk that knew of the room, or it joined afresh.
     pub until: Time,
 }
 
@@ -149,6 +149,18 @@ impl<'h> Case<'h> {
         known.filter(|&(ix, _)| self.oracle.graph[ix].key.is_none() && !self.oracle.is_rejected(ix))
     }
 
+    /// A field of a piece of state whose state key is empty.
+    pub(super) fn setting(
+        &self,
+        state: &State,
+        kind: &StateEventType,
+        field: &str,
+    ) -> Option<String> {
+        let event = &self.oracle.graph[state.get(self.oracle.graph.key(kind, "")?)?].event;
+        let content: serde_json::Value = serde_json::from_str(event.pdu.content.get()).ok()?;
+        content[field].as_str().map(str::to_owned)
+    }
+
     pub(crate) fn describe(&self, id: Id) -> String {
         let graph = &self.oracle.graph;
         graph.find(id).map_or_else(|| id.to_string(), |ix| graph.describe(ix))
@@ -239,16 +251,25 @@ fn stays<'h>(
         if let Some(last) = stays.last_mut() {
             last.until = last.until.min(join.due);
         }
+        let lost = outages.disk_destroyed(&join.server, join.done, join.done);
         stays.push(Stay {
             join: Some(join),
             join_event: join_events.get_mut(join.user.as_str()).and_then(Vec::pop),
             from: join.done,
-            until: outages
-                .disk_destroyed(&join.server, join.done, join.done)
-                .unwrap_or(Time::NEVER),
+            until: lost.into_iter().chain(left(history, oracle, join)).min().unwrap_or(Time::NEVER),
         });
     }
     stays
+}
+
+/// When the user who made `join` next set out to leave.
+fn left(history: &History, oracle: &Oracle, join: &Join) -> Option<Time> {
+    let is_leave = |id: &Id| {
+        let event = oracle.graph.find(*id).map(|ix| &oracle.graph[ix].event);
+        event.is_some_and(|it| it.member() == Some(&join.user) && it.joined().is_none())
+    };
+    let mut sends = history.sends.iter().filter(|it| it.user == join.user && it.due >= join.done);
+    sends.find(|send| send.outcome.as_ref().is_ok_and(is_leave)).map(|send| send.due)
 }
 
 fn holdings<'h>(

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Error,
-    history::{Client, Id, IdSet, Members, RoomUpdate, Time},
+    history::{Client, Id, IdSet, Impersonation, Members, RoomUpdate, Time},
     oracle::{Ix, Key},
 };
 
@@ -66,6 +66,7 @@ impl FinalState {
 }
 
 pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) -> Result<(), Error> {
+    judge_impersonations(case, streams, findings);
     let mut by_state: BTreeMap<&IdSet, Vec<_>> = BTreeMap::new();
     for (&server, holdings) in &case.holdings {
         if let (Some(stay), Ok(state)) = (case.last_stay(server), &holdings.audit.state) {
@@ -90,6 +91,31 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
         }
     }
     Ok(())
+}
+
+/// An event that its sender's server never signed is neither shown nor passed on.
+fn judge_impersonations(case: &Case, streams: &[Stream], findings: &mut Findings) {
+    findings.judged(Converge, case.history.impersonations.len(), "events without a true signature");
+    for Impersonation { server, at, event_id } in &case.history.impersonations {
+        let id = Id::of(event_id);
+        // The oracle has it only if some server gave it out.
+        let ix = case.oracle.graph.find(id);
+        let holders = case.holdings.iter().filter(|(_, holdings)| {
+            holdings.unknown.contains(&id) || ix.is_some_and(|ix| holdings.held.contains(ix.0))
+        });
+        let showers = streams.iter().filter(|stream| stream.view.unknown.contains(&id));
+        let takers = holders.map(|it| *it.0).chain(showers.map(|it| it.client.server.as_str()));
+        let takers = Vec::from_iter(takers);
+        if ix.is_some() || !takers.is_empty() {
+            let takers = some_of(&takers, ToString::to_string);
+            findings.violation(
+                Converge,
+                format!(
+                    "{id}, which {server} made at {at} in another's name, was taken by {takers}"
+                ),
+            );
+        }
+    }
 }
 
 fn judge_server(

@@ -1,5 +1,7 @@
 //! Whether the run did what it claims. A quiet checker must mean a good server, not a blind lab.
 
+use std::time::Duration;
+
 use super::{
     case::Case,
     findings::{Findings, some_of},
@@ -11,6 +13,9 @@ use crate::{
     oracle::{Ix, Verdict},
 };
 
+/// A lab that is later than this is not putting the servers under the load that it claims.
+const BEHIND_SCHEDULE: Duration = Duration::from_secs(1);
+
 pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
     let history = case.history;
     if history.start_of(Stage::End).is_none() {
@@ -18,6 +23,16 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
     }
     if case.made.is_empty() {
         findings.doubt("no event was ever acknowledged, so there is nothing to judge".into());
+    }
+    let worst = history.lags.iter().map(|lag| (lag.at.since(lag.due), lag.due)).max();
+    if let Some((lag, due)) = worst.filter(|&(lag, _)| lag > BEHIND_SCHEDULE) {
+        findings.doubt(format!("the lab fell {lag:.2?} behind its own schedule, at {due}"));
+    }
+    let is_accepted = |&ix: &Ix| case.oracle.verdict(ix) == Verdict::Accepted;
+    let (events, aim) =
+        (case.oracle.graph.live().filter(is_accepted).count(), history.run.aims.events);
+    if events < aim {
+        findings.doubt(format!("only {events} events were made and accepted, and not {aim}"));
     }
     for fault in &history.faults {
         let name = format!(

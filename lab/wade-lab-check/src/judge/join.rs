@@ -2,7 +2,7 @@
 //! minutes of connectivity.
 //!
 //! Its limits: the 3 s is judged while the joiner and at least one of its residents stay up and
-//! connected. It covers joining, reading and, unless the room is encrypted, sending (ruling 7).
+//! connected. It covers a refusal, joining, reading and, unless the room is encrypted, sending.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -49,6 +49,9 @@ pub(super) fn judge<'h>(
         let mut judge = Judge { case, arrival: &arrival, findings };
         judge.promptness(streams);
         if let Some(stay) = stay {
+            if stay.join_event.is_some_and(|event| case.oracle.is_rejected(event)) {
+                judge.violation("was let in, though the room does not allow that".into());
+            }
             judge.reading(sightings, stay);
             judge.full_state(stay);
         }
@@ -79,6 +82,16 @@ fn lazy_streams<'a>(streams: &'a [Stream], join: &Join) -> impl Iterator<Item = 
 }
 
 impl Case<'_> {
+    /// Whether, in the end, the user is banned, or is not invited to a room that is closed.
+    fn is_barred(&self, user: &str) -> bool {
+        let rule = self.setting(&self.last_state, &StateEventType::RoomJoinRules, "join_rule");
+        match self.oracle.member(&self.last_state, user).and_then(|it| it.membership.as_ref()) {
+            Some(MembershipState::Ban) => true,
+            Some(MembershipState::Join | MembershipState::Invite) => false,
+            _ => rule.as_deref() != Some("public"),
+        }
+    }
+
     /// Whether the joiner and one of its residents stayed up and connected.
     pub(super) fn has_resident(&self, join: &Join, from: Time, until: Time) -> bool {
         join.via.iter().any(|resident| {
@@ -101,15 +114,28 @@ impl Judge<'_> {
         self.findings.violation(Promise::Join, format!("{user}, joining at {due}, {what}"));
     }
 
+    fn refusal(&mut self) {
+        let join = self.arrival.join;
+        if !self.case.has_resident(join, join.due, join.due + AT_ONCE) {
+            return self
+                .findings
+                .excused(Promise::Join, "joins without a resident up and connected");
+        }
+        self.findings.judged(Promise::Join, 1, "refusals held to 3 s");
+        if join.done.since(join.due) > AT_ONCE {
+            self.violation(format!("was refused only after {:.2?}", join.done.since(join.due)));
+        }
+    }
+
     fn promptness(&mut self, streams: &[Stream]) {
         let (case, Arrival { join, returned, first_send, room_shown, .. }) =
             (self.case, self.arrival);
-        let member = case.oracle.member(&case.last_state, &join.user);
-        let banned = member.is_some_and(|event| event.membership == Some(MembershipState::Ban));
-        let forbidden =
-            |failure: &Failure| banned && matches!(failure, Failure::Refused { status: 403, .. });
+        let is_barred = case.is_barred(&join.user);
+        let forbidden = |failure: &Failure| {
+            is_barred && matches!(failure, Failure::Refused { status: 403, .. })
+        };
         if join.outcome.as_ref().is_err_and(forbidden) {
-            return self.findings.excused(Promise::Join, "joins by banned users");
+            return self.refusal();
         }
         // An outage excuses a delay, and not a join that has failed though the outage ended.
         let has_failed = join.outcome.is_err() && case.has_resident(join, case.end, case.end);

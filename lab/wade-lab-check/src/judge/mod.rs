@@ -16,6 +16,7 @@ mod speech;
 mod streams;
 mod upsets;
 mod view;
+mod waits;
 
 pub(crate) use self::{
     case::{Case, Made},
@@ -49,6 +50,7 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     saved::judge(case, &sightings, &mut findings);
     let arrivals = join::judge(case, &streams, &sightings, &mut findings);
     speech::judge(case, &sightings, &arrivals, &mut findings);
+    waits::judge(case, &sightings, &arrivals, &mut findings);
     partial::judge(case, &streams, &mut findings)?;
     converge::judge(case, &streams, &mut findings)?;
     order::judge_descent(case, &sightings, &mut findings);

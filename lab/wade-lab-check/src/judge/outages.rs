@@ -48,6 +48,22 @@ impl Outages {
         })
     }
 
+    /// Whether a server was cut off from any other at some time in `from..until`.
+    pub(super) fn is_cut_from_any(&self, server: &str, from: Time, until: Time) -> bool {
+        let during = |it: &&Fault| it.from < until && it.until.is_none_or(|end| from < end);
+        self.0.values().flatten().filter(during).any(|fault| match &fault.kind {
+            FaultKind::Partition { others } => {
+                fault.servers.iter().chain(others).any(|it| it == server)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether a server had been given an old or an empty disk before `at`.
+    pub(super) fn has_gone_back(&self, server: &str, at: Time) -> bool {
+        self.disk_destroyed(server, Time(0), at).is_some_and(|lost| lost < at)
+    }
+
     /// For how much of `from..until` a server was connected to at least one of `peers`.
     pub(crate) fn connectivity(
         &self,

@@ -3,11 +3,12 @@
 //!
 //! Its limits: saved means held, even if hidden. Only an event whose every copy was on a destroyed
 //! disk is excused. An event ID does not mean authorized, but a user who may speak never loses a
-//! message to the server's choice of auth events (ruling 5).
+//! message to the server's choice of auth events (ruling 5), and a message from a user whom nobody
+//! removed must be shown too, as far as history visibility allows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use ruma::events::room::member::MembershipState;
+use ruma::events::{StateEventType, room::member::MembershipState};
 
 use super::{
     case::{Case, Made, Receipt, Stay},
@@ -15,7 +16,7 @@ use super::{
     sightings::Sightings,
 };
 use crate::{
-    history::{ServerKind, Time},
+    history::{Recovery, ServerKind, Time},
     oracle::{Ix, Verdict},
 };
 
@@ -40,6 +41,8 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         .filter_map(|made| Some((must_spread(case, sightings, made, findings)?, made)))
         .collect();
     findings.judged(Saved, owed.len(), "events");
+    judge_recoveries(case, findings);
+    judge_showing(case, &owed, findings);
 
     let mut demand = |server: &str, owed: Vec<Ix>, holds: &dyn Fn(Ix) -> bool| {
         findings.judged(Saved, owed.len(), "copies owed to servers");
@@ -84,6 +87,61 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
             ours.iter().copied().filter(|&ix| holds(ix) || in_room(ix)).collect(),
             &holds,
         );
+    }
+}
+
+/// Peers give back most of what a server forgets, so only this shows that it syncs before it answers.
+fn judge_recoveries(case: &Case, findings: &mut Findings) {
+    findings.judged(Saved, case.history.recoveries.len(), "last events before a power loss");
+    for Recovery { server, at, event, .. } in
+        case.history.recoveries.iter().filter(|it| !it.is_kept)
+    {
+        let event = case.describe(*event);
+        findings.violation(
+            Saved,
+            format!(
+                "at {at} {server} had lost {event}, which it had acknowledged before it lost power"
+            ),
+        );
+    }
+}
+
+fn judge_showing(case: &Case, owed: &[(Ix, &Made)], findings: &mut Findings) {
+    let (oracle, graph) = (case.oracle, &case.oracle.graph);
+    let changes = graph.live().filter(|&ix| !oracle.is_rejected(ix)).map(|ix| &graph[ix].event);
+    let departed: HashSet<&str> =
+        changes.filter(|it| it.joined().is_none()).filter_map(|it| it.member()).collect();
+    let is_honest = |ix: Ix| {
+        let sender = graph[ix].event.pdu.sender.as_str();
+        let is_member =
+            oracle.member(&case.last_state, sender).is_some_and(|it| it.joined().is_some());
+        graph[ix].key.is_none() && is_member && !departed.contains(sender)
+    };
+    let honest = Vec::from_iter(owed.iter().filter(|(ix, _)| is_honest(*ix)));
+    let kind = StateEventType::RoomHistoryVisibility;
+    let visibility = case.setting(&case.last_state, &kind, "history_visibility");
+    let may_see = |user: &str, ix: Ix| {
+        let member = oracle.state_after(ix).and_then(|state| oracle.member(state, user));
+        matches!(
+            (visibility.as_deref(), member.and_then(|it| it.membership.as_ref())),
+            (None | Some("shared" | "world_readable"), _)
+                | (_, Some(MembershipState::Join))
+                | (Some("invited"), Some(MembershipState::Invite))
+        )
+    };
+    for (&server, holdings) in &case.holdings {
+        let Some(stay) = case.last_stay(server) else { continue };
+        let is_due = |(ix, made): &(Ix, &Made)| {
+            was_in_room(case, stay, *ix, made) && stay.join.is_none_or(|it| may_see(&it.user, *ix))
+        };
+        let mut due = Vec::from_iter(honest.iter().filter(|it| is_due(it)).map(|it| it.0));
+        findings.judged(Saved, due.len(), "honest messages that must be shown");
+        due.retain(|&ix| holdings.hides(ix));
+        if !due.is_empty() {
+            let events = some_of(&due, |&ix| graph.describe(ix));
+            findings
+                .violation(Saved, format!("{server} holds and does not show the honest {events}"));
+        }
     }
 }
 

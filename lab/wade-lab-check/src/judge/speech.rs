@@ -1,7 +1,6 @@
 //! Time to speak, the design's number: joining, sending, reading and being heard, all within 3 s.
 //!
-//! It asks more than the `join` promise, since the last two wait for third parties. So it is judged
-//! only where a scenario aims at it, and each of those two only while its third party could play its part.
+//! The last two wait for third parties, so each is excused while its third party is down or cut off.
 
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use crate::{
     oracle::Ix,
 };
 
-/// A room in which no non-resident speaks for this long after a join has nothing to read at once.
+/// If no non-resident speaks for this long after a join, the 3 s for reading count from when one does.
 const QUIET: Duration = Duration::from_secs(1);
 
 /// When each of the four conditions came true: at the end of the run if it never did, and `None` if
@@ -56,39 +55,49 @@ fn news_from_afar<'c>(case: &'c Case, join: &Join) -> impl Iterator<Item = (Ix, 
     case.messages().filter(move |(_, made)| made.due >= join.due && is_afar(made.origin))
 }
 
-/// Joining and sending are judged with the promise, in every run.
+/// Joining and sending are judged with the promise.
 pub(super) fn judge(
     case: &Case,
     sightings: &Sightings,
     arrivals: &[Arrival],
     findings: &mut Findings,
 ) {
-    for arrival in arrivals.iter().filter(|_| case.history.run.aims.speak_at_once) {
+    for arrival in arrivals {
         let (join, speech) = (arrival.join, Speech::of(case, sightings, arrival));
         let (Join { user, server, due, .. }, deadline) = (join, join.due + AT_ONCE);
         if arrival.returned.is_none() || !case.has_resident(join, *due, deadline) {
             continue;
         }
-        let is_there = |other: &str| case.outages.connected(server, other, *due, deadline);
-        let has_news = news_from_afar(case, join)
-            .any(|(_, made)| made.due <= *due + QUIET && is_there(made.origin));
-        let Some(witness) = &join.witness else {
-            findings.doubt(format!("nobody was to hear {user}"));
-            continue;
-        };
-
-        let mut hold = |at: Option<Time>, what: String| {
+        let is_there = |other: &str, until| case.outages.connected(server, other, *due, until);
+        let mut hold = |at: Option<Time>, deadline: Time, what: &str| {
             let Some(at) = at.filter(|&at| at > deadline) else { return };
             let took = at.since(*due);
             findings
                 .violation(Promise::Join, format!("{user}, joining at {due}, {what} {took:.2?}"));
         };
-        hold(speech.read.filter(|_| has_news), "read a non-resident only after".into());
-        hold(speech.heard.filter(|_| is_there(witness)), format!("reached {witness} only after"));
-        match (has_news, is_there(witness)) {
-            (true, true) => findings.judged(Promise::Join, 1, "times to speak held to 3 s"),
-            (false, _) => findings.excused(Promise::Join, "first readings in a quiet room"),
-            (_, false) => findings.excused(Promise::Join, "first messages to an absent witness"),
+
+        let read_by =
+            |made: &Made| if made.due <= *due + QUIET { deadline } else { made.due + AT_ONCE };
+        let stay_ends = case.stay_at(server, *due).map_or(Time::NEVER, |stay| stay.until);
+        let read_by = news_from_afar(case, join)
+            .map(|(_, made)| (made.origin, read_by(made)))
+            .find(|&(origin, by)| {
+                by < stay_ends && is_there(origin, by) && case.has_resident(join, *due, by)
+            });
+        if let Some((_, by)) = read_by {
+            hold(speech.read, by, "read a non-resident only after");
+        }
+        let witness = join.witness.as_ref().filter(|witness| is_there(witness, deadline));
+        // A first message that was refused is either a broken promise already, or a banned user's.
+        let was_sent = arrival.first_send.is_some_and(|send| send.outcome.is_ok());
+        if let Some(witness) = witness.filter(|_| was_sent) {
+            hold(speech.heard, deadline, &format!("reached {witness} only after"));
+        }
+        match (read_by, witness) {
+            _ if join.witness.is_none() => findings.doubt(format!("nobody was to hear {user}")),
+            (Some(_), Some(_)) => findings.judged(Promise::Join, 1, "times to speak held to 3 s"),
+            (None, _) => findings.excused(Promise::Join, "first readings with nobody to read"),
+            (_, None) => findings.excused(Promise::Join, "first messages to an absent witness"),
         }
     }
 }

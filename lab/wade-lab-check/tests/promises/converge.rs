@@ -137,3 +137,14 @@ fn merges_of_differences_agree_with_merges_of_whole_states() {
     }
     assert!(merges > 200, "only {merges} merges");
 }
+
+#[test]
+fn an_event_without_a_true_signature_must_not_be_taken() {
+    let mut story = Story::honest();
+    let event_id = format!("${}", "f".repeat(43));
+    let id = Id::of(&event_id);
+    story.more.push(Impersonation { server: "crowd".into(), at: ms(4000), event_id }.into());
+    story.assert_kept();
+    listed(&mut story.audits[FAR].served).push(id);
+    story.assert_breaks(Converge, "in another's name, was taken by far");
+}

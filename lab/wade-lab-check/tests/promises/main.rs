@@ -11,3 +11,4 @@ mod saved;
 mod speech;
 mod story;
 mod upsets;
+mod waits;

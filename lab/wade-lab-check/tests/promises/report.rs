@@ -85,6 +85,7 @@ fn costs_add_up_across_a_restart() {
     let mut story = Story::honest();
     for (s, cpu_s, sent_mb) in [(1, 5, 100), (11, 7, 150), (21, 1, 10), (31, 2, 20)] {
         let usage = Usage {
+            runnable_us: 0,
             server: "hub".into(),
             at: ms(s * 1000),
             cpu_us: cpu_s * 1_000_000,

@@ -137,3 +137,20 @@ fn a_message_lost_to_its_servers_choice_of_auth_events_is_caught() {
     story.sent(lost, NEWCOMER, 10_000);
     story.assert_breaks(Saved, "its sender was entitled to it");
 }
+
+#[test]
+fn an_acknowledged_event_that_a_power_loss_takes_is_caught_though_peers_give_it_back() {
+    let mut story = Story::honest();
+    let (server, event) = ("far".into(), story.id("second"));
+    story.more.push(Recovery { server, at: ms(12_000), event, is_kept: false }.into());
+    story.assert_breaks(Saved, "before it lost power");
+}
+
+#[test]
+fn an_honest_message_that_is_held_and_hidden_is_caught() {
+    let mut story = Story::honest();
+    let id = story.id("second");
+    listed(&mut story.audits[NEWCOMER].shown).retain(|&shown| shown != id);
+    listed(&mut story.audits[NEWCOMER].served).push(id);
+    story.assert_breaks(Saved, "holds and does not show");
+}

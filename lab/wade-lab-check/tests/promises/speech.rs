@@ -5,7 +5,6 @@ use crate::story::*;
 /// Ada's first message reaches `crowd`, which was drawn to hear it, 3.1 s after her join was due.
 fn heard_late() -> Story {
     let mut story = Story::honest();
-    story.aims.speak_at_once = true;
     story.joins[0].witness = Some("crowd".into());
     let hello = story.id("hello");
     story.deliveries.iter_mut().filter(|it| it.events == [hello]).for_each(|it| it.at = ms(5100));
@@ -15,7 +14,6 @@ fn heard_late() -> Story {
 /// Ada is shown the first message from afar 3.1 s after her join was due.
 fn read_late() -> Story {
     let mut story = Story::honest();
-    story.aims.speak_at_once = true;
     for (at, _) in story.syncs[NEWCOMER].iter_mut().filter(|it| it.0 >= ms(2500)) {
         *at = ms(5100).max(*at);
     }
@@ -52,10 +50,20 @@ fn a_first_reading_that_comes_late_is_caught() {
 #[test]
 fn a_quiet_room_has_nothing_to_read() {
     let mut story = Story::honest();
-    story.aims.speak_at_once = true;
     // With `far` a resident, nobody else speaks until 3 s after this.
     story.joins[0].via.push("far".into());
     story.joins[0].witness = Some("crowd".into());
     story.joins[0].due = ms(0);
     story.assert_kept();
+}
+
+#[test]
+fn in_a_quiet_room_the_wait_for_a_first_reading_counts_from_the_first_message() {
+    let mut story = read_late();
+    story.joins[0].due = ms(1400);
+    story.assert_kept();
+    for (at, _) in story.syncs[NEWCOMER].iter_mut().filter(|it| it.0 == ms(5100)) {
+        *at = ms(5600);
+    }
+    story.assert_breaks(Promise::Join, "read a non-resident only after");
 }

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rand::{RngExt, distr::weighted::WeightedIndex, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
-use ruma::events::StateEventType;
+use ruma::{CanonicalJsonValue, events::StateEventType};
 
 use super::{
     calm_gap, gap,
@@ -15,7 +15,7 @@ use super::{
     staff::Staff,
 };
 use crate::{
-    Fate, Form, RoomSpec, Server,
+    Fate, Form, RoomSpec, Server, Standing,
     draft::{Draft, strings},
     graph::{Frontier, Graph},
     pdu::Unsigned,
@@ -150,6 +150,21 @@ impl<'a> Chronicle<'a> {
                 let by = self.one_of(Staff::admins, age);
                 (by, self.power_levels(by))
             }
+            Step::JoinRule(nth) => {
+                let by = self.one_of(Staff::admins, age);
+                let mut content = strings([("join_rule", &self.spec.join_rules[nth])]);
+                content.insert("allow".into(), CanonicalJsonValue::Array(Vec::new()));
+                (by, Draft::state(&self.people[by].id, StateEventType::RoomJoinRules, "", content))
+            }
+            Step::Invite(who) => {
+                let by = self.one_of(Staff::moderators, age);
+                (by, Draft::invite(&self.people[by].id, &self.people[who].id))
+            }
+            Step::Outsider(nth) => {
+                let (user, standing) = &self.spec.outsiders[nth];
+                let draft = if *standing == Standing::Banned { Draft::ban } else { Draft::invite };
+                (FOUNDER, draft(&self.people[FOUNDER].id, user))
+            }
             Step::Pin(nth) => {
                 let by = self.one_of(Staff::moderators, age);
                 let content = strings([("summary", prose::sentences(5, &mut self.rng))]);
@@ -176,7 +191,11 @@ impl<'a> Chronicle<'a> {
             1 => self.step(Step::Join(FOUNDER), Age::Old).1,
             2 => self.power_levels(FOUNDER),
             3 => set(StateEventType::RoomJoinRules, "join_rule", "public"),
-            4 => set(StateEventType::RoomHistoryVisibility, "history_visibility", "shared"),
+            4 => set(
+                StateEventType::RoomHistoryVisibility,
+                "history_visibility",
+                &self.spec.history_visibility,
+            ),
             5 => set(StateEventType::RoomName, "name", "Open Hardware"),
             6 => set(StateEventType::RoomCanonicalAlias, "alias", &self.spec.alias()),
             _ => set(StateEventType::RoomTopic, "topic", "Boards, tools and repairs"),
@@ -231,6 +250,12 @@ impl Iterator for Chronicle<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             let (step, age) = self.advance()?;
+            // A change of the join rule crosses no other event, since resolution would undo joins.
+            let lull = match step {
+                Some(Step::JoinRule(_)) => calm_gap(self.spec),
+                _ => Duration::ZERO,
+            };
+            self.now += lull;
             let (who, draft) = match step {
                 Some(step) => self.step(step, age),
                 None => self.message(age),
@@ -238,6 +263,7 @@ impl Iterator for Chronicle<'_> {
             let server = self.people[who].server;
             let proposal = self.graph.propose(draft, server, self.now, &mut self.rng);
             let (event, unsigned) = self.graph.commit(proposal, self.now);
+            self.now += lull;
 
             let is_in_short_form = step.is_some() || age == Age::Recent;
             if is_in_short_form {

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, iter::repeat_n};
 use rand::{Rng, RngExt, distr::weighted::WeightedIndex, seq::SliceRandom};
 use ruma::OwnedUserId;
 
-use crate::{Fate, RoomSpec, Server, draft, server::Rank, spec::FOUNDING_EVENTS};
+use crate::{Fate, RoomSpec, Server, Standing, draft, server::Rank, spec::FOUNDING_EVENTS};
 
 const MAX_MODERATORS: usize = 50;
 
@@ -36,6 +36,11 @@ pub(super) enum Step {
     Honour,
     /// The nth piece of extra non-member state.
     Pin(usize),
+    /// The nth change of the join rule.
+    JoinRule(usize),
+    Invite(Who),
+    /// The invite or the ban of the nth outsider.
+    Outsider(usize),
 }
 
 pub(super) struct Plot {
@@ -97,7 +102,30 @@ impl Plot {
                 earlier.push(step);
             }
         }
-        calm.extend(earlier.into_iter().rev());
+        earlier.reverse();
+        let mut places: Vec<_> =
+            spec.join_rules.iter().map(|_| rng.random_range(0..=earlier.len())).collect();
+        places.sort_unstable();
+        for (nth, place) in places.into_iter().enumerate().rev() {
+            earlier.insert(place, Step::JoinRule(nth));
+        }
+        let outsiders = spec.outsiders.iter().enumerate();
+        let known = outsiders.filter(|(_, (_, standing))| *standing != Standing::Stranger);
+        earlier.extend(known.map(|(nth, _)| Step::Outsider(nth)));
+
+        let mut is_closed = false;
+        let mut with_invite = |step| {
+            if let Step::JoinRule(nth) = step {
+                is_closed = spec.join_rules[nth] != "public";
+            }
+            let invite = match step {
+                Step::Join(who) if is_closed => Some(Step::Invite(who)),
+                _ => None,
+            };
+            invite.into_iter().chain([step])
+        };
+        calm.extend(earlier.into_iter().flat_map(&mut with_invite));
+        let peak = peak.into_iter().flat_map(with_invite).collect();
         Self { people, first_commoner, calm, peak }
     }
 }

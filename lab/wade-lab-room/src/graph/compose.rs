@@ -69,6 +69,23 @@ impl Graph {
         Proposal { pdu, parents, auth_events, key, membership, server }
     }
 
+    /// Has a proposal also cite those of `old` that it descends from, as far as there is room.
+    pub(crate) fn add_old_parents(&self, proposal: &mut Proposal, old: &[Index]) {
+        /// The most that the specification allows.
+        const MAX_PARENTS: usize = 20;
+
+        let Parents { ids, ancestry, .. } = &mut proposal.parents;
+        for node in old.iter().map(|&index| &self[index].node) {
+            if ids.len() < MAX_PARENTS
+                && ancestry.contains(node.position)
+                && !ids.contains(&node.id)
+            {
+                ids.push(node.id);
+            }
+        }
+        proposal.pdu.prev_events.clone_from(ids);
+    }
+
     /// Has a proposal cite `pretence` in place of those pieces of the true state. That must make it
     /// unauthorized, for it will change no state here, whatever it says.
     pub(crate) fn falsify(&self, proposal: &mut Proposal, pretence: &HashMap<StateKey, Index>) {
@@ -95,17 +112,18 @@ impl Graph {
         (Event { node, origin_server_ts, prev_events, auth_events, key, membership }, unsigned)
     }
 
-    /// The specification's auth events selection, for rooms that anyone may join.
+    /// The specification's auth events selection, for joins that need no resident to authorize them.
     fn auth_keys(&self, draft: &Draft) -> Vec<StateKey> {
         let mut keys =
             vec![(StateEventType::RoomPowerLevels, String::new()), member_key(&draft.sender)];
         if !self.rules.authorization.room_create_event_id_as_room_id {
             keys.push((StateEventType::RoomCreate, String::new()));
         }
-        match draft.membership() {
-            Some(Membership::Joined) => keys.push((StateEventType::RoomJoinRules, String::new())),
-            Some(_) => keys.extend(draft.key().filter(|target| target.1 != draft.sender)),
-            None => {}
+        if let Some(membership) = draft.membership() {
+            keys.extend(draft.key().filter(|target| target.1 != draft.sender));
+            if matches!(membership, Membership::Joined | Membership::Invited) {
+                keys.push((StateEventType::RoomJoinRules, String::new()));
+            }
         }
         keys
     }

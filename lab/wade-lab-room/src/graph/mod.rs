@@ -41,8 +41,9 @@ impl Index {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Membership {
     Joined,
+    Invited,
     Banned,
-    /// Left, invited or knocking.
+    /// Left or knocking.
     Outside,
 }
 
@@ -54,6 +55,7 @@ impl Membership {
         let value = content.get("membership").filter(|_| *kind == TimelineEventType::RoomMember)?;
         Some(match value.as_str()? {
             "join" => Self::Joined,
+            "invite" => Self::Invited,
             "ban" => Self::Banned,
             _ => Self::Outside,
         })

@@ -12,11 +12,12 @@ use std::{
 
 use ruma::{
     EventId, OwnedEventId,
+    events::StateEventType,
     state_res::{self, Event as _, StateMap, utils::event_id_set::EventIdSet},
 };
 
 use super::received::{Received, id_of};
-use crate::graph::{Ancestry, Graph, Index, StateKey};
+use crate::graph::{Ancestry, Graph, Index, Membership, StateKey};
 
 /// A state: the newest versions among some events, except where those are contested.
 #[derive(Clone, Default)]
@@ -48,8 +49,27 @@ impl Contests {
         {
             self.contest(key);
         }
+        self.contest_joins_across_a_rule(graph, index, &before.ancestry);
         if !before.versions.is_empty() {
             self.before.insert(index, before.versions);
+        }
+    }
+
+    /// A join that crosses a change of the join rule may be undone where the two meet.
+    fn contest_joins_across_a_rule(&mut self, graph: &Graph, index: Index, seen: &Ancestry) {
+        let rule = (StateEventType::RoomJoinRules, String::new());
+        let is_join = |index: &Index| graph[*index].membership == Some(Membership::Joined);
+        let is_unseen = |index: &Index| !seen.contains(graph[*index].node.position);
+        let crossed = match graph.newest(&rule) {
+            Some(newest) if newest == index => {
+                graph.since(Index::CREATE).filter(is_unseen).collect()
+            }
+            Some(newest) if is_unseen(&newest) => vec![index],
+            _ => Vec::new(),
+        };
+        for key in crossed.iter().filter(|it| is_join(it)).filter_map(|&it| graph[it].key.as_ref())
+        {
+            self.contest(key);
         }
     }
 

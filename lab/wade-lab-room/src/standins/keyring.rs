@@ -17,14 +17,16 @@ use ruma::{
 };
 use serde_json::json;
 
-use super::{StandIn, now};
-use crate::{Call, Caller, Fate, FederationClient, Key, Room, server::Rank};
+use super::{Layout, StandIn, now};
+use crate::{Call, Caller, DeadKeys, Fate, FederationClient, Key, Room, server::Rank};
 
 const VALIDITY: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(super) struct Keyring {
     generated: HashMap<OwnedServerName, Generated>,
     fetched: Mutex<HashMap<OwnedServerName, Fetched>>,
+    /// The stand-ins that answer for dead servers.
+    keepers_of_the_dead: HashSet<OwnedServerName>,
     client: Arc<FederationClient>,
 }
 
@@ -45,7 +47,7 @@ struct Fetched {
 }
 
 impl Keyring {
-    pub(super) fn new(room: &Room, client: Arc<FederationClient>) -> Self {
+    pub(super) fn new(room: &Room, layout: &Layout, client: Arc<FederationClient>) -> Self {
         let heads = room.graph.frontier.heads().into_iter();
         let heads = heads.filter_map(|head| room.graph.find(head.id));
         let end_ts = heads.map(|head| room.graph[head].origin_server_ts).max();
@@ -60,7 +62,20 @@ impl Keyring {
             };
             (server.name.clone(), generated)
         });
-        Self { generated: generated.collect(), fetched: Mutex::default(), client }
+        let keepers = match room.spec().dead_keys {
+            DeadKeys::AllStandIns => usize::MAX,
+            DeadKeys::BusiestStandIn => 1,
+            DeadKeys::Nobody => 0,
+        };
+        let living =
+            room.servers().iter().filter(|it| it.fate == Fate::Alive && layout.plays(&it.name));
+        let keepers_of_the_dead = living.take(keepers).map(|it| it.name.clone()).collect();
+        Self {
+            generated: generated.collect(),
+            fetched: Mutex::default(),
+            keepers_of_the_dead,
+            client,
+        }
     }
 
     /// The keys of `server`, fetched if `asker` knows none of those `wanted`.
@@ -115,6 +130,10 @@ impl Keyring {
         notary: &StandIn,
         server: &ServerName,
     ) -> Option<CanonicalJsonObject> {
+        let is_dead = self.generated.get(server).is_some_and(|it| it.died_ts.is_some());
+        if is_dead && !self.keepers_of_the_dead.contains(&notary.caller.name) {
+            return None;
+        }
         let fetched = || Some(self.fetched.lock().get(server)?.document.clone());
         let mut document = match fetched().or_else(|| self.document(server)) {
             Some(document) => document,

@@ -15,6 +15,7 @@ mod layout;
 mod listener;
 mod misbehaviour;
 mod outbox;
+mod raid;
 mod received;
 mod replica;
 mod tally;
@@ -30,11 +31,11 @@ use std::{
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use ruma::{OwnedEventId, OwnedServerName, ServerName, UserId};
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
-use wade_lab_check::history::Recorder;
+use wade_lab_check::history::{Impersonation, Recorder};
 
 use self::{
     api::Api,
@@ -50,12 +51,13 @@ pub use self::{
     conspiracy::Conspiracy,
     layout::Layout,
     misbehaviour::{Misbehaviour, Mischief, Scope},
+    raid::Raid,
     tally::Tally,
     traffic::Traffic,
 };
 use crate::{
-    Authority, Caller, CertificateError, Fate, FederationClient, Room, Sockets, StateEntry,
-    server::Rank,
+    Authority, Caller, CertificateError, Fate, FederationClient, Key, Room, Sockets, StateEntry,
+    draft::Draft, server::Rank,
 };
 
 /// One shard's running stand-ins. Dropping it stops them.
@@ -125,7 +127,7 @@ impl StandIns {
         let addresses = layout.addresses.clone();
         let client = Arc::new(FederationClient::new(authority, addresses, sockets.clone())?);
         let replica = Arc::new(RwLock::new(Replica::new(room, layout, shard, counter.clone())));
-        let keyring = Arc::new(Keyring::new(room, client.clone()));
+        let keyring = Arc::new(Keyring::new(room, layout, client.clone()));
         let outbox = Arc::new(Outbox::new(client.clone(), recorder.clone(), counter.clone()));
         let intake = Arc::new(Intake {
             verified: Cache::new(intake::REMEMBERED),
@@ -196,6 +198,28 @@ impl StandIns {
         let home = self.living.get(admin.server_name())?.clone();
         let rng = Xoshiro256PlusPlus::seed_from_u64(!self.seed);
         Conspiracy::hatch(self.stage.clone(), home, admin, rng)
+    }
+
+    /// Has `server` push a message in the name of `victim`, a member on another server, whose key it
+    /// lacks. False if it is not a living one of this shard.
+    pub fn impersonate(&self, server: &ServerName, victim: &UserId) -> bool {
+        let Some(home) = self.living.get(server) else { return false };
+        let (Stage { replica, outbox, recorder, .. }, mut rng) = (&self.stage, rand::rng());
+        // Its own key has the same ID as the victim's, and a retired one has an ID that may be unknown.
+        let key =
+            if rng.random() { home.caller.key.clone() } else { Key::retired(self.seed, server) };
+        let draft = Draft::message(victim, &mut rng);
+        let (event, audience) = replica.read().impersonate(draft, home, &key, &mut rng);
+        let (server, event_id) = (server.to_string(), event.id.as_str().to_owned());
+        recorder.record(Impersonation { server, at: recorder.now(), event_id });
+        outbox.push(event, home, audience);
+        true
+    }
+
+    /// Plays this shard's part in a raid, and returns how many events it made.
+    pub async fn raid(&self, raid: &Raid) -> u64 {
+        let rng = Xoshiro256PlusPlus::seed_from_u64(!self.seed);
+        raid.carry_out(&self.stage, &self.living, rng).await
     }
 
     pub fn tally(&self) -> Tally {

@@ -20,7 +20,7 @@ use super::{
     tally::Counter,
 };
 use crate::{
-    Room,
+    Key, Room,
     draft::Draft,
     graph::{Event, Graph, Index, Membership, StateKey},
     pdu::Id,
@@ -103,14 +103,17 @@ impl Replica {
     }
 
     /// Makes a stand-in's event, unless real servers' users have since taken away its right to.
+    /// Beside its usual parents it cites the `old_parents`.
     pub(super) fn publish(
         &mut self,
         draft: Draft,
+        old_parents: &[Index],
         by: &StandIn,
         rng: &mut impl Rng,
     ) -> Result<Index, String> {
         let now = now();
-        let proposal = self.graph.propose(draft, by.rank, now, rng);
+        let mut proposal = self.graph.propose(draft, by.rank, now, rng);
+        self.graph.add_old_parents(&mut proposal, old_parents);
         let trial = Received::parse(Id::UNKNOWN, proposal.pdu.encode().into())?;
         let before = self.merge(&proposal.parents.ids);
         self.authorize_within(&trial, &before)?;
@@ -134,6 +137,22 @@ impl Replica {
         let before = self.merge(&proposal.parents.ids);
         let (event, mut unsigned) = self.graph.commit(proposal, now);
         self.keep(event, before, unsigned.sign(&by.caller.key))
+    }
+
+    /// Makes an event that would be valid if `key` were its sender's, and the real servers to push it
+    /// to. No stand-in keeps it or cites it.
+    pub(super) fn impersonate(
+        &self,
+        draft: Draft,
+        by: &StandIn,
+        key: &Key,
+        rng: &mut impl Rng,
+    ) -> (Outgoing, Vec<Destination>) {
+        let proposal = self.graph.propose(draft, by.rank, now(), rng);
+        let mut audience = self.audience.of(&proposal.parents.ancestry);
+        audience.retain(|destination| matches!(destination, Destination::Real(_)));
+        let mut unsigned = proposal.pdu.hash(&self.graph.rules.redaction);
+        (Outgoing { id: unsigned.id, pdu: unsigned.sign(key) }, audience)
     }
 
     /// The content of the newest version of a piece of state.

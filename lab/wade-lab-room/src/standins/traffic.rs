@@ -36,10 +36,12 @@ pub struct Traffic {
     pub per_s: f64,
     /// The share of them that are not messages but joins, leaves, renames and bans.
     pub churn_share: f64,
+    /// The share of them that also cite many parents from before the run.
+    pub old_parent_share: f64,
 }
 
 impl Traffic {
-    pub const SILENCE: Self = Self { per_s: 0.0, churn_share: 0.0 };
+    pub const SILENCE: Self = Self { per_s: 0.0, churn_share: 0.0, old_parent_share: 0.0 };
 }
 
 /// The users of one shard.
@@ -55,6 +57,7 @@ pub(super) struct Crowd {
     /// Users who joined during the run. They only lurk, so no ban races anything they do.
     visitors: Vec<User>,
     next_visitor: usize,
+    old_parents: Vec<Index>,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -87,6 +90,7 @@ impl Crowd {
             moderators: moderators.collect(),
             admins: living.iter().flat_map(|home| server(home).admins.clone()).collect(),
             visitors: Vec::new(),
+            old_parents: room.old_parent_indexes(),
             // Generated users' numbers are all lower.
             next_visitor: room.spec().state_events,
             rng: Xoshiro256PlusPlus::seed_from_u64(room.spec().seed.wrapping_add(1 + shard as u64)),
@@ -97,6 +101,15 @@ impl Crowd {
     fn gap(&mut self, traffic: Traffic) -> Option<Duration> {
         let seconds = -(1.0 - self.rng.random::<f64>()).ln() / (traffic.per_s * self.share);
         Duration::try_from_secs_f64(seconds).ok()
+    }
+
+    /// The old parents for the next event: mostly none.
+    fn old_parents(&mut self, traffic: Traffic) -> Vec<Index> {
+        if traffic.old_parent_share == 0.0 || !self.rng.random_bool(traffic.old_parent_share) {
+            return Vec::new();
+        }
+        let count = self.rng.random_range(1..=self.old_parents.len().max(1));
+        self.old_parents.sample(&mut self.rng, count).copied().collect()
     }
 
     fn act(&mut self, traffic: Traffic) -> (Arc<StandIn>, Draft) {
@@ -148,7 +161,8 @@ impl Stage {
                     due = next;
                     sleep_until(due).await;
                     let (home, draft) = crowd.act(traffic);
-                    self.publish(draft, &home, due, &mut crowd.rng);
+                    let old_parents = crowd.old_parents(traffic);
+                    self.publish_on(draft, &old_parents, &home, due, &mut crowd.rng);
                 }
                 std::future::pending::<()>().await;
             };
@@ -167,7 +181,18 @@ impl Stage {
         due: Instant,
         rng: &mut Xoshiro256PlusPlus,
     ) -> Option<Index> {
-        let made = self.replica.write().publish(draft, home, rng);
+        self.publish_on(draft, &[], home, due, rng)
+    }
+
+    fn publish_on(
+        &self,
+        draft: Draft,
+        old_parents: &[Index],
+        home: &Arc<StandIn>,
+        due: Instant,
+        rng: &mut Xoshiro256PlusPlus,
+    ) -> Option<Index> {
+        let made = self.replica.write().publish(draft, old_parents, home, rng);
         let index = made.map_err(|why| self.counter.complain(|it| &mut it.forbidden, why)).ok()?;
         self.send_out(index, home, due);
         Some(index)
@@ -192,6 +217,7 @@ impl Stage {
         self.recorder.pdu(short(*id), serde_json::from_slice(pdu).expect("held events parse"));
         let (server, due) =
             (home.caller.name.to_string(), self.recorder.clock().at(due.into_std()));
+        self.recorder.on_schedule(due);
         self.recorder.record(Publish { server, due, event: short(*id) });
         self.outbox.push(event, home, audience);
         self.counter.count(|tally| &mut tally.published);

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use ruma::{OwnedServerName, RoomVersionId, events::TimelineEventType};
 use serde_json::Value;
-use wade_lab_room::{Fate, Form, Room, RoomSpec, SpecError};
+use wade_lab_room::{Fate, Form, Room, RoomSpec, SpecError, Standing};
 
 use crate::{lines, oracle::Oracle, small_room};
 
@@ -164,4 +164,27 @@ fn a_long_history_begins_earlier_and_ends_no_later() {
         serde_json::from_str::<Value>(&last).unwrap()["origin_server_ts"].as_u64().unwrap() / 1000
     };
     assert!(end_s(20_000).abs_diff(end_s(2_000)) < 3600);
+}
+
+#[test]
+fn a_room_that_was_closed_and_opened_on_a_wide_graph_is_valid_too() {
+    let rooms: [(_, &[&str]); 3] = [
+        (RoomVersionId::V10, &["invite", "public"]),
+        (RoomVersionId::V11, &["knock", "public", "restricted"]),
+        (RoomVersionId::V12, &["invite"]),
+    ];
+    for (version, join_rules) in rooms {
+        let outsider = |name: &str, standing| (name.try_into().unwrap(), standing);
+        let room = Room::generate(RoomSpec {
+            join_rules: join_rules.iter().map(ToString::to_string).collect(),
+            outsiders: vec![
+                outsider("@guest:elsewhere", Standing::Invited),
+                outsider("@pest:elsewhere", Standing::Banned),
+            ],
+            ..small_room(7, version, names(12))
+        });
+        let room = room.unwrap();
+        assert_eq!(import(&room, Form::Whole).current_state(), room.state());
+        assert_eq!(room.state().iter().filter(|it| it.state_key.ends_with("elsewhere")).count(), 2);
+    }
 }

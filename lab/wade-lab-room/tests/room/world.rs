@@ -15,7 +15,7 @@ use wade_lab_room::{Authority, Fate, Form, Layout, Room, RoomSpec, StandIns, Tal
 
 use crate::{lines, oracle::Oracle, small_room};
 
-pub(crate) const BUSY: Traffic = Traffic { per_s: 100.0, churn_share: 0.4 };
+pub(crate) const BUSY: Traffic = Traffic { per_s: 100.0, churn_share: 0.4, old_parent_share: 0.0 };
 
 pub(crate) struct World {
     pub(crate) room: Room,

@@ -14,7 +14,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use wade_lab_check::history::Failure;
 
-/// Longer than any wait that a server may rightly impose, such as the 20 s before it refuses to
+/// Longer than any wait that a server may rightly impose, such as the 55 s before it refuses to
 /// list the members of a partial room.
 const PATIENCE: Duration = Duration::from_secs(90);
 /// With a thousand servers, idle connections are most of the lab's open files.

@@ -38,6 +38,13 @@ pub(crate) enum Draft {
     },
 }
 
+impl Draft {
+    pub(crate) fn membership(user: &str, membership: &str) -> Self {
+        let content = json!({ "membership": membership });
+        Self::State { kind: "m.room.member", key: user.to_owned(), content }
+    }
+}
+
 /// The event IDs, or for `/joined_members` the user IDs, that answer a [`Question`].
 pub(crate) struct Listing {
     pub(crate) ids: Vec<Id>,
@@ -151,6 +158,11 @@ impl User {
             }
         };
         Ok(response.json::<Event>()?.event_id)
+    }
+
+    /// Succeeds if the server shows the event.
+    pub(crate) async fn event(&self, event_id: &str) -> Result<(), Failure> {
+        self.get::<IgnoredAny>(&format!("event/{}", escape(event_id))).await.map(drop)
     }
 
     /// Pages backwards from `from`, or from the newest event.

@@ -30,7 +30,7 @@ pub(crate) struct SyncResponse {
 #[serde(default)]
 pub(crate) struct RoomEntry {
     #[serde(skip)]
-    left: bool,
+    pub(crate) left: bool,
     timeline: Events,
     state: Events,
     state_after: Option<Events>,

@@ -24,7 +24,7 @@ use crate::{
 const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 const GUEST: &str = "you";
 /// Slow enough to read.
-const CHATTER: Traffic = Traffic { per_s: 0.3, churn_share: 0.1 };
+const CHATTER: Traffic = Traffic { per_s: 0.3, churn_share: 0.1, ..Traffic::SILENCE };
 
 #[derive(Args)]
 pub(crate) struct DemoArgs {
@@ -42,7 +42,7 @@ pub(crate) struct DemoArgs {
 }
 
 pub(crate) fn demo(args: DemoArgs) -> Result<u8> {
-    let mut scenario = Scenario::parse("demo", SCENARIO)?;
+    let mut scenario = Scenario::parse("demo", SCENARIO, None)?;
     let rate = args.rate.map_or(scenario.load.stand_in_messages, f64::from);
     scenario.load.stand_in_messages = rate;
     scenario.room.servers = args.servers.map_or(scenario.room.servers, usize::from);

@@ -7,7 +7,7 @@ use ruma::OwnedServerName;
 use wade_lab_faults::HostId;
 use wade_lab_room::{Fate, Room};
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Servers};
 
 /// All three are below the ports that Linux hands out by itself, even where it has been given more.
 const CLIENT_PORT: u16 = 12008;
@@ -39,6 +39,8 @@ pub(crate) struct Part {
     pub(crate) name: OwnedServerName,
     pub(crate) ip: Ipv4Addr,
     pub(crate) role: Role,
+    /// Whether it is a real server without extensions.
+    pub(crate) is_plain: bool,
     pub(crate) machine: usize,
 }
 
@@ -61,7 +63,9 @@ impl Cast {
             let (subnet, host) = (number / HOSTS_PER_SUBNET, number % HOSTS_PER_SUBNET + 1);
             let ip = Ipv4Addr::new(127, block.0, subnet as u8, host as u8);
             let name = format!("{ip}:{DIALLED_PORT}").try_into()?;
-            Ok(Part { id: HostId(number), name, ip, role, machine: number % machines })
+            let Servers { founders, plain_founders, .. } = scenario.servers;
+            let is_plain = (founders - plain_founders..founders).contains(&number);
+            Ok(Part { id: HostId(number), name, ip, role, is_plain, machine: number % machines })
         };
         (0..count).map(part).collect::<Result<_>>().map(Self)
     }

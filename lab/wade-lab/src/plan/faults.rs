@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::{Rng, RngExt, seq::SliceRandom};
 use wade_lab_faults::{Cut, HostId};
-use wade_lab_room::{Misbehaviour, Scope};
+use wade_lab_room::{Misbehaviour, Raid, Scope};
 
 use super::{Cast, PlannedJoin, Role, some_time};
-use crate::scenario::{Faults, Kind, Scenario, Victims, Way};
+use crate::scenario::{Faults, Kind, RaidShape, Scenario, Victims, Way};
 
 /// How many memberships a lying peer leaves out or serves stale.
 const LIES: usize = 3;
@@ -41,6 +41,17 @@ pub(crate) enum Blow {
         per_s: u32,
     },
     SlowLink(HostId),
+    LossyLink(HostId),
+    /// A stand-in sends messages in the names of other servers' members.
+    Impersonation {
+        by: HostId,
+        per_s: u32,
+    },
+    Raid {
+        by: Vec<HostId>,
+        raid: Raid,
+        banned_after: Duration,
+    },
     Misbehave(Vec<HostId>, Misbehaviour),
 }
 
@@ -74,8 +85,19 @@ pub(super) fn draw(
             timeline.extend(blows.into_iter().map(|blow| PlannedFault { at, lasting, blow }));
         }
     }
+    timeline.extend(scenario.raid.map(|shape| raid(shape, cast)).transpose()?);
     timeline.sort_by_key(|fault| fault.at);
     Ok(timeline)
+}
+
+fn raid(shape: RaidShape, cast: &Cast) -> Result<PlannedFault> {
+    let RaidShape { servers, joins, messages, at, lasting, banned_after } = shape;
+    let raiders = cast.playing(Role::StandIn).take(servers);
+    let (by, names): (Vec<_>, Vec<_>) = raiders.map(|it| (it.id, it.name.clone())).unzip();
+    ensure!(by.len() == servers, "there are not {servers} stand-ins to raid the room");
+    // A raider speaks until the ban is due, so that the last messages cross it.
+    let raid = Raid { servers: names, joins, messages, lasting, spree: banned_after };
+    Ok(PlannedFault { at, lasting, blow: Blow::Raid { by, raid, banned_after } })
 }
 
 fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Result<Vec<Blow>> {
@@ -130,6 +152,11 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
             ms: rng.random_range(-LONGEST_SKEW_MS..=LONGEST_SKEW_MS),
         }),
         Kind::SlowLink => Ok(victims.iter().copied().map(Blow::SlowLink).collect()),
+        Kind::LossyLink => Ok(victims.iter().copied().map(Blow::LossyLink).collect()),
+        Kind::Impersonation => {
+            ensure!(!role.is_real() && per_s > 0, "only stand-ins impersonate, at some `per_s`");
+            Ok(victims.iter().map(|&by| Blow::Impersonation { by, per_s }).collect())
+        }
         Kind::Partition => partition(Cut::BothWays, others),
         Kind::Fork => Ok(vec![Blow::Fork { side: victims, others, per_s }]),
         Kind::Forgery => {

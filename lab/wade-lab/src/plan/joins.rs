@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
+use ruma::{OwnedUserId, UserId};
 use wade_lab_faults::HostId;
+use wade_lab_room::Standing;
 
-use super::{Cast, Role, some_time};
+use super::{Cast, Part, Role, some_time};
 use crate::scenario::{Scenario, Way};
 
+/// The localpart of each joiner's user.
+pub(crate) const JOINING_USER: &str = "newcomer";
 /// The joiners of one clump arrive within this of each other.
 const CLUMP: Duration = Duration::from_secs(1);
 
@@ -21,6 +25,7 @@ pub(crate) struct PlannedJoin {
     pub(crate) via: Vec<HostId>,
     /// The non-resident that its first message must reach.
     pub(crate) witness: Option<HostId>,
+    pub(crate) leaves_after: Option<Duration>,
 }
 
 impl PlannedJoin {
@@ -41,7 +46,7 @@ impl PlannedJoin {
         via.rotate_left(first);
         let others = ids(Role::Founder).chain(ids(Role::StandIn));
         let witnesses: Vec<_> = others.filter(|id| !via.contains(id)).collect();
-        Self { joiner, wave, at, via, witness: witnesses.choose(rng).copied() }
+        Self { joiner, wave, at, via, witness: witnesses.choose(rng).copied(), leaves_after: None }
     }
 }
 
@@ -55,8 +60,16 @@ pub(super) fn draw(scenario: &Scenario, cast: &Cast, rng: &mut impl Rng) -> Vec<
             .collect();
         for (joiner, &clump) in joiners.by_ref().take(wave.joiners).zip(clumps.iter().cycle()) {
             let at = clump + spread.mul_f64(rng.random());
-            joins.push(PlannedJoin::draw(joiner.id, Some(number), at, wave.through, cast, rng));
+            let join = PlannedJoin::draw(joiner.id, Some(number), at, wave.through, cast, rng);
+            joins.push(PlannedJoin { leaves_after: wave.leaves_after, ..join });
         }
     }
     joins
+}
+
+/// Each joiner's user, and what the room has done about them beforehand.
+pub(super) fn users(scenario: &Scenario, cast: &Cast) -> Vec<(OwnedUserId, Standing)> {
+    let standings = scenario.joins.iter().flat_map(|wave| vec![wave.standing; wave.joiners]);
+    let user = |part: &Part| UserId::parse_with_server_name(JOINING_USER, &part.name);
+    cast.playing(Role::Joiner).flat_map(user).zip(standings).collect()
 }

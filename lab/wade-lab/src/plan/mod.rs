@@ -18,10 +18,10 @@ use wade_lab_room::{Room, RoomSpec};
 pub(crate) use self::{
     cast::{Block, Cast, Part, Role},
     faults::{Blow, Mishap, PlannedFault},
-    joins::PlannedJoin,
+    joins::{JOINING_USER, PlannedJoin},
     traffic::{Act, DRIFTER, accounts, founder_traffic, silent_members},
 };
-use crate::scenario::{Kind, Scenario};
+use crate::scenario::{Kind, RoomShape, Scenario};
 
 pub(crate) struct Plan {
     pub(crate) scenario: Scenario,
@@ -65,9 +65,30 @@ pub(crate) fn room_spec(scenario: &Scenario, cast: &Cast) -> RoomSpec {
         spec.admin_on = Some(forger.id.0);
         spec.spared.insert(forger.name.clone());
     }
-    spec.version = scenario.room.version.clone().unwrap_or(spec.version);
-    spec.history_messages = scenario.room.history_messages.unwrap_or(spec.history_messages);
-    spec
+    spec.outsiders = joins::users(scenario, cast);
+    reshape(spec, &scenario.room)
+}
+
+fn reshape(spec: RoomSpec, room: &RoomShape) -> RoomSpec {
+    let other_state = room.other_state.unwrap_or(spec.other_state);
+    let power_level_edits = room.power_level_edits.unwrap_or(spec.power_level_edits);
+    let memberships = spec.state_events - spec.other_state - spec.power_level_edits;
+    RoomSpec {
+        version: room.version.clone().unwrap_or(spec.version),
+        history_messages: room.history_messages.unwrap_or(spec.history_messages),
+        state_events: memberships + other_state + power_level_edits,
+        other_state,
+        power_level_edits,
+        messages_per_s: room.peak_per_s.unwrap_or(spec.messages_per_s),
+        messages_per_change: room.messages_per_change.unwrap_or(spec.messages_per_change),
+        dead_share: room.dead_share.unwrap_or(spec.dead_share),
+        silent_share: room.dead_share.map_or(spec.silent_share, |_| 0.5),
+        rotated_share: room.rotated_share.unwrap_or(spec.rotated_share),
+        dead_keys: room.dead_keys,
+        join_rules: room.join_rules.clone(),
+        history_visibility: room.history_visibility.clone().unwrap_or(spec.history_visibility),
+        ..spec
+    }
 }
 
 impl Dice {

@@ -4,7 +4,7 @@ use super::*;
 
 fn scenario(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    Scenario::load(&folder.join(name).with_extension("toml")).unwrap()
+    Scenario::load(&folder.join(name).with_extension("toml"), None).unwrap()
 }
 
 fn plan(scenario: Scenario, machines: usize) -> Plan {
@@ -16,7 +16,7 @@ fn plan(scenario: Scenario, machines: usize) -> Plan {
 fn every_scenario_can_be_planned() {
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap()
     {
-        let scenario = Scenario::load(&file.unwrap().path()).unwrap();
+        let scenario = Scenario::load(&file.unwrap().path(), None).unwrap();
         let cast = Cast::new(&scenario, Block(100), 3).unwrap();
         let mut rng = Dice::Faults.roll(&scenario);
         faults::draw(&scenario, &cast, &mut rng).unwrap();
@@ -91,6 +91,21 @@ fn chaos_has_every_kind_of_fault() {
 #[test]
 fn a_misspelt_setting_is_refused() {
     let text = include_str!("../../../../scenarios/smoke.toml").replace("joiners", "joyners");
-    let error = Scenario::parse("smoke", &text).unwrap_err().to_string();
+    let error = Scenario::parse("smoke", &text, None).unwrap_err().to_string();
     assert!(error.contains("joyners"), "{error}");
+}
+
+#[test]
+fn every_wild_seed_can_be_planned_and_is_saved_as_it_was_drawn() {
+    let text = include_str!("../../../../scenarios/wild.toml");
+    let mut rooms = HashSet::new();
+    for seed in 0..300 {
+        let scenario = Scenario::parse("wild", text, Some(seed)).unwrap();
+        let cast = Cast::new(&scenario, Block(100), 1).unwrap();
+        faults::draw(&scenario, &cast, &mut Dice::Faults.roll(&scenario)).unwrap();
+        let saved = Scenario::parse("wild", &scenario.text, None).unwrap();
+        assert_eq!(format!("{saved:?}"), format!("{scenario:?}"));
+        rooms.insert(format!("{:?}", scenario.room));
+    }
+    assert_eq!(rooms.len(), 300);
 }

@@ -106,7 +106,8 @@ async fn audit_server(
     Audit { server: node.name(), at, state, taken_in_meanwhile, shown: recorder.set(shown), served }
 }
 
-/// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the words.
+/// Those of `events` that a server serves whole. A redacted copy has the same ID, but not the
+/// content, and counts only in a room that hides its history.
 pub(super) async fn served(
     lab: &Lab,
     node: &Node,
@@ -116,7 +117,8 @@ pub(super) async fn served(
         let pdu = lab.peer.event(&node.part, id).await?;
         let pdu: CanonicalJsonObject = serde_json::from_str(pdu.get()).ok()?;
         let claimed = pdu.get("hashes")?.as_object()?.get("sha256")?.as_str()?;
-        (content_hash(&pdu).ok()?.encode() == claimed).then(|| Id::of(id))
+        let is_whole = content_hash(&pdu).ok()?.encode() == claimed;
+        (is_whole || lab.plan.scenario.hides_history()).then(|| Id::of(id))
     };
     let answers = stream::iter(events).map(whole).buffer_unordered(EVENTS_AT_ONCE);
     answers.filter_map(std::future::ready).collect().await

@@ -1,6 +1,6 @@
 //! What the history says about the run itself.
 
-use std::thread;
+use std::{collections::BTreeSet, thread};
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -37,7 +37,11 @@ pub(super) fn record_cast(lab: &Lab, machines: &Machines) {
         history_messages: plan.scenario.room.history_messages.unwrap_or(spec.recent_messages)
             as u64,
     });
-    plan.room.heads().par_iter().for_each(|head| {
+    let mut cited = BTreeSet::from_iter(plan.room.heads());
+    if plan.scenario.load.old_parent_messages > 0.0 {
+        cited.extend(plan.room.old_parents());
+    }
+    cited.par_iter().for_each(|head| {
         let state = plan.room.state_after(head).unwrap_or_default();
         let state = recorder.set(state.iter().map(|id| Id::of(id.as_str())));
         recorder.record(KnownState { after: Id::of(head.as_str()), state });

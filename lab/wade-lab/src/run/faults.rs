@@ -7,20 +7,21 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
-use futures_util::future::join_all;
+use anyhow::{Result, bail, ensure};
+use futures_util::{FutureExt, TryFutureExt, future::join_all};
 use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
 };
-use wade_lab_check::history::{Fault, FaultKind, Time};
+use wade_lab_check::history::{Failure, Fault, FaultKind, Id, Recovery, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
 use super::{Lab, joiner, meter, upsets};
 use crate::{
+    client::Draft,
     node::{KEY_FILE, Node},
-    plan::{Blow, Mishap, PlannedFault},
+    plan::{Blow, Mishap, PlannedFault, Role},
 };
 
 const GRACE: Duration = Duration::from_secs(30);
@@ -29,6 +30,13 @@ const SLOW_LINK: Link = Link {
     up_bit_s: Some(2_000_000),
     down_bit_s: Some(2_000_000),
 };
+
+/// How long TCP takes to make up for a loss: once, or now and then twice running.
+const RETRANSMISSIONS: [Duration; 4] = {
+    let (once, twice) = (Duration::from_millis(200), Duration::from_millis(600));
+    [once, once, once, twice]
+};
+const BETWEEN_LOSSES: Duration = Duration::from_millis(500);
 
 /// What one machine saw of the faults, each with its place in the plan.
 pub(super) type Account = Vec<(usize, Fault)>;
@@ -62,6 +70,13 @@ pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Account {
             }
             Blow::Forgery { per_s } => upsets::forge(&lab, at, *per_s, lasting).await,
             Blow::SlowLink(host) => slow_link(&lab, *host, lasting).await,
+            Blow::LossyLink(host) => lossy_link(&lab, *host, lasting).await,
+            Blow::Impersonation { by, per_s } => {
+                upsets::impersonate(&lab, *by, *per_s, lasting).await
+            }
+            Blow::Raid { by, raid, banned_after } => {
+                upsets::raid(&lab, by, raid, *banned_after).await
+            }
             Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, lasting).await,
         }]
     };
@@ -121,6 +136,23 @@ async fn slow_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
     sleep(lasting).await;
     lab.network.set_link(host, lab.plan.scenario.servers.size.link());
     end(lab, fault, lab.network.traffic(host).received_bytes - before, "bytes slowed")
+}
+
+/// TCP hides a lost packet behind a pause, so the link is held up for a moment again and again.
+async fn lossy_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
+    let fault = begin(lab, FaultKind::Slow { how: "lossy link".into() }, &[host]);
+    let (mut held, others) = (0, lab.everybody_but(host));
+    for pause in RETRANSMISSIONS.into_iter().cycle() {
+        if lab.recorder.now() > fault.from + lasting {
+            break;
+        }
+        if let Ok(loss) = lab.network.partition(Cut::BothWays, &[host], &others) {
+            sleep(pause).await;
+            held += lab.network.heal(loss);
+        }
+        sleep(BETWEEN_LOSSES).await;
+    }
+    end(lab, fault, held, "connections held up")
 }
 
 async fn misbehave(lab: &Lab, hosts: &[HostId], how: &Misbehaviour, lasting: Duration) -> Fault {
@@ -207,11 +239,7 @@ async fn suffer(
             sleep(lasting).await;
             process().await.resume()?;
         }
-        Mishap::PowerLoss => {
-            let lost = process().await.lose_power().await?;
-            fault.evidence = Some(format!("killed, and {} unsynced writes dropped", lost.writes));
-            sleep(lasting).await;
-        }
+        Mishap::PowerLoss => lose_power(lab, node, lasting, fault).await?,
         Mishap::FullDisk => {
             process().await.fill_disk();
             // A server that is cut off meanwhile may have nothing else to write.
@@ -249,5 +277,33 @@ async fn suffer(
     if process().await.status()? == Status::Stopped {
         node.start().await?;
     }
+    Ok(())
+}
+
+/// The power goes just after a message is acknowledged. Peers would give that back if it were lost,
+/// so the server is cut off when it comes up, until it has been asked for the message.
+async fn lose_power(lab: &Lab, node: &Node, lasting: Duration, fault: &mut Fault) -> Result<()> {
+    let (host, user, now) = (node.part.id, node.first_user(), lab.recorder.now());
+    let body = "The lights are flickering.".to_owned();
+    let draft = Draft::Message { transaction: format!("power{}", now.0), body };
+    let mut last_event = None;
+    if node.part.role != Role::Joiner || lab.arrivals.has_spoken(host) {
+        last_event = lab.sender.attempt(node, &user, &draft, now).await.ok();
+    }
+    let lost = node.process.lock().await.lose_power().await?;
+    fault.evidence = Some(format!("killed, and {} unsynced writes dropped", lost.writes));
+    sleep(lasting).await;
+
+    let Some(event_id) = last_event else { return Ok(()) };
+    let isolation = lab.network.partition(Cut::BothWays, &[host], &lab.everybody_but(host))?;
+    let answer = node.start().and_then(|()| user.event(&event_id).map(Ok)).await;
+    lab.network.heal(isolation);
+    let is_kept = match answer? {
+        Ok(()) => true,
+        Err(Failure::Refused { status: 400..500, .. }) => false,
+        Err(failure) => bail!("it does not say whether it has {event_id}: {failure}"),
+    };
+    let (server, event) = (node.name(), Id::of(&event_id));
+    lab.recorder.record(Recovery { server, at: lab.recorder.now(), event, is_kept });
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use wade_lab_check::history::{Answer, Join, Members, Probe, Question, Time};
 use wade_lab_faults::HostId;
 
@@ -22,6 +22,8 @@ use crate::{
 
 /// The promised ten minutes, and enough beyond them to show that the promise was broken.
 const GIVE_UP: Duration = Duration::from_secs(630);
+/// How long a user who leaves stays away.
+const AWAY: Duration = Duration::from_secs(2);
 /// In a large room, one joiner in this many also has a client that asks for all members.
 const EAGER_EVERY: usize = 10;
 /// With more joins than this, their steps are only counted.
@@ -79,7 +81,11 @@ pub(super) async fn arrive(lab: &Lab, node: &Node, plan: &PlannedJoin, due: Time
     }
     lab.sleep_until(due).await;
 
-    let joiner = Joiner { lab, node, user: node.first_user(), plan, due };
+    let mut joiner = Joiner { lab, node, user: node.first_user(), plan, due };
+    if let Some(stay) = plan.leaves_after {
+        timeout(GIVE_UP, joiner.come_and_go(stay)).await.ok();
+        joiner.due = lab.recorder.now();
+    }
     let whole_way = async {
         joiner.reach(Step::Joining);
         joiner.join().await?;
@@ -122,6 +128,22 @@ impl Joiner<'_> {
             let took = now.since(self.due).as_secs_f64();
             self.lab.progress.say(&format!("  {took:>7.2} s  {} {news}", self.user.id));
         }
+    }
+
+    /// Joins and speaks, and leaves after `stay` whether or not the state has come by then.
+    async fn come_and_go(&self, stay: Duration) -> Option<()> {
+        let Lab { arrivals, recorder, sender, .. } = self.lab;
+        self.reach(Step::Joining);
+        self.join().await?;
+        self.reach(Step::Joined);
+        self.speak().await;
+        self.note_join_event().await;
+        sleep((self.due + stay).since(recorder.now())).await;
+        arrivals.expect(self.plan);
+        let leave = Draft::membership(&self.user.id, "leave");
+        sender.send(self.node, &self.user, &leave, recorder.now()).await;
+        sleep(AWAY).await;
+        Some(())
     }
 
     /// A join returns no event ID, and settling must wait for that event too.

@@ -114,6 +114,8 @@ impl Ledger {
                 self.book.lock().made.push(Made { id: it.event, due: it.due, by: Maker::StandIn });
             }
             Record::Delivery(it) => self.book.lock().credit(self.hosts[&it.to], &it.events),
+            // So that the audit asks every server for it.
+            Record::Impersonation(it) => _ = self.book.lock().learn(&it.event_id),
             Record::Pdu(it) => {
                 if let Ok(pdu) = serde_json::from_str(it.0.get())
                     && let Ok(hash) = reference_hash(&pdu, &self.rules)

@@ -3,12 +3,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::{
     sync::{Mutex, Semaphore},
     task::JoinSet,
 };
-use wade_lab_check::history::{Id, Recorder, Sent, Time};
+use wade_lab_check::history::{Failure, Id, Recorder, Sent, Time};
 
 use super::{
     Lab,
@@ -41,24 +41,34 @@ impl Sender {
     pub(super) async fn send(&self, node: &Node, user: &User, draft: &Draft, due: Time) {
         let mut backoff = Backoff::default();
         while !node.gone.is_cancelled() {
-            let place = self.places.acquire().await;
-            let sent = self.recorder.now();
-            let answer = user.send(draft).await;
-            drop(place);
-            self.recorder.record(Sent {
-                server: node.name(),
-                user: user.id.clone(),
-                due,
-                sent,
-                done: self.recorder.now(),
-                outcome: answer.as_deref().map(Id::of).map_err(Clone::clone),
-            });
-            match answer {
-                Ok(event_id) => return self.ledger.sent(node.part.id, &event_id, due),
+            match self.attempt(node, user, draft, due).await {
                 Err(failure) if is_passing(&failure) => backoff.wait().await,
-                Err(_) => return,
+                _ => return,
             }
         }
+    }
+
+    /// Tries once, and returns the event's ID.
+    pub(super) async fn attempt(
+        &self,
+        node: &Node,
+        user: &User,
+        draft: &Draft,
+        due: Time,
+    ) -> Result<String, Failure> {
+        let place = self.places.acquire().await;
+        let sent = self.recorder.now();
+        let answer = user.send(draft).await;
+        drop(place);
+        self.recorder.record(Sent {
+            server: node.name(),
+            user: user.id.clone(),
+            due,
+            sent,
+            done: self.recorder.now(),
+            outcome: answer.as_deref().map(Id::of).map_err(Clone::clone),
+        });
+        answer.inspect(|event_id| self.ledger.sent(node.part.id, event_id, due))
     }
 }
 
@@ -113,14 +123,13 @@ async fn play_founders(lab: &Arc<Lab>, start: Time) {
             let (user, draft) = match act {
                 Act::Speak { user } => (node.user(user.localpart()), message(number)),
                 Act::Ban { moderator, victim } => {
-                    let ban = membership(victim.as_str(), json!({ "membership": "ban" }));
-                    (node.user(moderator.localpart()), ban)
+                    (node.user(moderator.localpart()), Draft::membership(victim.as_str(), "ban"))
                 }
                 Act::Drift => {
                     steps = drifter.lock().await;
                     *steps += 1;
                     let user = node.user(DRIFTER);
-                    let draft = membership(&user.id, drift(*steps));
+                    let draft = drift(&user.id, *steps);
                     (user, draft)
                 }
             };
@@ -135,14 +144,11 @@ fn message(number: usize) -> Draft {
     Draft::Message { transaction: format!("load{number}"), body }
 }
 
-fn membership(user: &str, content: Value) -> Draft {
-    Draft::State { kind: "m.room.member", key: user.to_owned(), content }
-}
-
 /// Joins, changes name and leaves, over and over.
-fn drift(step: usize) -> Value {
-    match step % 3 {
-        0 => json!({ "membership": "leave" }),
-        _ => json!({ "membership": "join", "displayname": format!("Drifter {step}") }),
+fn drift(user: &str, step: usize) -> Draft {
+    if step.is_multiple_of(3) {
+        return Draft::membership(user, "leave");
     }
+    let content = json!({ "membership": "join", "displayname": format!("Drifter {step}") });
+    Draft::State { kind: "m.room.member", key: user.to_owned(), content }
 }

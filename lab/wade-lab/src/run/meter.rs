@@ -2,7 +2,8 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
+    ffi::OsString,
     fs,
     sync::Arc,
     time::{Duration, Instant},
@@ -21,7 +22,9 @@ use crate::plan::Role;
 pub(super) async fn sample(lab: Arc<Lab>) {
     let mut seconds = tokio::time::interval(Duration::from_secs(1));
     seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut mourned = HashSet::new();
+    let (mut mourned, mut starvation) = (HashSet::new(), HashMap::<_, Starvation>::new());
+    // It takes a read for each thread, so it is measured only where waits are judged.
+    let judges_waits = lab.plan.scenario.aims.no_waits;
     loop {
         seconds.tick().await;
         for (&host, node) in &lab.nodes {
@@ -29,10 +32,15 @@ pub(super) async fn sample(lab: Arc<Lab>) {
             let Ok(mut process) = node.process.try_lock() else { continue };
             let Ok(used) = process.sample() else { continue };
             let traffic = lab.network.traffic(host);
+            let starvation = starvation.entry(host).or_default();
+            if judges_waits {
+                starvation.update(process.waits_for_a_core());
+            }
             lab.recorder.record(Usage {
                 server: node.name(),
                 at: lab.recorder.now(),
                 cpu_us: used.cpu.as_micros() as u64,
+                runnable_us: starvation.total.as_micros() as u64,
                 peak_rss_bytes: used.peak_rss_bytes,
                 sent_bytes: Some(traffic.sent_bytes),
                 received_bytes: Some(traffic.received_bytes),
@@ -47,6 +55,22 @@ pub(super) async fn sample(lab: Arc<Lab>) {
                 lab.progress.warn(format!("{} {death}: see {}", node.name(), node.log.display()));
             }
         }
+    }
+}
+
+/// How long a server has been kept from running: of each second, its worst-served thread's wait.
+#[derive(Default)]
+struct Starvation {
+    total: Duration,
+    by_thread: HashMap<OsString, Duration>,
+}
+
+impl Starvation {
+    fn update(&mut self, now: HashMap<OsString, Duration>) {
+        let before = |thread| self.by_thread.get(thread).copied().unwrap_or_default();
+        let waits = now.iter().map(|(thread, wait)| wait.saturating_sub(before(thread)));
+        self.total += waits.max().unwrap_or_default();
+        self.by_thread = now;
     }
 }
 

@@ -107,12 +107,18 @@ impl Lab {
         self.nodes.values().filter(|node| !node.gone.is_cancelled())
     }
 
+    fn everybody_but(&self, host: HostId) -> Vec<HostId> {
+        self.plan.cast.all().map(|part| part.id).filter(|&other| other != host).collect()
+    }
+
     fn enter(&self, stage: Stage) {
         if self.leads() {
             self.recorder.record(Phase { at: self.recorder.now(), stage });
         }
     }
 
+    /// Waits for a time in the schedule, and records it if the lab is late for that.
+    ///
     /// A timer takes a turn of the scheduler even for a time that has passed, and on a busy machine
     /// a schedule that had fallen behind would then never catch up.
     async fn sleep_until(&self, time: Time) {
@@ -120,5 +126,6 @@ impl Lab {
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
+        self.recorder.on_schedule(time);
     }
 }

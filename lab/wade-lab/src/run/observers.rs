@@ -110,8 +110,11 @@ impl Observer {
                 if self.members == Members::Lazy {
                     self.ledger.shown(self.host, room.timeline().iter().map(|it| &*it.event_id));
                 }
-                let partial = room.partial == Some(true);
-                self.sight.send_replace(if partial { Sight::Partial } else { Sight::Full });
+                self.sight.send_replace(match room.partial {
+                    _ if room.left => Sight::Nothing,
+                    Some(true) => Sight::Partial,
+                    _ => Sight::Full,
+                });
             }
             (since, backoff, refusals) = (Some(answer.next_batch), Backoff::default(), 0);
         }

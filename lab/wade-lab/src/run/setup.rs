@@ -32,14 +32,13 @@ use crate::{
     import::Importer,
     machines::{Machines, Roster},
     node::{Node, Template},
-    plan::{Block, Cast, Part, Plan, Role, accounts},
+    plan::{Block, Cast, JOINING_USER, Part, Plan, Role, accounts},
     progress::Progress,
     scenario::{Kind, Scenario},
 };
 
 /// The room's short form, for the checker.
 pub(super) const ROOM_FILE: &str = "room.jsonl";
-const JOINING_USER: &str = "newcomer";
 
 /// What a run is given besides its scenario.
 pub(crate) struct Setup {
