@@ -73,7 +73,7 @@ impl Machine {
     /// terminal's foreground, so it must not read from it, and Ctrl-C reaches only the lab.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Process> {
         let group = self.0.watchdog.id().cast_signed();
-        Ok(Process::new(command.process_group(group).spawn()?, self.clone()))
+        Ok(Process::new(command.process_group(group).spawn()?, self.0.clone()))
     }
 
     /// Kills all its processes at once. Dropping them one by one waits for each in turn, which takes

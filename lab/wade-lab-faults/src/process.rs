@@ -3,8 +3,10 @@
 use std::{
     collections::HashMap,
     ffi::OsString,
+    fmt::Debug,
     fs, io,
     process::{Child, ChildStdin, ChildStdout, ExitStatus},
+    sync::Arc,
     time::Duration,
 };
 
@@ -13,8 +15,6 @@ use rustix::{
     process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
 };
 use serde::{Deserialize, Serialize};
-
-use crate::Machine;
 
 /// How often a wait looks again.
 pub(crate) const POLL: Duration = Duration::from_millis(5);
@@ -58,12 +58,13 @@ pub struct Process {
     child: Child,
     usage: Usage,
     exit: Option<ExitStatus>,
-    _watched_by: Machine,
+    /// Whatever must outlive it, such as the machine's watchdog.
+    _keeps_alive: Arc<dyn Debug + Send + Sync>,
 }
 
 impl Process {
-    pub(crate) fn new(child: Child, machine: Machine) -> Self {
-        Self { child, usage: Usage::default(), exit: None, _watched_by: machine }
+    pub(crate) fn new(child: Child, keeps_alive: Arc<dyn Debug + Send + Sync>) -> Self {
+        Self { child, usage: Usage::default(), exit: None, _keeps_alive: keeps_alive }
     }
 
     /// How long each of its threads has been ready to run and waited for a core, by thread ID.

@@ -8,7 +8,6 @@
 
 mod authority;
 mod client;
-mod draft;
 mod generate;
 mod graph;
 mod key;
@@ -24,10 +23,10 @@ pub use self::{
     authority::{Authority, CertificateError, Identity},
     client::{Call, CallError, Caller, FederationClient},
     key::Key,
-    room::{Form, Room, StateEntry},
+    room::{Room, StateEntry},
     server::{Fate, Server},
     sockets::{Socket, Sockets, Tcp},
-    spec::{DeadKeys, RoomSpec, SpecError, Standing},
+    spec::{DeadKeys, Form, RoomSpec, SpecError, Standing},
     standins::{
         Conspiracy, Layout, Misbehaviour, Mischief, Raid, Scope, StandIns, StartError, Tally,
         Traffic,

@@ -9,20 +9,11 @@ use bytes::Bytes;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName, events::StateEventType};
 
 use crate::{
-    RoomSpec, Server, SpecError,
+    Form, RoomSpec, Server, SpecError,
     generate::Script,
     graph::{Graph, Index},
     pdu::Id,
 };
-
-/// How much of a room's history a file holds. Both forms end in the same heads and state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Form {
-    /// Every event, each after all its parents: what the founders hold.
-    Whole,
-    /// Every state event, then the recent history. Older messages are absent.
-    Short,
-}
 
 /// One piece of a room's state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -174,3 +174,12 @@ impl RoomSpec {
         }
     }
 }
+
+/// How much of a room's history a file holds. Both forms end in the same heads and state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// Every event, each after all its parents: what the founders hold.
+    Whole,
+    /// Every state event, then the recent history. Older messages are absent.
+    Short,
+}

@@ -16,12 +16,10 @@ use crate::{assert_none, files, read, root, short};
 
 /// Crates that still have a cycle. Names are only ever removed from this list.
 const NOT_YET_UNTANGLED: &[&str] = &[
-    "wade-graph",      //
-    "wade-keys",       //
-    "wade-lab-faults", //
-    "wade-lab-room",   //
-    "wade-rooms",      //
-    "wade-store",      //
+    "wade-graph", //
+    "wade-keys",  //
+    "wade-rooms", //
+    "wade-store", //
 ];
 
 /// The paths that a file names outside its tests, each as its segments.

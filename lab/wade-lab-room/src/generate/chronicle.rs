@@ -16,8 +16,10 @@ use super::{
 };
 use crate::{
     Fate, Form, RoomSpec, Server, Standing,
-    draft::{Draft, strings},
-    graph::{Frontier, Graph},
+    graph::{
+        Frontier, Graph,
+        draft::{Draft, strings},
+    },
     pdu::Unsigned,
     prose,
     server::Rank,

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, iter::repeat_n};
 use rand::{Rng, RngExt, distr::weighted::WeightedIndex, seq::SliceRandom};
 use ruma::OwnedUserId;
 
-use crate::{Fate, RoomSpec, Server, Standing, draft, server::Rank, spec::FOUNDING_EVENTS};
+use crate::{Fate, RoomSpec, Server, Standing, graph::draft, server::Rank, spec::FOUNDING_EVENTS};
 
 const MAX_MODERATORS: usize = 50;
 

@@ -10,7 +10,7 @@ use ruma::{RoomId, events::StateEventType};
 
 use super::{Event, Graph, Index, Membership, Parents, StateKey, member_key};
 use crate::{
-    draft::Draft,
+    graph::draft::Draft,
     pdu::{Pdu, Unsigned},
     server::Rank,
 };

@@ -7,6 +7,7 @@
 
 mod ancestry;
 mod compose;
+pub(crate) mod draft;
 mod frontier;
 mod queries;
 

@@ -12,8 +12,11 @@ use wade_lab_check::history::Id;
 
 use super::{StandIn, short, traffic::Stage};
 use crate::{
-    draft::{Draft, strings},
-    graph::{Index, StateKey, member_key},
+    graph::{
+        Index, StateKey,
+        draft::{Draft, strings},
+        member_key,
+    },
     prose,
 };
 

@@ -57,7 +57,7 @@ pub use self::{
 };
 use crate::{
     Authority, Caller, CertificateError, Fate, FederationClient, Key, Room, Sockets, StateEntry,
-    draft::Draft, server::Rank,
+    graph::draft::Draft, server::Rank,
 };
 
 /// One shard's running stand-ins. Dropping it stops them.

@@ -7,7 +7,7 @@ use ruma::{OwnedServerName, OwnedUserId};
 use tokio::time::{Instant, sleep_until};
 
 use super::{StandIn, traffic::Stage};
-use crate::draft::Draft;
+use crate::graph::draft::Draft;
 
 /// Joins come at an even rate, from each server in turn, with the messages spread between them.
 #[derive(Clone, Debug, PartialEq, Eq)]

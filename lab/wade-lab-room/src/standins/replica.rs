@@ -21,8 +21,7 @@ use super::{
 };
 use crate::{
     Key, Room,
-    draft::Draft,
-    graph::{Event, Graph, Index, Membership, StateKey},
+    graph::{Event, Graph, Index, Membership, StateKey, draft::Draft},
     pdu::Id,
     server::Rank,
 };

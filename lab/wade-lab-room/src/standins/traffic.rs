@@ -24,8 +24,10 @@ use super::{
 };
 use crate::{
     Fate, Room,
-    draft::{self, Draft},
-    graph::{Index, StateKey},
+    graph::{
+        Index, StateKey,
+        draft::{self, Draft},
+    },
     server::Rank,
 };
 

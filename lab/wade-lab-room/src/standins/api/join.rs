@@ -6,8 +6,11 @@ use serde_json::{json, value::RawValue};
 
 use super::{Api, Refusal, Reply, Visit, at_length};
 use crate::{
-    draft::{Draft, strings},
-    graph::{Index, Membership, member_key},
+    graph::{
+        Index, Membership,
+        draft::{Draft, strings},
+        member_key,
+    },
     standins::{
         now,
         replica::{Admission, Replica},
