@@ -58,6 +58,7 @@ const UNRELATED: &[&str] = &[
     "/login",
     "/logout",
     "/openid/",
+    "/org.matrix.msc2918/refresh",
     "/profile/",
     "/pushrules/",
     "/query/profile",
