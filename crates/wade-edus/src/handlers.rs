@@ -60,6 +60,10 @@ impl EduHandlers {
             #[serde(borrow)]
             content: &'e RawValue,
         }
+        // Handlers parse their content into trees. The slack is for JSON that is not canonical.
+        if edu.get().len() > 4 * crate::MAX_EDU_BYTES {
+            return Err(MatrixError::too_large("It is too large"));
+        }
         let Envelope { edu_type, content } =
             serde_json::from_str(edu.get()).map_err(MatrixError::bad_json)?;
         let handler = self.0.read().get(edu_type.as_str()).cloned();

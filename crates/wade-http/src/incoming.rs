@@ -8,7 +8,7 @@ use http::{header, request::Parts};
 use ruma::api::{IncomingRequest, error::DeserializationError};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use wade_graph::escaping::{Rewriter, escape};
-use wade_limits::Address;
+use wade_limits::{Address, has_too_many_items};
 
 use crate::{Coding, MatrixError, Result};
 
@@ -66,6 +66,7 @@ impl Incoming {
 
     /// Parses the path, query, headers and body as one of ruma's endpoints.
     pub fn parse<R: IncomingRequest>(&self) -> Result<R> {
+        self.check_density()?;
         // serde does not look inside the strings of fields that it skips.
         let body = self.json_body();
         str::from_utf8(&body).map_err(MatrixError::not_json)?;
@@ -85,6 +86,7 @@ impl Incoming {
 
     /// Parses the body alone.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
+        self.check_density()?;
         serde_json::from_slice(&self.json_body()).map_err(|error| self.json_error(&error))
     }
 
@@ -95,6 +97,13 @@ impl Incoming {
             body if body.is_empty() => Bytes::from_static(b"{}"),
             body => Rewriter::escaping().rewrite(body.clone()),
         }
+    }
+
+    fn check_density(&self) -> Result<()> {
+        if has_too_many_items(self.http.body()) {
+            return Err(MatrixError::too_large("The body's lists have too many items"));
+        }
+        Ok(())
     }
 
     /// The error's own category cannot tell the two apart: parsing stops at the first surprise,

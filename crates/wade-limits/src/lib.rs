@@ -18,6 +18,7 @@
 //! request or an event is.
 
 mod budget;
+mod density;
 pub mod members;
 mod meter;
 mod payer;
@@ -29,6 +30,7 @@ pub mod users;
 
 pub use self::{
     budget::{Budget, Lease, Leases},
+    density::has_too_many_items,
     meter::Exceeded,
     payer::{Address, Payer},
     quota::{Claim, Claims, Quota, Usage},

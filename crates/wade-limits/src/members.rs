@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::{Budget, KIB, MIB, Quota};
+use crate::{Budget, KIB, MIB, Quota, Rate};
 
 /// Open connections. A server keeps a few, and one more for each room that it gossips with us in.
 /// When more servers than this have called, the connections that were idle longest are closed.
@@ -17,6 +17,16 @@ pub const REQUEST_BYTES: Quota =
 
 /// Bytes of answers that their callers have not read yet: two dozen pages of the largest size.
 pub const UNREAD_BYTES: Budget = Budget::shared("member_unread_bytes", 48 * MIB);
+
+/// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
+pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);
+
+/// Requests for a room's missing events that go to servers other than the one that cited them, by
+/// the server on whose word we ask. It may have invented the IDs, to have us flood the others.
+pub const SEARCHES_ELSEWHERE: Rate = Rate {
+    quota: Quota { name: "searches_elsewhere", each: 200, light: 20, total: 400 },
+    period: Duration::from_secs(1),
+};
 
 /// How many streamed answers of one kind are written at once. Each takes a thread and its buffers,
 /// and the rest wait their turn.
@@ -32,16 +42,20 @@ pub struct Streams {
     pub slowest_bytes_per_second: u64,
 }
 
-/// Answers that do not grow with the members, such as an auth chain or the answer to a partial
-/// join. A user or a live event is waiting for each, and an honest reader hardly ever keeps us waiting.
+/// Answers that do not grow with the members, such as the answer to a partial join. A user or a live
+/// event is waiting for each, and an honest reader hardly ever keeps us waiting.
 pub const SHORT_STREAMS: Streams = Streams {
     name: "short_streams",
     each_server: 3,
     each_room: 32,
     total: 64,
     reader_timeout: Duration::from_millis(500),
-    slowest_bytes_per_second: 1 << 20,
+    slowest_bytes_per_second: 4 << 20,
 };
+
+/// Auth chains. A member can make one as long as it likes, so they do not share turns with joins.
+pub const AUTH_CHAIN_STREAMS: Streams =
+    Streams { name: "auth_chain_streams", each_room: 16, total: 32, ..SHORT_STREAMS };
 
 /// Whole states. They share the uplink, so more of them at once would only make all of them late.
 pub const STATE_STREAMS: Streams = Streams {

@@ -1,11 +1,13 @@
 //! Limits on things that are used up, such as guesses at a password or space on the disk.
 
-use std::{hash::Hash, time::Duration};
+use std::{
+    hash::Hash,
+    time::{Duration, Instant},
+};
 
 use metrics::counter;
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
-use tokio::time::Instant;
 
 use crate::{Quota, meter::Exceeded};
 
@@ -46,21 +48,17 @@ pub struct RateLimiter<K> {
 }
 
 /// What had been spent, and not yet refilled, at one moment.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Bucket {
     spent: f64,
-    at: Instant,
+    at: Option<Instant>,
 }
 
 impl Bucket {
-    fn full() -> Self {
-        Self { spent: 0.0, at: Instant::now() }
-    }
-
-    fn refilled(self, capacity: usize, period: Duration) -> Self {
-        let at = Instant::now();
-        let refill = capacity as f64 * (at - self.at).div_duration_f64(period);
-        Self { spent: (self.spent - refill).max(0.0), at }
+    fn refilled(self, now: Instant, capacity: usize, period: Duration) -> Self {
+        let elapsed = self.at.map_or(Duration::ZERO, |at| now.saturating_duration_since(at));
+        let refill = capacity as f64 * elapsed.div_duration_f64(period);
+        Self { spent: (self.spent - refill).max(0.0), at: self.at.max(Some(now)) }
     }
 
     /// How long until no more than `level` is spent.
@@ -71,7 +69,7 @@ impl Bucket {
 
 impl<K: Clone + Eq + Hash> RateLimiter<K> {
     pub fn new(rate: Rate, limits: RateLimits) -> Self {
-        Self { rate, limits, buckets: Mutex::new((Cache::new(CALLERS), Bucket::full())) }
+        Self { rate, limits, buckets: Mutex::new((Cache::new(CALLERS), Bucket::default())) }
     }
 
     /// Spends one, or says how long the caller must wait for it.
@@ -81,22 +79,28 @@ impl<K: Clone + Eq + Hash> RateLimiter<K> {
 
     /// Spends `amount`, or says how long the caller must wait for it.
     pub fn spend(&self, caller: &K, amount: usize) -> Result<(), Exceeded> {
-        self.account(caller, amount, |wait| wait.is_zero())
+        self.spend_at(Instant::now(), caller, amount)
+    }
+
+    /// For a state machine that is told the time.
+    pub fn spend_at(&self, now: Instant, caller: &K, amount: usize) -> Result<(), Exceeded> {
+        self.account(now, caller, amount, |wait| wait.is_zero())
     }
 
     /// Whether the caller could spend `amount`, for a cost that is only [charged](Self::charge)
     /// once it is known.
     pub fn check(&self, caller: &K, amount: usize) -> Result<(), Exceeded> {
-        self.account(caller, amount, |_| false)
+        self.account(Instant::now(), caller, amount, |_| false)
     }
 
     /// Records a cost that has been incurred already, even if it overdraws the caller.
     pub fn charge(&self, caller: &K, amount: usize) {
-        self.account(caller, amount, |_| true).ok();
+        self.account(Instant::now(), caller, amount, |_| true).ok();
     }
 
     fn account(
         &self,
+        now: Instant,
         caller: &K,
         amount: usize,
         is_spent: impl FnOnce(Duration) -> bool,
@@ -106,8 +110,9 @@ impl<K: Clone + Eq + Hash> RateLimiter<K> {
         }
         let Rate { quota: Quota { name, each, light, total }, period } = self.rate;
         let (callers, shared) = &mut *self.buckets.lock();
-        let own = callers.get(caller).copied().unwrap_or_else(Bucket::full);
-        let (mut own, mut all) = (own.refilled(each, period), shared.refilled(total, period));
+        let own = callers.get(caller).copied().unwrap_or_default();
+        let (mut own, mut all) =
+            (own.refilled(now, each, period), shared.refilled(now, total, period));
         own.spent += amount as f64;
         all.spent += amount as f64;
 
@@ -129,29 +134,31 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    #[tokio::test(start_paused = true)]
-    async fn a_burst_is_allowed_and_then_one_request_for_each_interval() {
+    #[test]
+    fn a_burst_is_allowed_and_then_one_request_for_each_interval() {
         let limiter = RateLimiter::new(Rate::each("test", 2, 2 * SECOND), RateLimits::Enforced);
-        let admit = |caller| limiter.admit(&caller).map_err(|exceeded| exceeded.retry_after);
-        assert_eq!([0; 3].map(|_| admit("ada")), [Ok(()), Ok(()), Err(SECOND)]);
-        assert_eq!(admit("bob"), Ok(()));
-        tokio::time::advance(SECOND).await;
-        assert_eq!([0; 2].map(|_| admit("ada")), [Ok(()), Err(SECOND)]);
+        let admit = |now, caller| limiter.spend_at(now, &caller, 1).map_err(|it| it.retry_after);
+        let start = Instant::now();
+        assert_eq!([0; 3].map(|_| admit(start, "ada")), [Ok(()), Ok(()), Err(SECOND)]);
+        assert_eq!(admit(start, "bob"), Ok(()));
+        assert_eq!([0; 2].map(|_| admit(start + SECOND, "ada")), [Ok(()), Err(SECOND)]);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn many_greedy_callers_share_half_of_the_total() {
+    #[test]
+    fn many_greedy_callers_share_half_of_the_total() {
         let quota = Quota { name: "test", each: 10, light: 2, total: 40 };
         let limiter = RateLimiter::new(Rate { quota, period: SECOND }, RateLimits::Enforced);
-        assert_eq!((0..100).filter(|caller| limiter.spend(caller, 10).is_ok()).count(), 2);
-        assert_eq!((100..200).filter(|caller| limiter.spend(caller, 2).is_ok()).count(), 10);
+        let now = Instant::now();
+        assert_eq!((0..100).filter(|who| limiter.spend_at(now, who, 10).is_ok()).count(), 2);
+        assert_eq!((100..200).filter(|who| limiter.spend_at(now, who, 2).is_ok()).count(), 10);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_cost_that_is_charged_afterwards_may_overdraw() {
-        let limiter = RateLimiter::new(Rate::each("test", 10, SECOND), RateLimits::Enforced);
+    #[test]
+    fn a_cost_that_is_charged_afterwards_may_overdraw() {
+        let hour = Duration::from_hours(1);
+        let limiter = RateLimiter::new(Rate::each("test", 10, hour), RateLimits::Enforced);
         assert!([0; 2].iter().all(|_| limiter.check(&(), 10).is_ok()));
         limiter.charge(&(), 30);
-        assert_eq!(limiter.check(&(), 0).unwrap_err().retry_after, 2 * SECOND);
+        assert!(limiter.check(&(), 0).unwrap_err().retry_after > hour);
     }
 }

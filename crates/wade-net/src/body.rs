@@ -31,14 +31,17 @@ const SPOOL_STEP: usize = 256 * 1024;
 /// The most memory that a zstd body may ask for: 8 MiB (RFC 9659).
 const MAX_WINDOW_LOG: u32 = 23;
 
+/// Tells `grew_to` how many bytes are in memory, after each chunk.
 pub(crate) async fn read(
     response: Response<Incoming>,
     max_bytes: u64,
+    mut grew_to: impl FnMut(usize),
 ) -> Result<Response<Bytes>, Error> {
     let (head, mut body) = response.into_parts();
     let mut decoder = Decoder::new(&head.headers, Vec::new(), max_bytes)?;
     while let Some(chunk) = next_chunk(&mut body).await? {
         decoder.write(&chunk)?;
+        grew_to(decoder.sink().len());
     }
     let mut body = decoder.finish()?;
     let kind = head.headers.get(CONTENT_TYPE);
@@ -127,6 +130,14 @@ impl<W: Write> Decoder<W> {
             Coding::Zstd(zstd) => zstd.write_all(chunk),
         }
         .map_err(blame)
+    }
+
+    fn sink(&self) -> &W {
+        match &self.coding {
+            Coding::Identity(capped) => &capped.sink,
+            Coding::Gzip(gzip) => &gzip.get_ref().sink,
+            Coding::Zstd(zstd) => &zstd.writer().sink,
+        }
     }
 
     fn finish(self) -> Result<W, Error> {

@@ -9,15 +9,16 @@ use http::{
 };
 use hyper::body::Incoming;
 use ruma::{
-    ServerName,
+    OwnedServerName, ServerName,
     api::{
         IncomingResponseExt, OutgoingBody, OutgoingRequest, auth_scheme::NoAuthentication,
         federation::authentication::ServerSignatures, path_builder::SinglePath,
     },
 };
 use tokio::time;
+use tokio_util::sync::CancellationToken;
 use wade_graph::{Identity, escaping::Rewriter};
-use wade_limits::sizes;
+use wade_limits::{Leases, has_too_many_items, members, sizes};
 
 use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
@@ -28,6 +29,9 @@ use crate::{
 };
 
 const MAX_REFUSAL_BYTES: u64 = sizes::SMALL_ANSWER as u64;
+
+/// A shorter answer takes no more memory than its connection does.
+const WORTH_CHARGING: usize = 16 * 1024;
 
 /// Parsing more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_PARSE_BYTES: usize = 256 * 1024;
@@ -104,6 +108,7 @@ struct Shared {
     discovery: Discovery,
     network: Option<Arc<dyn Network>>,
     pool: Pool,
+    arriving: Leases<OwnedServerName>,
 }
 
 /// A successful answer whose body is still to be read, and what it occupies until then.
@@ -162,8 +167,9 @@ impl Transport {
         let connector = Arc::new(Connector::new(&settings)?);
         let discovery = Discovery::new(settings.hosts, connector.clone(), ports);
         let (network, pool) = (settings.network, Pool::new());
+        let arriving = Leases::new(members::ARRIVING_ANSWER_BYTES);
         Ok(Self(
-            Arc::new(Shared { identity, connector, discovery, network, pool }),
+            Arc::new(Shared { identity, connector, discovery, network, pool, arriving }),
             Afterwards::Keep,
         ))
     }
@@ -193,6 +199,9 @@ impl Transport {
         let (head, body) = self.send_raw(server, request, limits).await?.into_parts();
         let size = body.len();
         let parse = move || {
+            if has_too_many_items(&body) {
+                return Err(Error::bad_answer("its lists have too many items"));
+            }
             R::IncomingResponse::try_from_http_response(Response::from_parts(head, &body[..]))
                 .map_err(Error::bad_answer)
         };
@@ -232,11 +241,29 @@ impl Transport {
     ) -> Result<Response<Bytes>, Error> {
         let answer = async {
             let Exchange { response, connection, turn } = self.exchange(server, request).await?;
-            let response = body::read(response, limits.max_bytes).await?;
+            let response = self.read_charged(server, response, limits.max_bytes).await?;
             self.keep(turn, connection);
             Ok(response)
         };
         time::timeout(limits.timeout, answer).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// Reads an answer on a lease, so that many large ones at once cannot fill our memory.
+    async fn read_charged(
+        &self,
+        server: &ServerName,
+        response: Response<Incoming>,
+        max_bytes: u64,
+    ) -> Result<Response<Bytes>, Error> {
+        let (budget, revoked, mut lease) = (&self.0.arriving, CancellationToken::new(), None);
+        let charge = |bytes| {
+            if bytes > WORTH_CHARGING {
+                lease.take();
+                lease = Some(budget.take(server.to_owned(), bytes, &revoked));
+            }
+        };
+        let answer = revoked.run_until_cancelled(body::read(response, max_bytes, charge)).await;
+        answer.unwrap_or_else(|| Err(Error::unreachable(budget.exceeded())))
     }
 
     /// Sends `request`, and waits for a successful answer to begin.
@@ -312,7 +339,7 @@ impl Transport {
             return Ok(Exchange { response, connection, turn });
         }
         // The status is worth having even if the body cannot be read.
-        let answer = body::read(response, MAX_REFUSAL_BYTES).await;
+        let answer = body::read(response, MAX_REFUSAL_BYTES, |_| {}).await;
         if answer.is_ok() {
             self.keep(turn, connection);
         }

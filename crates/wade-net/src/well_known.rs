@@ -101,7 +101,7 @@ async fn fetch(connector: &Connector, url: &str) -> Result<(OwnedServerName, Dur
         match (response.status(), location) {
             (StatusCode::OK, _) => {
                 let lifetime = lifetime(response.headers());
-                let body = body::read(response, MAX_BYTES).await?.into_body();
+                let body = body::read(response, MAX_BYTES, |_| {}).await?.into_body();
                 let document: Document =
                     serde_json::from_slice(&body).map_err(Error::bad_answer)?;
                 return Ok((document.server, lifetime));

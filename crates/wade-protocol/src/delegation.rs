@@ -6,10 +6,16 @@ use ruma::{
     api::{federation::authentication::ServerSignatures, request, response},
     metadata,
 };
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{Error, IgnoredAny},
+};
 use serde_json::value::RawValue;
 
 pub const MAX_DELEGATIONS: usize = 64;
+
+/// Of each list in a delegation: several times the servers of the largest room.
+const MAX_LISTED: usize = 8192;
 
 metadata! {
     method: POST,
@@ -24,6 +30,7 @@ pub struct Request {
     pub room_id: OwnedRoomId,
     /// In the order in which they are to be pushed. None, to ask only for reports.
     #[serde(rename = "commissions")]
+    #[serde(deserialize_with = "bounded::<_, _, MAX_DELEGATIONS>")]
     pub delegations: Vec<Delegation>,
 }
 
@@ -43,6 +50,7 @@ pub struct Response {
 pub struct Delegation {
     pub ticket: u32,
     /// One transaction's worth at most, parents first.
+    #[serde(deserialize_with = "bounded::<_, _, MAX_LISTED>")]
     pub pdus: Vec<Box<RawValue>>,
     pub task: Task,
 }
@@ -50,14 +58,29 @@ pub struct Delegation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Task {
-    PushTo(Vec<OwnedServerName>),
+    PushTo(#[serde(deserialize_with = "bounded::<_, _, MAX_LISTED>")] Vec<OwnedServerName>),
     /// Be the coordinator of a server that knows too few delegates. To name the exceptions keeps a
     /// newcomer's first message within a new connection's first packets.
-    ShareOutAllBut(Vec<OwnedServerName>),
+    ShareOutAllBut(#[serde(deserialize_with = "bounded::<_, _, MAX_LISTED>")] Vec<OwnedServerName>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub ticket: u32,
     pub taken_by: Vec<OwnedServerName>,
+}
+
+/// Counts a list before it is given any memory, since millions of tiny items fit in one request.
+fn bounded<'de, D, T, const MAX: usize>(deserializer: D) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    let json = <&RawValue>::deserialize(deserializer)?.get();
+    match serde_json::from_str::<Vec<IgnoredAny>>(json) {
+        Ok(items) if items.len() > MAX => {
+            Err(Error::custom(format!("a list has over {MAX} items")))
+        }
+        _ => serde_json::from_str(json).map_err(Error::custom),
+    }
 }

@@ -14,13 +14,11 @@ use ruma::{
     events::StateEventType,
 };
 use serde_json::Value;
-use tokio::{sync::OnceCell, task::JoinHandle, time::Instant};
+use tokio::{sync::OnceCell, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 use wade_graph::{Event, Graph, Prefix, ServerAcl, Unverified};
-use wade_http::{Caller, Incoming, Satisfies};
-use wade_keys::{
-    verify::{joined, usable},
-    witnesses::MAX_MODERATORS,
-};
+use wade_http::{Caller, Incoming, MatrixError, Satisfies};
+use wade_keys::{verify::usable, witnesses::MAX_MODERATORS};
 use wade_net::XMatrix;
 use wade_protocol::{
     ExtensionMode, PREFER,
@@ -41,7 +39,8 @@ const RECENT_EVENTS: usize = 128;
 pub(crate) struct Applicant {
     pub(super) claims_to_be: OwnedServerName,
     pub(super) is_fast_join: bool,
-    proof: Option<JoinHandle<wade_http::Result<Peer>>>,
+    /// It ends with the request, which paid for it. A key that it has asked for still arrives.
+    proof: Option<AbortOnDropHandle<wade_http::Result<Peer>>>,
 }
 
 impl Satisfies<ServerSignatures> for Applicant {}
@@ -59,7 +58,11 @@ impl Caller<Api> for Applicant {
         };
         let (request, api) = (request.clone(), api.clone());
         let proof = tokio::spawn(async move { Peer::authenticate(&request, &api).await });
-        Ok(Self { claims_to_be: claim.origin, is_fast_join, proof: Some(proof) })
+        Ok(Self {
+            claims_to_be: claim.origin,
+            is_fast_join,
+            proof: Some(AbortOnDropHandle::new(proof)),
+        })
     }
 }
 
@@ -67,7 +70,7 @@ impl Applicant {
     /// Waits until it is known to be who it says.
     pub(super) async fn prove(&mut self) -> wade_http::Result<()> {
         match self.proof.take() {
-            Some(proof) => joined(proof).await.map(drop),
+            Some(proof) => proof.await.map_err(MatrixError::internal)?.map(drop),
             None => Ok(()),
         }
     }

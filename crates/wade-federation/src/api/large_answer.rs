@@ -21,11 +21,13 @@ use super::pace::UploadRate;
 /// A stream keeps this many events in memory while it waits for its reader.
 const EVENTS_AT_A_TIME: usize = 32;
 
-/// The two kinds of answer never wait for each other's turns.
+/// The kinds of answer never wait for each other's turns.
 #[derive(Clone, Copy)]
 pub(super) enum Length {
     /// See [`members::SHORT_STREAMS`].
     Modest,
+    /// See [`members::AUTH_CHAIN_STREAMS`].
+    AuthChain,
     /// See [`members::STATE_STREAMS`].
     WholeState,
 }
@@ -34,7 +36,7 @@ pub(super) enum Length {
 /// their turns.
 #[derive(Clone)]
 pub(crate) struct Streams {
-    lanes: Arc<[Lane; 2]>,
+    lanes: Arc<[Lane; 3]>,
     pub(super) pace: UploadRate,
 }
 
@@ -67,7 +69,9 @@ impl Streams {
             by_room: Shares::new(limits.each_room),
             total: Semaphore::new(limits.total).into(),
         };
-        let lanes = [members::SHORT_STREAMS, members::STATE_STREAMS].map(lane).into();
+        let lanes = [members::SHORT_STREAMS, members::AUTH_CHAIN_STREAMS, members::STATE_STREAMS]
+            .map(lane)
+            .into();
         Self { lanes, pace: UploadRate::new() }
     }
 
@@ -99,7 +103,7 @@ impl Turn {
         let stream = JsonStream::spawn(move |out| {
             let turn = self;
             match turn.length {
-                Length::Modest => write(out),
+                Length::Modest | Length::AuthChain => write(out),
                 Length::WholeState => write(&mut turn.pace.clone().slow_down(out)),
             }
             .map_err(io::Error::other)

@@ -122,7 +122,7 @@ pub(crate) async fn event_auth(
         write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
         Ok(write!(out, "}}")?)
     };
-    Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write))
+    Ok(streams.turn(&request.room_id, &origin, Length::AuthChain).await.answer(write))
 }
 
 async fn state_for(

@@ -12,6 +12,7 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
+use wade_limits::{RateLimiter, RateLimits, members};
 use wade_rooms::{MissingEvent, NeededAs};
 
 use self::search::{FIRST_PAGE, Search};
@@ -29,7 +30,8 @@ const MAX_IN_FLIGHT: usize = 256;
 pub(super) const CROWD: usize = 16;
 pub(super) const HEDGE_IN_A_CROWD: Duration = Duration::from_secs(1);
 /// After an outage thousands of events lack parents, and their gaps are nearly all the same one.
-/// Single events cannot overlap, so the rest are asked for singly.
+/// Single events cannot overlap, so the rest are asked for singly. Auth chains count too, since
+/// their answers can be as large.
 pub(super) const MAX_GAPS_IN_FLIGHT: usize = 2;
 
 /// A page that is not full was all that the server would give that way, so asking again soon is
@@ -101,6 +103,8 @@ pub(super) struct Gaps {
     in_flight: HashMap<OwnedServerName, usize>,
     total_in_flight: usize,
     gaps_in_flight: usize,
+    /// See [`members::SEARCHES_ELSEWHERE`].
+    elsewhere: RateLimiter<OwnedServerName>,
 
     trails: Cache<OwnedEventId, Trail>,
     /// The events for which all that they lack has been asked in one request.
@@ -132,6 +136,7 @@ impl Gaps {
             in_flight: HashMap::new(),
             total_in_flight: 0,
             gaps_in_flight: 0,
+            elsewhere: RateLimiter::new(members::SEARCHES_ELSEWHERE, RateLimits::Enforced),
             trails: Cache::new(REMEMBERED),
             asked_for_all: Cache::new(REMEMBERED),
             join: None,
@@ -225,7 +230,9 @@ impl Gaps {
                 search.attempts += 1;
                 return None;
             }
-            Question::Gap { .. } if self.gaps_in_flight == MAX_GAPS_IN_FLIGHT => {
+            Question::Gap { .. } | Question::AuthChain(_)
+                if self.gaps_in_flight == MAX_GAPS_IN_FLIGHT =>
+            {
                 question = Question::Event(wanted.clone(), Copies::Intact);
             }
             _ => {}
@@ -239,11 +246,16 @@ impl Gaps {
             }
             return None;
         };
+        let MissingEvent { origin, author, .. } = &search.want;
+        if ![origin, author].contains(&&server) && self.elsewhere.spend_at(now, origin, 1).is_err()
+        {
+            return None;
+        }
         match question {
             Question::Event(..) => search.tried.push(server.clone()),
             Question::Gap { .. } | Question::AuthChain(_) => self.asked_for_all.insert(for_all, ()),
         }
-        self.gaps_in_flight += usize::from(matches!(question, Question::Gap { .. }));
+        self.gaps_in_flight += usize::from(!matches!(question, Question::Event(..)));
         search.attempts += 1;
         search.outstanding.push(server.clone());
         *self.in_flight.entry(server.clone()).or_default() += 1;
@@ -253,7 +265,7 @@ impl Gaps {
 
     fn end(&mut self, now: Instant, request: Request, outcome: Outcome, sources: &mut Sources) {
         let Request { server, question, wanted, trail, sent } = request;
-        self.gaps_in_flight -= usize::from(matches!(question, Question::Gap { .. }));
+        self.gaps_in_flight -= usize::from(!matches!(question, Question::Event(..)));
         self.release(now, &server);
         if let Some(search) = self.searches.get_mut(&wanted) {
             search.outstanding.retain(|asked| *asked != server);

@@ -12,6 +12,7 @@ use ruma::{
 use serde_json::value::RawValue;
 use wade_graph::{Body, Verified};
 use wade_keys::verify::KeySearch;
+use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
 use wade_rooms::View;
 
@@ -69,7 +70,8 @@ impl PeerClient {
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {
                 asked_for = Some(id.clone());
-                (vec![self.send(get_event::v1::Request::new(id)).await?.pdu], copies)
+                let limits = Limits { max_bytes: sizes::EVENT_ANSWER as u64, ..LIMITS };
+                (vec![self.send_within(get_event::v1::Request::new(id), limits).await?.pdu], copies)
             }
             Question::AuthChain(id) => {
                 let request = get_event_authorization::v1::Request::new(room, id);

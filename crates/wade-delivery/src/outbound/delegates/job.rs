@@ -6,7 +6,7 @@ use ruma::{OwnedServerName, RoomId, ServerName};
 use wade_graph::{Body, Unverified};
 use wade_http::MatrixError;
 use wade_keys::verify::parse;
-use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Task};
+use wade_protocol::delegation::{Delegation, Task};
 use wade_rooms::{Error, Status, View};
 
 use super::assignment::GROUPS;
@@ -58,10 +58,6 @@ impl Job {
             return Err(Error::PartialState.into());
         } else if status.local_members == 0 {
             return Err(MatrixError::not_found("This server is not in the room").into());
-        } else if delegations.len() > MAX_DELEGATIONS {
-            return Err(
-                MatrixError::too_large(format!("Over {MAX_DELEGATIONS} commissions")).into()
-            );
         }
         delegations.into_iter().map(|delegation| Self::vet(view, room, asker, delegation)).collect()
     }

@@ -53,7 +53,7 @@ impl Remote {
         let answer = self
             .peer_clients
             .transport
-            .send_raw(server, request, Limits::up_to(sizes::PAGE_ANSWER))
+            .send_raw(server, request, Limits::up_to(sizes::EVENT_ANSWER))
             .await?;
         let offer = serde_json::from_slice::<Offer>(answer.body());
         let offer = offer.map_err(wade_net::Error::bad_answer)?;

@@ -5,6 +5,7 @@ use axum::{
     extract::{Path, State},
     routing::{get, put},
 };
+use bytes::Bytes;
 use http::{HeaderMap, StatusCode};
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
@@ -98,6 +99,20 @@ impl Puppet {
     pub(crate) async fn ask(&self, server: &str, request: impl FederationRequest) -> Answer {
         let limits = Limits { timeout: PATIENCE, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
         let outcome = self.transport.send_raw(server.try_into().unwrap(), request, limits).await;
+        Self::answer_of(server, outcome)
+    }
+
+    /// A signed `PUT` of any text, which is not parsed on the way.
+    pub(crate) async fn put(&self, server: &str, target: &str, body: String) -> Answer {
+        let limits = Limits { timeout: PATIENCE, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
+        let name = server.try_into().unwrap();
+        Self::answer_of(
+            server,
+            self.transport.put_canonical(name, target, body.into(), limits).await,
+        )
+    }
+
+    fn answer_of(server: &str, outcome: Result<http::Response<Bytes>, wade_net::Error>) -> Answer {
         let (status, body) = match outcome {
             Ok(answer) => (answer.status(), answer.into_body()),
             Err(wade_net::Error::Refused(refusal)) => (refusal.status, refusal.body),

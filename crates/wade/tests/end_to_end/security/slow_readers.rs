@@ -59,8 +59,7 @@ async fn members_who_never_read_their_auth_chains_delay_no_join() {
     };
     let (_wires, elsewhere, in_the_same_room) = victim.withstands(attack).await;
     println!("a join took {elsewhere:.0?} in another room, and {in_the_same_room:.0?} in theirs");
-    assert!(elsewhere < Duration::from_secs(3), "{elsewhere:?}");
-    assert!(in_the_same_room < Duration::from_secs(30), "{in_the_same_room:?}");
+    assert!(elsewhere.max(in_the_same_room) < Duration::from_secs(3));
 }
 
 #[tokio::test]

@@ -70,6 +70,17 @@ async fn badly_signed_nested_bodies_hold_up_nobody() {
 }
 
 #[tokio::test]
+async fn a_transaction_of_millions_of_tiny_items_is_refused_unparsed() {
+    let victim = Victim::new().await;
+    let (outsider, us) = (Puppet::new(&victim.world).await, victim.server.name());
+    let pdus = "0,".repeat(6_000_000);
+    let body =
+        format!(r#"{{"origin":"{}","origin_server_ts":0,"pdus":[{pdus}0]}}"#, outsider.name());
+    let attack = outsider.put(us, SEND, body);
+    victim.withstands(attack).await.refused(413, "M_TOO_LARGE");
+}
+
+#[tokio::test]
 async fn a_large_key_query_is_refused_unread() {
     let victim = Victim::new().await;
     let keys = Vec::from_iter((0..600_000).map(|n| format!(r#""ed25519:{n}":{{}}"#)));
