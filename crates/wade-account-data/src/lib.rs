@@ -1,7 +1,9 @@
 //! Account data: what a user's clients keep on the server, globally or for one room.
 //!
-//! This crate owns the limits on it, and makes each change atomic. It never knows what the content
-//! means: push rules, tags and read markers are all kept here by those who do.
+//! This crate owns the limits on it, and makes each change atomic. Push rules, tags and read markers
+//! are kept here by those who know what they mean. Only the list of ignored users is read here.
+
+mod ignored;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -14,6 +16,8 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store};
+
+pub use self::ignored::IgnoredUsers;
 
 /// Room for an `m.direct` that lists a few thousand rooms.
 const MAX_ITEM_BYTES: usize = 512 << 10;

@@ -34,6 +34,7 @@ pub(crate) async fn versions(
     _: get_supported_versions::Request,
 ) -> Result<get_supported_versions::Response> {
     let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
+    response.unstable_features.insert("org.matrix.msc2285.stable".into(), true);
     response.unstable_features.insert("org.matrix.msc4222".into(), true);
     Ok(response)
 }

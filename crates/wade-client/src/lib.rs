@@ -11,10 +11,12 @@ mod discovery;
 mod encryption;
 mod filters;
 mod lookups;
+mod presence;
 mod profile;
-mod push_rules;
+mod push;
 mod rate_limit;
 mod reading;
+mod receipts;
 mod rooms;
 mod routes;
 mod services;
@@ -24,10 +26,13 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod third_party;
+mod typing;
 mod voip;
 
 use axum::Router;
+pub use wade_ephemeral::PresenceMode;
 use wade_federation::{Features, Remote};
+use wade_net::WebClient;
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -40,7 +45,8 @@ pub fn router(
     rooms: Rooms,
     remote: Remote,
     features: Features,
+    push_gateways: WebClient,
 ) -> Router {
-    let services = Services::new(settings, store, rooms, remote, features);
+    let services = Services::new(settings, store, rooms, remote, features, push_gateways);
     wade_http::allow_browsers(routes::all(services).into_router())
 }

@@ -7,8 +7,8 @@ use http::Method;
 use wade_http::Routes;
 
 use crate::{
-    account, account_data, devices, directory, discovery, encryption, filters, profile, push_rules,
-    rooms, services::Services, sync, third_party, voip,
+    account, account_data, devices, directory, discovery, encryption, filters, presence, profile,
+    push, receipts, rooms, services::Services, sync, third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -22,11 +22,14 @@ pub(crate) fn all(services: Services) -> Api {
         discovery,
         encryption,
         filters,
+        presence,
         profile,
-        push_rules,
+        push,
+        receipts,
         rooms,
         sync,
         third_party,
+        typing,
         voip,
     ];
     modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
@@ -119,6 +122,10 @@ fn filters(routes: Api) -> Api {
     routes.serve(filters::create).serve(filters::get)
 }
 
+fn presence(routes: Api) -> Api {
+    routes.serve(presence::get).serve(presence::set)
+}
+
 fn profile(routes: Api) -> Api {
     routes
         .serve(profile::get_profile)
@@ -128,8 +135,24 @@ fn profile(routes: Api) -> Api {
         .serve(profile::set_avatar_url)
 }
 
-fn push_rules(routes: Api) -> Api {
-    routes.serve(push_rules::get_all)
+fn push(routes: Api) -> Api {
+    routes
+        .serve(push::rules::get_all)
+        .serve(push::rules::get_global)
+        .serve(push::rules::get)
+        .serve(push::rules::get_actions)
+        .serve(push::rules::get_enabled)
+        .serve(push::rules::set)
+        .serve(push::rules::set_actions)
+        .serve(push::rules::set_enabled)
+        .serve(push::rules::delete)
+        .serve(push::pushers::list)
+        .serve(push::pushers::set)
+        .serve(push::notifications::list)
+}
+
+fn receipts(routes: Api) -> Api {
+    routes.serve(receipts::create).serve(receipts::read_markers)
 }
 
 fn rooms(routes: Api) -> Api {
@@ -171,6 +194,10 @@ fn third_party(routes: Api) -> Api {
         |routes: Api, path| routes.serve_raw(Method::POST, path, third_party::request_token);
     let routes = third_party::REQUEST_TOKEN_PATHS.into_iter().fold(routes, refuse);
     routes.serve(third_party::get_ids).serve(third_party::get_protocols)
+}
+
+fn typing(routes: Api) -> Api {
+    routes.serve(typing::set)
 }
 
 fn voip(routes: Api) -> Api {

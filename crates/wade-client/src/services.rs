@@ -7,7 +7,11 @@ use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, Sessions};
 use wade_directory::Directory;
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
+use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
+use wade_net::WebClient;
+use wade_poll::Poller;
+use wade_push::{Notifications, Push, PushRules, Pushers};
 use wade_rooms::Rooms;
 use wade_store::Store;
 
@@ -19,7 +23,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, Patience},
     settings::Settings,
-    sync::{EncryptionSync, Poller, SentMembersCache},
+    sync::{EncryptionSync, SentMembersCache, Sources},
 };
 
 macro_rules! services {
@@ -43,7 +47,6 @@ services! {
     backups: Backups,
     device_lists: DeviceLists,
     directory: Directory,
-    encryption_sync: EncryptionSync,
     openid_tokens: OpenIdTokens,
     to_device: ToDevice,
     identity_keys: IdentityKeys,
@@ -52,16 +55,23 @@ services! {
     limiters: Arc<Limiters>,
     memberships: Memberships,
     nonces: Arc<Nonces>,
+    notifications: Notifications,
     password_stage: PasswordStage,
     patience: Patience,
     poller: Poller,
+    presence: Presence,
     profiles: Profiles,
+    push_rules: PushRules,
+    pushers: Pushers,
+    receipts: Receipts,
     remote: Remote,
     rooms: Rooms,
     sent_members: SentMembersCache,
     sessions: Sessions,
     settings: Arc<Settings>,
+    sources: Sources,
     store: Store,
+    typing: Typing,
 }
 
 impl Services {
@@ -71,14 +81,28 @@ impl Services {
         rooms: Rooms,
         remote: Remote,
         features: Features,
+        push_gateways: WebClient,
     ) -> Self {
-        let Features { directory, encryption, openid_tokens, .. } = features;
+        let Features { directory, encryption, openid_tokens, edu_queue, edu_handlers, .. } =
+            features;
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         let accounts = Accounts::new(us.clone(), store.clone());
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
+        let edus = (edu_queue, &edu_handlers);
+        let Ephemeral { presence, receipts, typing } =
+            Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
+        let poller = Poller::start(&store, rooms.clone());
+        let Push { notifications, pushers } =
+            Push::start(store.clone(), poller.clone(), push_gateways);
+        let account_data = AccountData::new(store.clone());
         Self {
-            encryption_sync: EncryptionSync::new(&encryption),
+            sources: Sources {
+                encryption: EncryptionSync::new(&encryption),
+                notifications: notifications.clone(),
+                presence: presence.clone(),
+                typing: typing.clone(),
+            },
             sessions: Sessions::new(
                 store.clone(),
                 encryption.device_lists.clone(),
@@ -87,7 +111,8 @@ impl Services {
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
             openid_tokens,
-            account_data: AccountData::new(store.clone()),
+            push_rules: PushRules::new(account_data.clone()),
+            account_data,
             password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
             accounts,
             aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), lookups.clone()),
@@ -100,13 +125,18 @@ impl Services {
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
             patience,
-            poller: Poller::start(&store, rooms.clone()),
+            notifications,
+            poller,
+            presence,
+            pushers,
+            receipts,
             profiles: Profiles::new(us.clone(), store.clone(), lookups),
             remote,
             rooms,
             sent_members: SentMembersCache::default(),
             settings: Arc::new(settings),
             store,
+            typing,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ruma::OwnedServerName;
+use wade_ephemeral::PresenceMode;
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
 
@@ -20,6 +21,7 @@ pub struct Settings {
     pub default_room_version: RoomVersion,
     /// How long a request that needs full state waits for it before it is refused.
     pub partial_state_wait: Duration,
+    pub presence: PresenceMode,
     pub rate_limits: RateLimits,
 }
 

@@ -51,9 +51,17 @@ impl Api {
             shared_secret: Some("hush".into()),
             default_room_version: RoomVersion::V12,
             partial_state_wait: Duration::ZERO,
+            presence: PresenceMode::On,
             rate_limits: RateLimits::Off,
         };
-        let services = Services::new(settings, store, rooms, remote, features);
+        let services = Services::new(
+            settings,
+            store,
+            rooms,
+            remote,
+            features,
+            WebClient::new(&Default::default()).unwrap(),
+        );
         let (sessions, routes) = (Sessions::from_ref(&services), routes::all(services));
         let table = routes.table().to_vec();
         Self { router: routes.into_router(), table, sessions, _folder: folder }

@@ -25,6 +25,7 @@ mod cors;
 mod error;
 mod events;
 mod incoming;
+mod property_path;
 mod reply;
 mod routes;
 mod stream;
@@ -36,6 +37,7 @@ pub use self::{
     error::{MatrixError, Result},
     events::EventStream,
     incoming::Incoming,
+    property_path::split_property_path,
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},
     stream::{JsonStream, Progress},

@@ -12,6 +12,7 @@ use ruma::ServerName;
 use rustls::pki_types::ServerName as CertificateName;
 use tokio::{net::TcpStream, sync::Semaphore, time};
 use tokio_rustls::TlsConnector;
+use url::{Position, Url};
 
 use crate::{
     Error, Network, Settings, SetupError, Stream,
@@ -39,6 +40,19 @@ pub(crate) struct Route {
     pub(crate) host: String,
     /// The `Host` header: `host`, and the port if the name had one.
     pub(crate) authority: String,
+}
+
+impl Route {
+    pub(crate) async fn to(url: &Url, connector: &Connector) -> Result<Self, Error> {
+        let (Some(host), Some(port)) = (url.host_str(), url.port_or_known_default()) else {
+            return Err(Error::unreachable("the URL names no host"));
+        };
+        Ok(Self {
+            addresses: connector.dns.addresses(host, port).await?,
+            host: host.to_owned(),
+            authority: url[Position::BeforeHost..Position::AfterPort].to_owned(),
+        })
+    }
 }
 
 pub(crate) struct Connector {
@@ -71,6 +85,12 @@ impl Connector {
             self.tls.connect(name, tcp).await.map_err(Error::unreachable)
         };
         self.open(secured, authority).await
+    }
+
+    /// Never for federation. A push gateway may be on the same machine.
+    pub(crate) async fn connect_without_tls(&self, route: Route) -> Result<Connection, Error> {
+        let authority = HeaderValue::try_from(route.authority).map_err(Error::unreachable)?;
+        self.open(self.first_to_accept(&route.addresses), authority).await
     }
 
     pub(crate) async fn connect_over(
@@ -108,7 +128,7 @@ impl Connector {
     async fn first_to_accept(&self, addresses: &[SocketAddr]) -> Result<TcpStream, Error> {
         let mut failure = Error::unreachable(match addresses {
             [] => "it has no address".to_owned(),
-            [first, ..] => format!("{} is private and not in federation.allow_ips", first.ip()),
+            [first, ..] => format!("{} is private and not in allow_ips", first.ip()),
         });
         let mut untried = addresses.iter().filter(|address| self.policy.permits(address.ip()));
         let mut attempts = FuturesUnordered::new();

@@ -22,6 +22,7 @@ pub mod testing;
 mod tests;
 mod tls;
 mod transport;
+mod web;
 mod well_known;
 mod x_matrix;
 
@@ -29,11 +30,13 @@ use std::{collections::HashMap, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub use ipnet::IpNet;
 use ruma::OwnedServerName;
+pub use url::Url;
 
 pub use self::{
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
     transport::{Begun, FederationRequest, Limits, Listening, SpoolLimits, Transport},
+    web::WebClient,
     x_matrix::XMatrix,
 };
 

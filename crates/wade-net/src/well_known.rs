@@ -116,16 +116,10 @@ async fn fetch(connector: &Connector, url: &str) -> Result<(OwnedServerName, Dur
 }
 
 async fn get(connector: &Connector, url: &Url) -> Result<Response<Incoming>, Error> {
-    let ("https", Some(host), Some(port)) =
-        (url.scheme(), url.host_str(), url.port_or_known_default())
-    else {
+    if url.scheme() != "https" {
         return Err(Error::bad_answer("redirected away from HTTPS"));
-    };
-    let route = Route {
-        addresses: connector.dns.addresses(host, port).await?,
-        host: host.to_owned(),
-        authority: url[Position::BeforeHost..Position::AfterPort].to_owned(),
-    };
+    }
+    let route = Route::to(url, connector).await?;
     let target = &url[Position::BeforePath..Position::AfterQuery];
     let request = Request::get(target).body(Bytes::new()).map_err(Error::bad_answer)?;
     connector.connect(route).await?.send(request).await

@@ -86,9 +86,4 @@ impl Batch {
         );
         self.touch(user, Kind::AccountData);
     }
-
-    pub fn remove_all_account_data(&mut self, user: &UserId) {
-        self.push("DELETE FROM account_data WHERE user_id = ?1", params![user]);
-        self.touch(user, Kind::AccountData);
-    }
 }

@@ -115,6 +115,7 @@ impl Batch {
     pub fn remove_device(&mut self, user: &UserId, device: &DeviceId) {
         self.touch((user, device), Kind::OneTimeKeys);
         self.touch((user, device), Kind::ToDevice);
+        self.remove_pushers_of(user, device);
         for sql in [
             "DELETE FROM devices WHERE user_id = ?1 AND device_id = ?2",
             "DELETE FROM device_keys WHERE user_id = ?1 AND device_id = ?2",

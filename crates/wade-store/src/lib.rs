@@ -27,6 +27,8 @@ mod keys;
 pub mod parked;
 pub mod postgres;
 mod published_rooms;
+pub mod pushers;
+pub mod receipts;
 pub mod rooms;
 mod runs;
 mod schema;

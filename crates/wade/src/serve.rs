@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 use wade_client::Registration;
 use wade_federation::{Features, Federation};
 use wade_http::Connections;
-use wade_net::Transport;
+use wade_net::{Transport, WebClient};
 use wade_rooms::Rooms;
 
 use crate::{
@@ -81,6 +81,8 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
 pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router, Router)> {
     let Home { identity, store, storage } = home;
     let settings::Federation { outgoing, conduct, .. } = settings.federation;
+    let gateways = wade_net::Settings { allow_ips: settings.push_allow_ips, ..outgoing.clone() };
+    let gateways = WebClient::new(&gateways)?;
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
@@ -107,10 +109,17 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         shared_secret: settings.registration.shared_secret,
         default_room_version: settings.default_room_version,
         partial_state_wait: settings.partial_state_wait,
+        presence: settings.presence,
         rate_limits: settings.rate_limits,
     };
-    let client_api =
-        wade_client::router(client_settings, store.clone(), rooms, federation.remote(), features);
+    let client_api = wade_client::router(
+        client_settings,
+        store.clone(),
+        rooms,
+        federation.remote(),
+        features,
+        gateways,
+    );
     Ok((client_api, federation.router()))
 }
 

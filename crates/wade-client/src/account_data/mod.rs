@@ -11,11 +11,15 @@ use ruma::{
         },
         error::ErrorCode,
     },
-    events::{GlobalAccountDataEventType, RoomAccountDataEventType},
+    events::RoomAccountDataEventType,
 };
-use serde_json::{Map, value::RawValue};
+use serde_json::{
+    Map,
+    value::{RawValue, to_raw_value},
+};
 use wade_account_data::{AccountData, Key};
 use wade_http::{Json, MatrixError, Result};
+use wade_push::PushRulesContent;
 
 use crate::session::Session;
 
@@ -25,7 +29,12 @@ pub(crate) async fn get_global(
     request: get_global::Request,
 ) -> Result<Json<Box<RawValue>>> {
     session.require_own(&request.user_id)?;
-    found(account_data.get(&Key::global(&request.user_id, request.event_type)).await?)
+    let stored = account_data.get(&Key::global(&request.user_id, &request.event_type)).await?;
+    if request.event_type == PushRulesContent::TYPE {
+        let rules = PushRulesContent::new(&request.user_id, stored.as_deref());
+        return to_raw_value(&rules).map(Json).map_err(MatrixError::internal);
+    }
+    found(stored)
 }
 
 pub(crate) async fn get_in_room(
@@ -69,7 +78,7 @@ fn found(content: Option<Box<RawValue>>) -> Result<Json<Box<RawValue>>> {
 /// (Client Config, "Server Behaviour").
 fn checked(event_type: &str, content: Box<RawValue>) -> Result<Box<RawValue>> {
     if event_type == RoomAccountDataEventType::FullyRead.to_string()
-        || event_type == GlobalAccountDataEventType::PushRules.to_string()
+        || event_type == PushRulesContent::TYPE.to_string()
     {
         let why = format!("`{event_type}` cannot be set through this endpoint");
         return Err(MatrixError::new(StatusCode::METHOD_NOT_ALLOWED, ErrorCode::BadJson, why));

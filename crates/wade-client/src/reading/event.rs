@@ -8,8 +8,10 @@ use serde_json::{
     Map,
     value::{RawValue, to_raw_value},
 };
-use wade_graph::{Event, Pdu, RoomVersion};
+use wade_graph::{Event, Membership, Pdu, RoomVersion};
 use wade_rooms::Shown;
+
+use super::Format;
 
 /// Whether the answer around an event already names its room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,11 +28,29 @@ pub(crate) struct ClientEvent {
     /// The state event that it replaced, with redactions applied.
     pub(super) replaced: Option<Arc<Event>>,
     pub(super) transaction_id: Option<OwnedTransactionId>,
+    format: Format,
 }
 
 impl ClientEvent {
     pub(crate) fn new(shown: Shown, version: RoomVersion, context: Context) -> Self {
-        Self { shown, version, context, replaced: None, transaction_id: None }
+        Self {
+            shown,
+            version,
+            context,
+            replaced: None,
+            transaction_id: None,
+            format: Format::default(),
+        }
+    }
+
+    pub(crate) fn formatted(self, format: &Format) -> Self {
+        Self { format: format.clone(), ..self }
+    }
+
+    /// The user whom it lets into the room, if it is a join.
+    pub(crate) fn joiner(&self) -> Option<&UserId> {
+        let event = &self.shown.event;
+        event.target().filter(|_| event.membership() == Some(Membership::Join))
     }
 
     pub(crate) fn content(&self) -> &RawValue {
@@ -74,7 +94,18 @@ impl Serialize for ClientEvent {
         wire.unsigned.prev_sender = self.replaced.as_deref().map(|event| event.sender());
         wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
         wire.unsigned.transaction_id = self.transaction_id.as_ref();
-        wire.serialize(serializer)
+        if self.format.is_default() {
+            return wire.serialize(serializer);
+        }
+        // Only an event that is nested too deeply cannot be taken apart, and it is sent whole.
+        let Ok(mut event) = serde_json::to_value(&wire) else { return wire.serialize(serializer) };
+        if self.format.is_federation {
+            let pdu: Map<_, _> =
+                serde_json::from_str(self.shown.event.json().get()).unwrap_or_default();
+            let fields = pdu.into_iter().filter(|(name, _)| name != "unsigned");
+            fields.for_each(|(name, value)| event[name] = value);
+        }
+        self.format.select(event).serialize(serializer)
     }
 }
 

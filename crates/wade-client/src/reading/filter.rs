@@ -1,7 +1,7 @@
 //! What a client's filter lets through.
 
 use ruma::{
-    OwnedRoomId, RoomId,
+    OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::client::filter::{RoomEventFilter, UrlFilter},
 };
 use serde::Deserialize;
@@ -15,13 +15,21 @@ pub(crate) fn allows_room(
     allows(rooms, not_rooms, |listed| listed == room)
 }
 
+pub(crate) fn allows_sender(
+    senders: Option<&[OwnedUserId]>,
+    not_senders: &[OwnedUserId],
+    user: &UserId,
+) -> bool {
+    allows(senders, not_senders, |listed| listed == user)
+}
+
 pub(crate) fn allows_type(types: Option<&[String]>, not_types: &[String], kind: &str) -> bool {
     allows(types, not_types, |pattern| fits(pattern, kind))
 }
 
 pub(crate) fn allows_event(filter: &RoomEventFilter, event: &Pdu) -> bool {
     allows_room(filter.rooms.as_deref(), &filter.not_rooms, event.room_id())
-        && allows(filter.senders.as_deref(), &filter.not_senders, |user| user == event.sender())
+        && allows_sender(filter.senders.as_deref(), &filter.not_senders, event.sender())
         && allows_type(filter.types.as_deref(), &filter.not_types, event.type_name())
         && filter.url_filter.is_none_or(|url| (url == UrlFilter::EventsWithUrl) == has_url(event))
 }

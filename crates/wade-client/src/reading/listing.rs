@@ -11,7 +11,7 @@ use wade_graph::EventIndex;
 use wade_http::JsonStream;
 use wade_rooms::{Shown, View};
 
-use super::{ClientEvent, Context, allows_event};
+use super::{ClientEvent, Context, Format, allows_event};
 
 /// Answers with `body`, which is serialized on a thread that may block.
 pub(crate) fn stream(body: impl Serialize + Send + 'static) -> JsonStream {
@@ -24,17 +24,24 @@ pub(crate) struct Listing {
     events: Vec<EventIndex>,
     context: Context,
     filter: RoomEventFilter,
+    format: Format,
 }
 
 impl Listing {
     pub(crate) fn new(view: &View, mut events: Vec<EventIndex>, context: Context) -> Self {
         events.sort_unstable();
         events.dedup();
-        Self { view: view.clone(), events, context, filter: RoomEventFilter::default() }
+        Self {
+            view: view.clone(),
+            events,
+            context,
+            filter: RoomEventFilter::default(),
+            format: Format::default(),
+        }
     }
 
-    pub(crate) fn filtered(self, filter: RoomEventFilter) -> Self {
-        Self { filter, ..self }
+    pub(crate) fn filtered(self, filter: RoomEventFilter, format: Format) -> Self {
+        Self { filter, format, ..self }
     }
 
     /// Before the filter.
@@ -61,7 +68,9 @@ impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
         self.visit(|shown| {
-            array.serialize_element(&ClientEvent::new(shown, version, self.context))
+            array.serialize_element(
+                &ClientEvent::new(shown, version, self.context).formatted(&self.format),
+            )
         })?;
         array.end()
     }

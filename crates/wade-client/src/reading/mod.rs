@@ -4,6 +4,7 @@
 
 mod event;
 mod filter;
+mod format;
 mod listing;
 mod page;
 mod token;
@@ -11,7 +12,8 @@ mod viewer;
 
 pub(crate) use self::{
     event::{ClientEvent, Context},
-    filter::{allows_event, allows_room, allows_type},
+    filter::{allows_event, allows_room, allows_sender, allows_type},
+    format::Format,
     listing::{JoinedMembers, Listing, stream},
     page::{Page, Scan},
     token::Token,

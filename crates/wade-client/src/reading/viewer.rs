@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use wade_account_data::IgnoredUsers;
 use wade_graph::{AuthEvents, Event, HistoryVisibility, Slot};
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
@@ -13,16 +14,19 @@ pub(crate) struct Viewer {
     pub view: View,
     pub session: Session,
     joined_until: LogIndex,
+    ignored: IgnoredUsers,
 }
 
 impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
-        Ok(Self { joined_until: view.joined_until(&session.user_id)?, view: view.clone(), session })
+        let joined_until = view.joined_until(&session.user_id)?;
+        let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
+        Ok(Self { joined_until, view: view.clone(), session, ignored })
     }
 
     /// For a user who is known to be joined.
-    pub(crate) fn joined(view: &View, session: Session) -> Self {
-        Self { joined_until: LogIndex::MAX, view: view.clone(), session }
+    pub(crate) fn joined(view: &View, session: Session, ignored: IgnoredUsers) -> Self {
+        Self { joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
     }
 
     /// How far the user may read: to the present, to where they left, or not at all.
@@ -45,7 +49,11 @@ impl Viewer {
             || visibility >= HistoryVisibility::Shared && mark.log_end <= self.joined_until)
     }
 
+    /// Of an ignored user's events only the state is shown ("Ignoring Users").
     pub(crate) fn may_see(&self, entry: &LogEntry) -> Result<bool> {
+        if entry.event.state_key().is_none() && self.ignored.contains(entry.event.sender()) {
+            return Ok(false);
+        }
         self.view.user_may_see(&self.session.user_id, self.joined_until, entry)
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ruma::{OwnedRoomId, RoomId, UserId};
+use wade_push::PushRulesContent;
 use wade_store::{
     Result, Store, StreamPosition,
     account_data::AccountDataRecord,
@@ -34,8 +35,20 @@ impl AccountDataUpdate {
                     None => update.global.push(event(record)),
                 }
             }
+            update.complete_push_rules(user);
         }
         Ok(update)
+    }
+
+    /// Every user has the default push rules, though nothing may be stored.
+    fn complete_push_rules(&mut self, user: &UserId) {
+        let event_type = PushRulesContent::TYPE.to_string();
+        let stored = self.global.iter().position(|event| event.event_type == event_type);
+        let stored = stored.map(|index| self.global.remove(index).content);
+        if stored.is_some() || self.is_complete {
+            let rules = PushRulesContent::new(user, stored.as_deref());
+            self.global.push(BasicEvent::new(&event_type, &rules));
+        }
     }
 
     pub(super) fn take_changes_in(&mut self, room: &RoomId) -> Vec<BasicEvent> {

@@ -2,62 +2,97 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedRoomId, RoomId, serde::Raw};
+use ruma::{
+    OwnedRoomId, OwnedUserId, RoomId, UserId, api::client::filter::RoomEventFilter, serde::Raw,
+};
 use serde_json::value::{RawValue, to_raw_value};
+use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
+use wade_ephemeral::{Presence, Typing};
 use wade_graph::{Membership, Slot};
-use wade_rooms::{MembershipRecord, Outside, Result, View};
+use wade_poll::{Snapshot, Source, UserRoom};
+use wade_push::Notifications;
+use wade_rooms::{Mark, MembershipRecord, Outside, Result, View};
 use wade_store::{Store, change_index::Kind};
 
 use super::{
     Ask, Style,
     account_data::AccountDataUpdate,
     encryption::EncryptionSync,
-    poll::Snapshot,
+    presence::PresenceUpdate,
+    receipts::{self, ReceiptsUpdate},
     response::{
         BasicEvent, Events, Extras, Preview, RawFields, Response, RoomEntry, Sections, StateEvents,
         StateSection, TimelineEvent, TimelineSection, Withdrawn,
     },
     room::{self, Joined},
     sent_members::SentMembers,
-    user_rooms::{Source, UserRoom},
+    typing,
 };
-use crate::reading::{allows_room, allows_type};
+use crate::reading::{Token, allows_room, allows_type};
+
+/// What an answer is made from, beside the store and the rooms.
+#[derive(Clone)]
+pub(crate) struct Sources {
+    pub encryption: EncryptionSync,
+    pub notifications: Notifications,
+    pub presence: Presence,
+    pub typing: Typing,
+}
 
 pub(super) fn answer(
     store: &Store,
-    encryption: &EncryptionSync,
+    sources: &Sources,
     snapshot: &Snapshot,
     ask: &Ask,
     sent: &mut SentMembers,
 ) -> Result<Response> {
     let (user, changed) = (&ask.session.user_id, &snapshot.changed);
-    let account_data = AccountDataUpdate::read(store, user, ask.position(), changed.user)?;
-    let mut answer =
-        Answer { store, snapshot, ask, sent, account_data, rooms: Sections::default() };
+    let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
+    let mut answer = Answer {
+        store,
+        sources,
+        snapshot,
+        ask,
+        sent,
+        ignored: sources.notifications.ignored_by(user)?,
+        account_data: AccountDataUpdate::read(store, user, ask.position(), changed.user)?,
+        receipts: ReceiptsUpdate::read(store, user, ask.position(), changed, is_joined)?,
+        presence: PresenceUpdate::new(&sources.presence, snapshot, ask),
+        rooms: Sections::default(),
+        to_count: Vec::new(),
+    };
     for id in answer.rooms_to_visit() {
         snapshot.rooms.by_id.get(&id).map(|room| answer.add(room)).transpose()?;
     }
+    answer.add_unread_counts()?;
 
-    let Answer { account_data: AccountDataUpdate { global, .. }, rooms, .. } = answer;
+    let Answer { account_data, presence, ignored, rooms, .. } = answer;
     let filter = &ask.filter.account_data;
     let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
     Ok(Response {
-        to_device: encryption.to_device(snapshot, &ask.session, ask.position())?,
-        keys: encryption.keys(snapshot, &ask.session, ask.position(), partial_rooms)?,
-        next_batch: snapshot.token(),
-        account_data: filtered(global, filter.types.as_deref(), &filter.not_types),
+        to_device: sources.encryption.to_device(snapshot, &ask.session, ask.position())?,
+        keys: sources.encryption.keys(snapshot, &ask.session, ask.position(), partial_rooms)?,
+        next_batch: Token::Stream(snapshot.now, snapshot.cursor.memory),
+        account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
+        presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
         rooms,
     })
 }
 
 struct Answer<'a> {
     store: &'a Store,
+    sources: &'a Sources,
     snapshot: &'a Snapshot,
     ask: &'a Ask,
     sent: &'a mut SentMembers,
+    ignored: IgnoredUsers,
     account_data: AccountDataUpdate,
+    receipts: ReceiptsUpdate,
+    presence: Option<PresenceUpdate<'a>>,
     rooms: Sections,
+    /// The joined rooms that have an entry, and where each entry ends.
+    to_count: Vec<(View, Mark)>,
 }
 
 impl Answer<'_> {
@@ -65,7 +100,7 @@ impl Answer<'_> {
     fn rooms_to_visit(&self) -> BTreeSet<OwnedRoomId> {
         let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
-        ids.extend(self.account_data.by_room.keys());
+        ids.extend(self.account_data.by_room.keys().chain(self.receipts.rooms()));
         if ask.full_state || changed.user.has(Kind::Memberships) {
             let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, ask);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
@@ -83,14 +118,16 @@ impl Answer<'_> {
         match (record.membership, source) {
             (Membership::Invite, _) => {
                 let events = self.preview(source)?;
-                self.rooms.invite.insert(id, Preview::InviteState { events });
+                if !is_from_ignored_user(&events, &self.ignored) {
+                    self.rooms.invite.insert(id, Preview::InviteState { events });
+                }
             }
             (Membership::Knock, _) => {
                 let events = self.preview(source)?;
                 self.rooms.knock.insert(id, Preview::KnockState { events });
             }
             (Membership::Join, Source::Graph(room)) => {
-                let entry = self.joined(&room.view(), record)?;
+                let entry = self.joined(room.view(), record)?;
                 self.rooms.join.extend(entry.map(|entry| (id, entry)));
             }
             (_, Source::Graph(room)) => {
@@ -98,7 +135,8 @@ impl Answer<'_> {
                 self.sent.forget(&view);
                 let mut entry = room::left(&view, ask, record, self.snapshot.now)?;
                 let account_data = self.account_data.take_changes_in(&id);
-                entry.extras.account_data = self.room_account_data(&id, account_data);
+                entry.extras.account_data =
+                    filtered_in(&id, account_data, &ask.filter.room.account_data);
                 self.rooms.leave.insert(id, entry);
             }
             (_, Source::Outside(outside)) => {
@@ -109,23 +147,64 @@ impl Answer<'_> {
     }
 
     /// `None` if there is nothing to say.
-    fn joined(&mut self, view: &View, record: &MembershipRecord) -> Result<Option<RoomEntry>> {
-        let (id, user) = (&record.room_id, &self.ask.session.user_id);
-        let Some(joined) = Joined::of(view, self.ask, record, self.snapshot.now)? else {
+    fn joined(&mut self, view: View, record: &MembershipRecord) -> Result<Option<RoomEntry>> {
+        let (now, ignored) = (self.snapshot.now, self.ignored.clone());
+        let Some(joined) = Joined::of(&view, self.ask, record, now, ignored)? else {
             return Ok(None);
         };
-        let account_data = match joined.is_new() {
-            true => self.account_data.take_all_in(self.store, user, id)?,
-            false => self.account_data.take_changes_in(id),
-        };
-        let extras = Extras { account_data: self.room_account_data(id, account_data) };
-        joined.entry(extras, self.sent)
+        let (is_new, end) = (joined.is_new(), joined.end());
+        let extras = self.extras(view.id(), is_new)?;
+        let Some(entry) = joined.entry(extras, self.sent)? else { return Ok(None) };
+        match &mut self.presence {
+            Some(presence) if is_new => presence.add_members_of(&view)?,
+            Some(presence) => presence.add(entry.timeline.joiners().map(UserId::to_owned)),
+            None => {}
+        }
+        self.to_count.push((view, end));
+        Ok(Some(entry))
     }
 
-    fn room_account_data(&self, id: &RoomId, mut events: Vec<BasicEvent>) -> Events<BasicEvent> {
-        let filter = &self.ask.filter.room.account_data;
-        events.retain(|_| allows_room(filter.rooms.as_deref(), &filter.not_rooms, id));
-        filtered(events, filter.types.as_deref(), &filter.not_types)
+    fn extras(&mut self, id: &RoomId, is_new: bool) -> Result<Extras> {
+        let (store, user, filter) = (self.store, &self.ask.session.user_id, &self.ask.filter.room);
+        let (account_data, mut receipts) = match is_new {
+            true => (
+                self.account_data.take_all_in(store, user, id)?,
+                self.receipts.take_all_in(store, user, id)?,
+            ),
+            false => (self.account_data.take_changes_in(id), self.receipts.take_changes_in(id)),
+        };
+        receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
+        let has_new_counts = receipts.iter().any(|receipt| receipt.user_id == *user);
+        let changed = self.snapshot.changed.in_room(id);
+        let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);
+        let ephemeral = typing.into_iter().chain(receipts::event(receipts)).collect();
+        Ok(Extras {
+            account_data: filtered_in(id, account_data, &filter.account_data),
+            ephemeral: filtered_in(id, ephemeral, &filter.ephemeral),
+            has_new_counts,
+            ..Extras::default()
+        })
+    }
+
+    fn add_unread_counts(&mut self) -> Result<()> {
+        if self.to_count.is_empty() {
+            return Ok(());
+        }
+        self.sources.notifications.of(&self.ask.session.user_id, |recipient| {
+            for (view, end) in &self.to_count {
+                let counts = recipient.counts(view, *end)?;
+                let Some(RoomEntry { extras, .. }) = self.rooms.join.get_mut(view.id()) else {
+                    continue;
+                };
+                if self.ask.filter.room.timeline.unread_thread_notifications {
+                    extras.unread_notifications = Some(counts.main);
+                    extras.unread_thread_notifications = counts.threads;
+                } else {
+                    extras.unread_notifications = Some(counts.total());
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Whether a correction has taken back events from a room that the user has left.
@@ -158,6 +237,24 @@ impl Answer<'_> {
                 Ok(events.map(|event| fields(event, &STRIPPED)).collect())
             }
         }
+    }
+}
+
+/// `preview` ends with the invite.
+fn is_from_ignored_user(preview: &[RawFields], ignored: &IgnoredUsers) -> bool {
+    let sender =
+        preview.last().and_then(|invite| serde_json::from_str(invite.get("sender")?.get()).ok());
+    sender.is_some_and(|sender: OwnedUserId| ignored.contains(&sender))
+}
+
+fn filtered_in(
+    id: &RoomId,
+    events: Vec<BasicEvent>,
+    filter: &RoomEventFilter,
+) -> Events<BasicEvent> {
+    match allows_room(filter.rooms.as_deref(), &filter.not_rooms, id) {
+        true => filtered(events, filter.types.as_deref(), &filter.not_types),
+        false => Events::default(),
     }
 }
 
@@ -210,6 +307,9 @@ const STRIPPED: [&str; 4] = ["type", "state_key", "sender", "content"];
 /// Some of an event's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
 fn fields(event: &RawValue, names: &[&str]) -> RawFields {
     let mut event: RawFields = serde_json::from_str(event.get()).unwrap_or_default();
-    event.retain(|name, _| names.contains(&name.as_str()));
+    // From version 12 the create event is what proves a room's ID, so it stays whole (MSC4311).
+    if event.get("type").is_none_or(|event_type| event_type.get() != r#""m.room.create""#) {
+        event.retain(|name, _| names.contains(&name.as_str()));
+    }
     event
 }

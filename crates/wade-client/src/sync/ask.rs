@@ -11,7 +11,11 @@ use serde::Deserialize;
 use wade_http::{Incoming, MatrixError, Result};
 use wade_store::{Store, StreamPosition, change_index::Cursor};
 
-use crate::{filters::Filters, reading::Token, session::Session};
+use crate::{
+    filters::Filters,
+    reading::{Format, Token},
+    session::Session,
+};
 
 pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -19,6 +23,7 @@ pub(super) struct Ask {
     pub session: Session,
     pub since: Option<Cursor>,
     pub filter: FilterDefinition,
+    pub format: Format,
     pub full_state: bool,
     pub style: Style,
     /// How long the answer may wait for news.
@@ -67,7 +72,15 @@ impl Ask {
         };
         let may_wait = since.is_some() && !request.full_state;
         let timeout = request.timeout.filter(|_| may_wait).unwrap_or_default().min(MAX_TIMEOUT);
-        Ok(Self { session, since, filter, full_state: request.full_state, style, timeout })
+        Ok(Self {
+            session,
+            since,
+            format: Format::of(&filter),
+            filter,
+            full_state: request.full_state,
+            style,
+            timeout,
+        })
     }
 
     /// The part of `since` that concerns what is on disk.

@@ -8,13 +8,13 @@ use wade_encryption::{
     DeviceListChanges, DeviceLists, Encryption, KeyStock, OneTimeKeys, PartialRooms, ToDevice,
     Window,
 };
+use wade_poll::Snapshot;
 use wade_rooms::Result;
 use wade_store::{
     StreamPosition,
     change_index::{Kind, Kinds},
 };
 
-use super::poll::Snapshot;
 use crate::session::Session;
 
 #[derive(Clone)]

@@ -4,61 +4,61 @@
 //! needs nothing but the token to be right, however many were lost and whatever was restarted.
 //! What is kept in memory only says where to look, so that a sync costs what changed.
 //!
-//! [`poll`] waits for a change. [`answer`] then sorts the changed rooms by membership, and [`room`]
+//! [`wade_poll`] waits for a change. [`answer`] then sorts the changed rooms by membership, and [`room`]
 //! makes one room's entry, from a [`timeline`], a [`state`] and a [`summary`].
 
 mod account_data;
 mod answer;
 mod ask;
 mod encryption;
-mod poll;
+mod presence;
+mod receipts;
 mod response;
 mod room;
 mod sent_members;
 mod state;
-mod subscriptions;
 mod summary;
 mod timeline;
-mod user_rooms;
+mod typing;
 
 use std::sync::Arc;
 
 use ruma::api::client::sync::sync_events::v3::Request;
 use wade_http::{Incoming, JsonStream, Result};
+use wade_poll::Poller;
 use wade_store::Store;
 
+pub(crate) use self::{
+    answer::Sources, encryption::EncryptionSync, sent_members::SentMembersCache,
+};
 use self::{
     ask::{Ask, Style},
     sent_members::SentMembers,
 };
-pub(crate) use self::{encryption::EncryptionSync, poll::Poller, sent_members::SentMembersCache};
 use crate::{filters::Filters, session::Session};
 
 pub(crate) async fn sync(
-    (store, filters, poller, cache, encryption): (
-        Store,
-        Filters,
-        Poller,
-        SentMembersCache,
-        EncryptionSync,
-    ),
+    (store, filters, poller, cache, sources): (Store, Filters, Poller, SentMembersCache, Sources),
     session: Session,
     request: Request,
     incoming: Incoming,
 ) -> Result<JsonStream> {
+    let presence = request.set_presence.clone();
     let ask = Arc::new(Ask::parse(&store, &filters, session, request, &incoming).await?);
+    let Session { user_id, device_id, .. } = &ask.session;
+    let _syncing = sources.presence.syncing(user_id, device_id, presence).await?;
     if ask.since.is_none() {
-        poller.wait_for_catch_up(&ask.session.user_id).await?;
+        poller.wait_for_catch_up(user_id).await?;
     }
     let sent = match ask.omits_known_members() {
         true => cache.recall(&ask.session, ask.since),
         false => SentMembers::default(),
     };
-    let (poll, mut seen) = (poller.poll(&ask.session, ask.timeout), ask.since);
+    let (poll, mut seen) = (poller.poll(user_id, Some(device_id), ask.timeout), ask.since);
     loop {
-        let (asked, mut sent, encryption) = (ask.clone(), sent.clone(), encryption.clone());
+        let (asked, sources, mut sent) = (ask.clone(), sources.clone(), sent.clone());
         let read = poll.next(seen, move |store, snapshot| {
-            let response = answer::answer(store, &encryption, snapshot, &asked, &mut sent)?;
+            let response = answer::answer(store, &sources, snapshot, &asked, &mut sent)?;
             Ok((response.is_empty(), response.into_body()?, snapshot.cursor, sent))
         });
         let (is_empty, body, next_batch, sent) = read.await?;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{OwnedEventId, OwnedRoomId};
+use ruma::{OwnedEventId, OwnedRoomId, UserId, events::presence::PresenceEvent};
 use serde::Serialize;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use wade_http::{JsonStream, MatrixError, Result};
+use wade_push::Counts;
 
 use super::{
     Style,
@@ -21,6 +22,8 @@ const MAX_EVENTS_AT_ONCE: usize = 256;
 pub(super) struct Response {
     pub next_batch: Token,
     pub account_data: Events<BasicEvent>,
+    #[serde(skip_serializing_if = "Events::is_empty")]
+    pub presence: Events<PresenceEvent>,
     pub rooms: Sections,
     pub to_device: ToDeviceSection,
     #[serde(flatten)]
@@ -32,6 +35,7 @@ impl Response {
     pub(super) fn is_empty(&self) -> bool {
         self.rooms.is_empty()
             && self.account_data.is_empty()
+            && self.presence.is_empty()
             && self.to_device.events.is_empty()
             && self.keys.device_lists.is_empty()
     }
@@ -95,11 +99,20 @@ pub(super) struct RoomEntry {
 pub(super) struct Extras {
     #[serde(skip_serializing_if = "Events::is_empty")]
     pub account_data: Events<BasicEvent>,
+    #[serde(skip_serializing_if = "Events::is_empty")]
+    pub ephemeral: Events<BasicEvent>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unread_notifications: Option<Counts>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unread_thread_notifications: BTreeMap<OwnedEventId, Counts>,
+    /// The user's own receipt changes the counts, even if the filter leaves the receipt out.
+    #[serde(skip)]
+    pub has_new_counts: bool,
 }
 
 impl Extras {
     pub(super) fn is_empty(&self) -> bool {
-        self.account_data.is_empty()
+        self.account_data.is_empty() && self.ephemeral.is_empty() && !self.has_new_counts
     }
 }
 
@@ -128,12 +141,28 @@ pub(super) struct BasicEvent {
     pub content: Box<RawValue>,
 }
 
+impl BasicEvent {
+    pub(super) fn new(event_type: &str, content: &impl Serialize) -> Self {
+        let content = to_raw_value(content).expect("contents are objects with string keys");
+        Self { event_type: event_type.to_owned(), content }
+    }
+}
+
 #[derive(Serialize)]
 pub(super) struct TimelineSection {
     pub events: Vec<TimelineEvent>,
     pub limited: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prev_batch: Option<Token>,
+}
+
+impl TimelineSection {
+    pub(super) fn joiners(&self) -> impl Iterator<Item = &UserId> {
+        self.events.iter().filter_map(|event| match event {
+            TimelineEvent::InLog(event) => event.joiner(),
+            TimelineEvent::Outside(_) => None,
+        })
+    }
 }
 
 #[derive(Serialize)]

@@ -1,5 +1,6 @@
 //! One room's entry.
 
+use wade_account_data::IgnoredUsers;
 use wade_graph::{Membership, Slot};
 use wade_rooms::{LogIndex, Mark, MembershipRecord, Result, View};
 use wade_store::{Moment, StreamPosition};
@@ -81,19 +82,24 @@ impl<'a> Joined<'a> {
         ask: &'a Ask,
         record: &MembershipRecord,
         now: Moment,
+        ignored: IgnoredUsers,
     ) -> Result<Option<Self>> {
         let Some(end) = view.mark(now.position)?.filter(|&end| !is_held_back(ask, end)) else {
             return Ok(None);
         };
         let at_since = mark_at_since(view, ask)?;
         let start = Start::of(view, ask, record, at_since)?;
-        let viewer = Viewer::joined(view, ask.session.clone());
+        let viewer = Viewer::joined(view, ask.session.clone(), ignored);
         Ok(Some(Self { window: Window { ask, viewer, start, end }, at_since, now }))
     }
 
     /// Whether the client does not follow the room yet, and so needs all that there is of it.
     pub(super) fn is_new(&self) -> bool {
         self.window.start.followed().is_none()
+    }
+
+    pub(super) fn end(&self) -> Mark {
+        self.window.end
     }
 
     /// `None` if there is nothing to say.
@@ -176,10 +182,12 @@ impl Window<'_> {
         now: Moment,
     ) -> Result<RoomEntry> {
         let Self { ask, viewer, .. } = self;
-        let present = |event| viewer.present(event, Context::InRoom).map(TimelineEvent::InLog);
+        let present = |event| {
+            Ok(TimelineEvent::InLog(viewer.present(event, Context::InRoom)?.formatted(&ask.format)))
+        };
         let events = timeline.entries.into_iter().map(|entry| present(entry.event));
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
-        let listing = Box::new(listing.filtered(ask.filter.room.state.clone()));
+        let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));
         let withdrawn =
             since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {

@@ -18,7 +18,7 @@ use wade_graph::{
     Body, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
 };
 use wade_store::{
-    StreamPosition,
+    Store, StreamPosition,
     rooms::{
         ClientTransaction, Display, EventMeta, LogIndex, LogRow, Mark, OutboxIndex, RoomNumber,
     },
@@ -75,6 +75,11 @@ impl View {
 
     pub fn number(&self) -> RoomNumber {
         self.cache.number
+    }
+
+    /// For what a reader needs beside the room, on the thread that it is already on.
+    pub fn store(&self) -> &Store {
+        &self.cache.store
     }
 
     pub fn version(&self) -> RoomVersion {

@@ -22,6 +22,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("device_lists.sql"),
     include_str!("to_device.sql"),
     include_str!("sessions.sql"),
+    include_str!("receipts.sql"),
+    include_str!("pushers.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

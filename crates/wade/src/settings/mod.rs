@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
 use tracing_subscriber::filter::Targets;
-use wade_client::Turn;
+use wade_client::{PresenceMode, Turn};
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
 use wade_store::postgres;
@@ -36,6 +36,8 @@ pub(crate) struct Settings {
     pub registration: Registration,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
+    pub presence: PresenceMode,
+    pub push_allow_ips: Vec<wade_net::IpNet>,
     pub rate_limits: RateLimits,
     /// `None` for SQLite in the data folder.
     pub postgres: Option<postgres::Address>,
@@ -99,6 +101,8 @@ impl Settings {
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
+        let presence = source.take("presence.enabled")?.unwrap_or(false);
+        let push_allow_ips: Vec<IpRange> = source.take("push.allow_ips")?.unwrap_or_default();
         let proxies: Option<Vec<IpRange>> = source.take("limits.trusted_proxies")?;
         let metrics_listen = source.take("metrics.listen")?;
         let storage_url: Option<String> = source.take("storage.url")?;
@@ -139,6 +143,8 @@ impl Settings {
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
             partial_state_wait: Duration::from_secs(wait_s.into()),
+            presence: if presence { PresenceMode::On } else { PresenceMode::Off },
+            push_allow_ips: push_allow_ips.into_iter().map(|range| range.0).collect(),
             rate_limits,
             postgres,
             trusted_proxies: match proxies {

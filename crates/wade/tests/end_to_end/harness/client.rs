@@ -137,3 +137,9 @@ pub(crate) fn texts(list: &Value, pointer: &str) -> Vec<String> {
     let items = list.as_array().unwrap_or_else(|| panic!("not a list: {list}")).iter();
     items.filter_map(|item| Some(item.pointer(pointer)?.as_str()?.to_owned())).collect()
 }
+
+/// The content of the event of `event_type` in a section of a sync, or null.
+pub(crate) fn content<'s>(section: &'s Value, event_type: &str) -> &'s Value {
+    let mut events = section["events"].as_array().into_iter().flatten();
+    events.find(|event| event["type"] == event_type).map_or(&Value::Null, |event| &event["content"])
+}

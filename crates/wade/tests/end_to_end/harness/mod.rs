@@ -29,7 +29,7 @@ use std::time::Duration;
 
 pub(crate) use self::{
     attack::Victim,
-    client::{Answer, Client, escape, texts},
+    client::{Answer, Client, content, escape, texts},
     gate::Gate,
     port::Port,
     process::Process,

@@ -84,6 +84,27 @@ impl User {
         self.put(&path, json!({ "msgtype": "m.text", "body": text })).await
     }
 
+    /// Sends any event that is not state, and returns its ID.
+    pub(crate) async fn send(&self, room: &str, event_type: &str, content: Value) -> String {
+        let path = format!("/rooms/{room}/send/{event_type}/{}", TransactionId::new());
+        self.put(&path, content).await.text("event_id")
+    }
+
+    pub(crate) async fn types(&self, room: &str, timeout_ms: u32) -> Answer {
+        let body = json!({ "typing": true, "timeout": timeout_ms });
+        self.put(&format!("/rooms/{room}/typing/{}", self.id), body).await
+    }
+
+    /// Sends a receipt.
+    pub(crate) async fn reads(&self, room: &str, kind: &str, event: &str, body: Value) -> Answer {
+        self.post(&format!("/rooms/{room}/receipt/{kind}/{event}"), body).await
+    }
+
+    /// Goes on syncing from the token `since`.
+    pub(crate) fn following(&self, since: String) -> Following<'_> {
+        Following { user: self, since }
+    }
+
     /// Sets the state of `event_type` under the empty key, and returns the event's ID.
     pub(crate) async fn set_state(&self, room: &str, event_type: &str, content: Value) -> String {
         self.put(&format!("/rooms/{room}/state/{event_type}"), content).await.text("event_id")
@@ -161,5 +182,24 @@ impl User {
             timeline.iter().find(|event| event["event_id"] == event_id).cloned()
         })
         .await
+    }
+}
+
+/// A series of syncs, each from where the last one ended.
+pub(crate) struct Following<'u> {
+    user: &'u User,
+    since: String,
+}
+
+impl Following<'_> {
+    pub(crate) async fn next(&mut self) -> Value {
+        let sync = self.user.sync(Some(&self.since)).await;
+        self.since = sync["next_batch"].as_str().unwrap().to_owned();
+        sync
+    }
+
+    pub(crate) async fn until(&mut self, is_it: impl Fn(&Value) -> bool) {
+        patiently("a sync has what is expected", async { while !is_it(&self.next().await) {} })
+            .await
     }
 }

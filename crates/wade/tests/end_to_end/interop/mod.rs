@@ -4,6 +4,7 @@
 //! servers. They need what `cargo xtask interop` installs, so a plain `cargo test` skips them.
 
 mod carrying;
+mod ephemeral;
 mod odd_events;
 mod person;
 mod repair;

@@ -59,7 +59,9 @@ const UNRELATED: &[&str] = &[
     "/logout",
     "/openid/",
     "/org.matrix.msc2918/refresh",
+    "/presence/",
     "/profile/",
+    "/pushers",
     "/pushrules/",
     "/query/profile",
     "/refresh",
@@ -141,6 +143,14 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Same, bob.get(&within(&format!("messages?dir=b&limit=2&filter={filter}"))).await)
         }
 
+        "GET /notifications" => (Acts, bob.get("/notifications").await),
+        "PUT typing/{user_id}" => (Acts, bob.types(room, 0).await),
+        "POST receipt/{receipt_type}/{event_id}" => {
+            (Acts, bob.reads(room, "m.read", message, nothing).await)
+        }
+        "POST read_markers" => {
+            (Acts, bob.post(&within("read_markers"), json!({ "m.read": message })).await)
+        }
         "PUT send/{event_type}/{txn_id}" => (Acts, bob.try_say(room, "Hello").await),
         "PUT /directory/list/room/{room_id}" => {
             (Acts, bob.put(&listing, json!({ "visibility": "public" })).await)

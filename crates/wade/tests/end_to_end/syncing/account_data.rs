@@ -1,14 +1,8 @@
 //! Account data and tags.
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::harness::{World, texts};
-
-/// The content of the event of `event_type` in a section of a sync, or null.
-pub(super) fn content<'s>(section: &'s Value, event_type: &str) -> &'s Value {
-    let mut events = section["events"].as_array().into_iter().flatten();
-    events.find(|event| event["type"] == event_type).map_or(&Value::Null, |event| &event["content"])
-}
+use crate::harness::{World, content, texts};
 
 #[tokio::test]
 async fn account_data_wakes_other_devices_and_outlasts_a_crash() {

@@ -15,7 +15,10 @@ use super::{
     follower::{Follower, assert_all_catch_up, sync_all},
     partial::Scene,
 };
-use crate::harness::{Puppet, Server, User, World, eventually};
+use crate::{
+    harness::{Puppet, Server, User, World, eventually},
+    push::unread,
+};
 
 /// A peer's user with the power to set state, who cites whatever the test says.
 struct Moderator {
@@ -175,6 +178,12 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
         assert!([&name, &topic, &rogue.join].into_iter().all(believes));
     }
 
+    let notify = json!({ "actions": ["notify"], "conditions": [
+        { "kind": "event_match", "key": "content.topic", "pattern": "Spam" },
+    ] });
+    bob.put("/pushrules/global/override/spam", notify).await.ok();
+    assert_eq!(unread(&bob, &room).await, [1, 0]);
+
     dan.leave(&room).await;
     let mut departed = Follower::lazy(&dan, &room);
     departed.filter["include_leave"] = true.into();
@@ -193,6 +202,7 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
         assert_eq!(follower.shown.contains(&topic), follower.is_lazy());
     }
     bob.event(&room, &topic).await.refused(404, "M_NOT_FOUND");
+    assert_eq!(unread(&bob, &room).await, [0, 0]);
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
     assert!(!history.to_string().contains("Spam"));
 }

@@ -2,6 +2,7 @@
 
 mod account_data;
 mod corrections;
+mod filters;
 mod follower;
 mod partial;
 mod stream;

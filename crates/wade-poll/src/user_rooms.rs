@@ -10,31 +10,32 @@ use wade_store::{
     change_index::{Cursor, Kind, Subject},
 };
 
-use super::subscriptions::{Subscription, Subscriptions};
+use crate::subscriptions::{Subscription, Subscriptions};
 
-pub(super) struct UserRooms {
+pub struct UserRooms {
     pub by_id: BTreeMap<OwnedRoomId, UserRoom>,
     /// Follows the user, and each room that can still have news for them.
-    pub subscription: Subscription,
+    pub(crate) subscription: Subscription,
     /// The head of the index of changes just before the records were read.
     read_at: Cursor,
     /// The latest position of any record.
     newest: StreamPosition,
 }
 
-pub(super) struct UserRoom {
+pub struct UserRoom {
     pub record: MembershipRecord,
     pub source: Source,
 }
 
-pub(super) enum Source {
+/// Where a membership is known from.
+pub enum Source {
     Graph(Room),
     Outside(Outside),
 }
 
 impl UserRooms {
     /// `None` if one of the rooms cannot be found yet. Going on without it would lose its start.
-    pub(super) fn read(
+    pub(crate) fn read(
         store: &Store,
         rooms: &Rooms,
         subscriptions: &Subscriptions,
@@ -58,14 +59,14 @@ impl UserRooms {
     }
 
     /// The head of the index of changes, if the records are still exactly those of that moment.
-    pub(super) fn current_at(&self, store: &Store, user: &UserId) -> Option<Cursor> {
+    pub(crate) fn current_at(&self, store: &Store, user: &UserId) -> Option<Cursor> {
         let head = store.changes().head();
         let is_stale = store.changes().changed(&user.into(), self.read_at).has(Kind::Memberships);
         (!is_stale && self.newest <= head.position).then_some(head)
     }
 
     /// A moment at which the records were exact, however soon they changed again.
-    pub(super) fn exact_at(&self, store: &Store) -> Option<Cursor> {
+    pub(crate) fn exact_at(&self, store: &Store) -> Option<Cursor> {
         // Records keep no past. One that is ahead was read with every commit before its own.
         let position = self.newest.max(self.read_at.position);
         // It is ahead of the head only if its commit failed, and is on the disk all the same.
@@ -73,7 +74,7 @@ impl UserRooms {
     }
 
     /// Roughly the bytes of memory that it holds, with its subscription.
-    pub(super) fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         const ROOM: usize = 600;
         let outside = self.by_id.values().map(|room| match &room.source {
             Source::Outside(Outside { pdu, stripped_state }) => {
@@ -87,12 +88,20 @@ impl UserRooms {
 }
 
 impl UserRoom {
-    pub(super) fn is_joined(&self) -> bool {
+    pub fn is_joined(&self) -> bool {
         self.record.membership == Membership::Join
     }
 
+    /// The room, if the user is in it.
+    pub fn joined(&self) -> Option<&Room> {
+        match &self.source {
+            Source::Graph(room) if self.is_joined() => Some(room),
+            _ => None,
+        }
+    }
+
     /// Whoever left during partial state may have been shown what a correction takes back.
-    pub(super) fn left_early(&self) -> bool {
+    pub fn left_early(&self) -> bool {
         matches!(self.record.membership, Membership::Leave | Membership::Ban)
             && self.record.departure.is_some_and(|mark| mark.state.is_partial())
             && !self.record.is_forgotten

@@ -17,18 +17,22 @@ use std::{
 
 use futures_util::future::select_all;
 use parking_lot::Mutex;
+use ruma::UserId;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use wade_store::{
     Store,
     change_index::{Cursor, Kinds, Subject},
 };
 
+/// So that one user's first syncs, which are slow, cannot take all the readers.
+const READS_PER_USER: usize = 2;
+
 #[derive(Clone)]
-pub(super) struct Subscriptions(Arc<Shared>);
+pub(crate) struct Subscriptions(Arc<Shared>);
 
 struct Shared {
     store: Store,
-    reads_per_subject: usize,
+    reads_per_room: usize,
     next_id: AtomicU64,
     by_subject: Mutex<HashMap<Subject, Subscribers>>,
 }
@@ -45,7 +49,7 @@ struct Bell {
     disarmed: Mutex<Vec<Subject>>,
 }
 
-pub(super) struct Subscription {
+pub(crate) struct Subscription {
     id: u64,
     subjects: HashSet<Subject>,
     bell: Arc<Bell>,
@@ -53,23 +57,23 @@ pub(super) struct Subscription {
 }
 
 impl Subscriptions {
-    /// At most `reads_per_subject` syncs read at once on account of the same room or user.
-    pub(super) fn start(store: Store, reads_per_subject: usize) -> Self {
+    /// At most `reads_per_room` syncs read at once on account of the same room.
+    pub(crate) fn start(store: Store, reads_per_room: usize) -> Self {
         let head = store.changes().head();
         let (next_id, by_subject) = Default::default();
-        let shared = Arc::new(Shared { store, reads_per_subject, next_id, by_subject });
+        let shared = Arc::new(Shared { store, reads_per_room, next_id, by_subject });
         tokio::spawn(shared.clone().ring_from(head));
         Self(shared)
     }
 
-    pub(super) fn subscribe(&self, subjects: HashSet<Subject>) -> Subscription {
+    pub(crate) fn subscribe(&self, subjects: HashSet<Subject>) -> Subscription {
         let disarmed = Vec::from_iter(subjects.iter().cloned()).into();
         let mut by_subject = self.0.by_subject.lock();
         for subject in &subjects {
             let subscribers = by_subject.entry(subject.clone()).or_insert_with(|| Subscribers {
                 count: 0,
                 armed: BTreeMap::new(),
-                queue: Semaphore::new(self.0.reads_per_subject).into(),
+                queue: Semaphore::new(self.0.reads_for(subject)).into(),
             });
             subscribers.count += 1;
         }
@@ -81,13 +85,19 @@ impl Subscriptions {
         }
     }
 
+    /// A turn to read without waiting for news. The user must have a subscription.
+    pub(crate) async fn turn_of(&self, user: &UserId) -> OwnedSemaphorePermit {
+        let queue = self.0.shortest_queue(vec![user.into()]).expect("the user has a subscription");
+        queue.acquire_owned().await.expect("queues are never closed")
+    }
+
     /// Waits until something that `subscriptions` follow has changed after `since`, and then for
     /// a turn to read.
     ///
     /// A sync queues under the least-followed subject that has news for it. So the crowd in a
     /// large room takes only a few readers, and a direct message overtakes it, even when that is
     /// for one of the crowd.
-    pub(super) async fn turn(
+    pub(crate) async fn turn(
         &self,
         subscriptions: &[&Subscription],
         since: Cursor,
@@ -121,6 +131,13 @@ impl Subscriptions {
 }
 
 impl Shared {
+    fn reads_for(&self, subject: &Subject) -> usize {
+        match subject {
+            Subject::Room(_) => self.reads_per_room,
+            Subject::User(_) | Subject::Device(..) => READS_PER_USER,
+        }
+    }
+
     async fn ring_from(self: Arc<Self>, mut cursor: Cursor) {
         let index = self.store.changes();
         loop {
@@ -151,7 +168,7 @@ impl Shared {
 
 impl Subscription {
     /// What may have changed after `since`.
-    pub(super) fn changed(&self, since: Cursor) -> BTreeMap<Subject, Kinds> {
+    pub(crate) fn changed(&self, since: Cursor) -> BTreeMap<Subject, Kinds> {
         self.shared.store.changes().changed_among(&self.subjects, since)
     }
 

@@ -1,10 +1,17 @@
-//! Long polling: waiting until a device may have news, and finding out where to look for it.
+//! Long polling: waiting until a user may have news, and finding out where to look for it.
+//!
+//! Both kinds of sync and the pushers wait here, on the store's index of changes. The cost is that
+//! of what changed, and not that of the user's rooms. This crate never
+//! knows what an answer looks like.
+
+mod subscriptions;
+mod user_rooms;
 
 use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration};
 
 use futures_util::future::join_all;
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use ruma::{DeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
@@ -13,11 +20,8 @@ use wade_store::{
     change_index::{Cursor, Kinds, Subject},
 };
 
-use super::{
-    subscriptions::{Subscription, Subscriptions},
-    user_rooms::UserRooms,
-};
-use crate::{reading::Token, session::Session};
+use self::subscriptions::{Subscription, Subscriptions};
+pub use self::user_rooms::{Source, UserRoom, UserRooms};
 
 /// A new room is on disk a moment before it can be found.
 const PAUSE_FOR_NEW_ROOM: Duration = Duration::from_millis(2);
@@ -30,7 +34,7 @@ const READS_AT_ONCE: usize = 8;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Poller {
+pub struct Poller {
     store: Store,
     rooms: Rooms,
     subscriptions: Subscriptions,
@@ -38,15 +42,16 @@ pub(crate) struct Poller {
 }
 
 /// One request's wait for news.
-pub(super) struct Poll<'p> {
+pub struct Poll<'p> {
     poller: &'p Poller,
-    session: &'p Session,
+    user: &'p UserId,
+    /// Follows the device, if there is one.
     device: Subscription,
     deadline: Instant,
 }
 
 /// What one answer is made from: a user's rooms at one moment, and what changed before it.
-pub(super) struct Snapshot {
+pub struct Snapshot {
     pub now: Moment,
     pub cursor: Cursor,
     pub rooms: Arc<UserRooms>,
@@ -54,34 +59,39 @@ pub(super) struct Snapshot {
 }
 
 /// What may have changed since the token. Without a token, that is everything.
-pub(super) struct Changed {
+pub struct Changed {
     pub user: Kinds,
     pub device: Kinds,
     pub rooms: BTreeMap<OwnedRoomId, Kinds>,
 }
 
 impl Poller {
-    pub(crate) fn start(store: &Store, rooms: Rooms) -> Self {
+    pub fn start(store: &Store, rooms: Rooms) -> Self {
         // One room's crowd leaves a core, and a reader, for everybody else.
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let reads_per_subject = (cores.min(READS_AT_ONCE) - 1).max(1);
+        let reads_per_room = (cores.min(READS_AT_ONCE) - 1).max(1);
         Self {
             store: store.with_own_reads(READS_AT_ONCE),
             rooms,
-            subscriptions: Subscriptions::start(store.clone(), reads_per_subject),
+            subscriptions: Subscriptions::start(store.clone(), reads_per_room),
             user_rooms: Cache::with_weighter(1024, USER_ROOMS_BYTES, ByBytes).into(),
         }
     }
 
-    pub(super) fn poll<'p>(&'p self, session: &'p Session, timeout: Duration) -> Poll<'p> {
-        let device = Subject::Device(session.user_id.clone(), session.device_id.clone());
-        let device = self.subscriptions.subscribe([device].into());
-        Poll { poller: self, session, device, deadline: Instant::now() + timeout }
+    pub fn poll<'p>(
+        &'p self,
+        user: &'p UserId,
+        device: Option<&DeviceId>,
+        timeout: Duration,
+    ) -> Poll<'p> {
+        let device = device.map(|device| Subject::from((user, device)));
+        let device = self.subscriptions.subscribe(device.into_iter().collect());
+        Poll { poller: self, user, device, deadline: Instant::now() + timeout }
     }
 
     /// For a first sync only. Just after a start, a room may still be asking its peers whether our
     /// disk is an old one, and a client without a token may have been shown what we now lack.
-    pub(super) async fn wait_for_catch_up(&self, user: &UserId) -> Result<()> {
+    pub async fn wait_for_catch_up(&self, user: &UserId) -> Result<()> {
         let (rooms, _) = self.rooms_of(user).await?;
         let all = join_all(rooms.by_id.keys().map(|id| self.rooms.caught_up(id)));
         timeout(MAX_WAIT_FOR_CATCH_UP, all).await.ok();
@@ -89,7 +99,7 @@ impl Poller {
     }
 
     /// A user's rooms, and a recent moment at which they were exactly so.
-    pub(super) async fn rooms_of(&self, user: &UserId) -> Result<(Arc<UserRooms>, Cursor)> {
+    pub async fn rooms_of(&self, user: &UserId) -> Result<(Arc<UserRooms>, Cursor)> {
         if let Some(known) = self.user_rooms.get(user)
             && let Some(now) = known.current_at(&self.store, user)
         {
@@ -112,37 +122,44 @@ impl Poller {
 }
 
 impl Poll<'_> {
-    pub(super) fn has_expired(&self) -> bool {
+    pub fn has_expired(&self) -> bool {
         Instant::now() >= self.deadline
     }
 
     /// Waits until something may have changed after `since`, or the time is up, and then runs
     /// `read` on a thread that may block. Without `since` it does not wait.
-    pub(super) async fn next<T: Send + 'static>(
+    pub async fn next<T: Send + 'static>(
         &self,
         since: Option<Cursor>,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (poller, user) = (self.poller, &self.session.user_id);
-        let mut turn = None;
-        if let Some(since) = since {
-            if since.position > poller.store.position() {
-                return Err(MatrixError::invalid_param("That token is not from this server"));
-            }
-            if !self.has_expired() {
-                let (rooms, _) = poller.rooms_of(user).await?;
-                let subscriptions = [&rooms.subscription, &self.device];
-                let news = poller.subscriptions.turn(&subscriptions, since);
-                turn = timeout_at(self.deadline, news).await.ok();
-            }
+        let (poller, user) = (self.poller, self.user);
+        if since.is_some_and(|since| since.position > poller.store.position()) {
+            return Err(MatrixError::invalid_param("That token is not from this server"));
         }
+        let (known, _) = poller.rooms_of(user).await?;
+        let mut turn = None;
+        if let Some(since) = since.filter(|_| !self.has_expired()) {
+            let subscriptions = [&known.subscription, &self.device];
+            let news = poller.subscriptions.turn(&subscriptions, since);
+            turn = timeout_at(self.deadline, news).await.ok();
+        }
+        let turn = match turn {
+            Some(turn) => turn,
+            None => poller.subscriptions.turn_of(user).await,
+        };
         let (rooms, cursor) = poller.rooms_of(user).await?;
         let changed = since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
         let now = poller.store.moment(cursor.position);
         let snapshot = Snapshot { now, cursor, rooms, changed };
-        let answer = poller.store.read(move |store| read(store, &snapshot)).await;
-        drop(turn);
-        answer
+        poller
+            .store
+            .read(move |store| {
+                // Held by the thread, which runs on even if the client hangs up.
+                let _turn = turn;
+                read(store, &snapshot)
+            })
+            .await
     }
 
     fn changed(&self, rooms: &UserRooms, since: Cursor) -> Changed {
@@ -161,16 +178,14 @@ impl Poll<'_> {
     }
 }
 
-impl Snapshot {
-    pub(super) fn token(&self) -> Token {
-        Token::Stream(self.now, self.cursor.memory)
-    }
-}
-
 impl Changed {
     fn all(rooms: &UserRooms) -> Self {
         let rooms = rooms.by_id.keys().map(|id| (id.clone(), Kinds::ALL)).collect();
         Self { user: Kinds::ALL, device: Kinds::ALL, rooms }
+    }
+
+    pub fn in_room(&self, id: &RoomId) -> Kinds {
+        self.rooms.get(id).copied().unwrap_or_default()
     }
 }
 

@@ -1,0 +1,110 @@
+//! `/notifications`: what has notified a user lately, in all the rooms that they are in.
+
+use std::{cmp::Reverse, time::Duration};
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId,
+    api::{Direction, client::push::get_notifications::v3::Request},
+    push::Action,
+};
+use serde::Serialize;
+use wade_http::{Json, MatrixError, Result};
+use wade_poll::{Poller, Snapshot};
+use wade_push::{Notification, Notifications, Recipient};
+use wade_rooms::{Display, Room};
+
+use crate::{
+    reading::{ClientEvent, Context, Viewer},
+    session::Session,
+};
+
+const DEFAULT_LIMIT: usize = 50;
+const MAX_LIMIT: usize = 500;
+
+#[derive(Serialize)]
+pub(crate) struct Response {
+    notifications: Vec<Listed>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_token: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    room_id: OwnedRoomId,
+    event: ClientEvent,
+    actions: Vec<Action>,
+    read: bool,
+    ts: MilliSecondsSinceUnixEpoch,
+}
+
+/// The list is in the order of events' times, then of their rooms' numbers, then of the log.
+type Order = [u64; 3];
+
+pub(crate) async fn list(
+    (poller, notifications): (Poller, Notifications),
+    session: Session,
+    request: Request,
+) -> Result<Json<Response>> {
+    let from = request.from.as_deref().map(parse_token).transpose()?;
+    let limit = request.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
+    let (limit, only_highlights) =
+        (limit.clamp(1, MAX_LIMIT), request.only.as_deref() == Some("highlight"));
+    let is_wanted = move |order: &Order, found: &Notification| {
+        from.is_none_or(|from| *order < from) && (found.is_highlight || !only_highlights)
+    };
+
+    let user = session.user_id.clone();
+    let poll = poller.poll(&user, None, Duration::ZERO);
+    poll.next(None, move |_, snapshot| {
+        let mut found = notifications.of(&session.user_id, |it| recent(it, snapshot, is_wanted))?;
+        found.sort_unstable_by_key(|(order, ..)| Reverse(*order));
+        let next_token = found.get(limit).map(|_| token(found[limit - 1].0));
+        let listed = found.into_iter().take(limit).map(|(_, room, it)| listed(room, &session, it));
+        let notifications = listed.filter_map(Result::transpose).collect::<Result<_>>()?;
+        Ok(Json(Response { notifications, next_token }))
+    })
+    .await
+}
+
+fn recent<'s>(
+    recipient: &mut Recipient,
+    snapshot: &'s Snapshot,
+    is_wanted: impl Fn(&Order, &Notification) -> bool,
+) -> Result<Vec<(Order, &'s Room, Notification)>> {
+    let mut all = Vec::new();
+    for room in snapshot.rooms.by_id.values().filter_map(|room| room.joined()) {
+        let view = room.view();
+        let Some(mark) = view.mark(snapshot.now.position)? else { continue };
+        for found in recipient.recent(&view, mark)? {
+            let order = [found.time.get().into(), view.number().0.into(), found.log_index.0];
+            all.extend(is_wanted(&order, &found).then_some((order, room, found)));
+        }
+    }
+    Ok(all)
+}
+
+/// `None` if the event has just been withdrawn.
+fn listed(room: &Room, session: &Session, found: Notification) -> Result<Option<Listed>> {
+    let (view, row) = (room.view(), found.log_index..found.log_index.next());
+    let Some(entry) = view.log(row, Direction::Forward, Display::Live, 1)?.pop() else {
+        return Ok(None);
+    };
+    let viewer = Viewer::joined(&view, session.clone(), Default::default());
+    Ok(Some(Listed {
+        room_id: room.id().to_owned(),
+        event: viewer.present(entry.event, Context::Alone)?,
+        actions: found.actions,
+        read: found.is_read,
+        ts: found.time,
+    }))
+}
+
+fn token(order: Order) -> String {
+    order.map(|number| number.to_string()).join("_")
+}
+
+fn parse_token(text: &str) -> Result<Order> {
+    let numbers: Option<Vec<u64>> = text.split('_').map(|number| number.parse().ok()).collect();
+    let order = numbers.and_then(|numbers| numbers.try_into().ok());
+    order.ok_or_else(|| MatrixError::invalid_param("`from` is not a token of this endpoint"))
+}

@@ -1,0 +1,77 @@
+//! The receipts that an answer carries.
+
+use std::collections::BTreeMap;
+
+use ruma::{OwnedRoomId, RoomId, UserId};
+use serde_json::{Value, json};
+use wade_poll::Changed;
+use wade_store::{Result, Store, StreamPosition, change_index::Kind, receipts::Receipt};
+
+use super::response::BasicEvent;
+
+/// Of other users' receipts, a room's entry has only the newest. Clients show a few dozen.
+const MAX_PER_ROOM: u32 = 250;
+
+/// The receipts since a token, or all that there are.
+pub(super) struct ReceiptsUpdate {
+    by_room: BTreeMap<OwnedRoomId, Vec<Receipt>>,
+    is_complete: bool,
+}
+
+impl ReceiptsUpdate {
+    /// Reads the user's own, and the public ones of those changed rooms that are `wanted`.
+    pub(super) fn read(
+        store: &Store,
+        user: &UserId,
+        since: Option<StreamPosition>,
+        changed: &Changed,
+        wanted: impl Fn(&RoomId) -> bool,
+    ) -> Result<Self> {
+        let after = since.unwrap_or_default();
+        let rooms = changed.rooms.iter().filter(|(id, it)| it.has(Kind::Receipts) && wanted(id));
+        let mut all = store.public_receipts(rooms.map(|(id, _)| (&**id, after)), MAX_PER_ROOM)?;
+        if changed.user.has(Kind::Receipts) {
+            all.extend(store.receipts_of(user, after)?);
+        }
+        let mut by_room = BTreeMap::<_, Vec<_>>::new();
+        all.into_iter().for_each(|it| by_room.entry(it.room_id.clone()).or_default().push(it));
+        Ok(Self { by_room, is_complete: since.is_none() })
+    }
+
+    pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
+        self.by_room.keys()
+    }
+
+    pub(super) fn take_changes_in(&mut self, room: &RoomId) -> Vec<Receipt> {
+        self.by_room.remove(room).unwrap_or_default()
+    }
+
+    /// For a room that is new to the client.
+    pub(super) fn take_all_in(
+        &mut self,
+        store: &Store,
+        user: &UserId,
+        room: &RoomId,
+    ) -> Result<Vec<Receipt>> {
+        if self.is_complete {
+            return Ok(self.take_changes_in(room));
+        }
+        let public = store.public_receipts([(room, StreamPosition::default())], MAX_PER_ROOM)?;
+        Ok([public, store.receipts_in(user, room)?].concat())
+    }
+}
+
+/// The `m.receipt` event for one room's receipts, if there are any.
+pub(super) fn event(mut receipts: Vec<Receipt>) -> Option<BasicEvent> {
+    // The content has one place for a user's receipts of one event. The unthreaded one says more,
+    // so it is written last (MSC4102).
+    receipts.sort_by_key(|receipt| receipt.thread.is_none());
+    let mut content = Value::Null;
+    for Receipt { event_id, is_private, user_id, thread, time, .. } in receipts {
+        let receipt_type = if is_private { "m.read.private" } else { "m.read" };
+        let entry = &mut content[event_id.as_str()][receipt_type][user_id.as_str()];
+        *entry = json!({ "ts": time });
+        thread.into_iter().for_each(|thread| entry["thread_id"] = thread.into());
+    }
+    (!content.is_null()).then(|| BasicEvent::new("m.receipt", &content))
+}

@@ -1,0 +1,155 @@
+//! Read receipts: public or private, and for a whole room or one thread.
+
+use std::collections::BTreeMap;
+
+use ruma::{
+    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName,
+    OwnedUserId, RoomId, UserId,
+    api::federation::transactions::edu::ReceiptData,
+    events::receipt::{ReceiptThread, ReceiptType},
+};
+use serde::Deserialize;
+use serde_json::json;
+use wade_edus::EduHandlers;
+use wade_http::{MatrixError, Result};
+use wade_rooms::{LogIndex, Room, View};
+use wade_store::{Batch, Store, receipts::Receipt};
+
+use crate::sharing::Sharing;
+
+const EDU_TYPE: &str = "m.receipt";
+/// For each user in each room. A thread whose receipt is lost to this may count as unread again.
+const MAX_OWN_THREADS: u32 = 1000;
+/// Other servers' users' receipts only put a picture beside a message.
+const MAX_REMOTE_THREADS: u32 = 20;
+/// Each takes a read and a write. Synapse gathers a few seconds' worth into one EDU.
+const MAX_PER_EDU: usize = 500;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Receipts {
+    store: Store,
+    sharing: Sharing,
+}
+
+/// The EDU has one of these for each room. Only public receipts are federated.
+#[derive(Deserialize)]
+struct RoomReceipts {
+    #[serde(rename = "m.read", default)]
+    read: BTreeMap<OwnedUserId, ReceiptData>,
+}
+
+impl Receipts {
+    pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
+        let receipts = Self { store, sharing };
+        let receiver = receipts.clone();
+        handlers.register(EDU_TYPE, move |origin, edu| receiver.clone().receive(origin, edu));
+        receipts
+    }
+
+    /// Fails unless `user`, who is one of ours, is in the room.
+    pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
+        self.sharing.joined_room(room, user).await.map(drop)
+    }
+
+    /// One of our users has read up to `event`.
+    pub async fn set(
+        &self,
+        room_id: &RoomId,
+        user: &UserId,
+        receipt_type: ReceiptType,
+        event: &EventId,
+        thread: &ReceiptThread,
+    ) -> Result<()> {
+        let room = self.sharing.joined_room(room_id, user).await?;
+        let receipt = Receipt {
+            room_id: room_id.to_owned(),
+            user_id: user.to_owned(),
+            is_private: receipt_type != ReceiptType::Read,
+            thread: thread_name(thread)?,
+            event_id: event.to_owned(),
+            log_index: Some(own_log_index(&room, event).await?),
+            time: MilliSecondsSinceUnixEpoch::now().get().into(),
+        };
+        let mut batch = Batch::default();
+        batch.set_receipt(&receipt, MAX_OWN_THREADS);
+        self.store.commit(batch).await?;
+        if receipt.is_private {
+            return Ok(());
+        }
+
+        let mut data = json!({ "ts": receipt.time });
+        receipt.thread.into_iter().for_each(|thread| data["thread_id"] = thread.into());
+        let read = json!({ user: { "event_ids": [event], "data": data } });
+        self.sharing.send([room_id], EDU_TYPE, &json!({ room_id: { "m.read": read } }))
+    }
+
+    async fn receive(
+        self,
+        origin: OwnedServerName,
+        edu: BTreeMap<OwnedRoomId, RoomReceipts>,
+    ) -> Result<()> {
+        let all = edu.into_iter().flat_map(|(room, receipts)| {
+            receipts.read.into_iter().map(move |(user, data)| (room.clone(), user, data))
+        });
+        let mut batch = Batch::default();
+        for (room, user, data) in all.take(MAX_PER_EDU) {
+            match self.check(&origin, room, user, data).await {
+                Ok(receipt) => batch.set_receipt(&receipt, MAX_REMOTE_THREADS),
+                Err(error) if error.status().is_server_error() => return Err(error),
+                Err(error) => tracing::debug!(%origin, %error, "a receipt is invalid"),
+            }
+        }
+        if !batch.is_empty() {
+            self.store.commit(batch).await?;
+        }
+        Ok(())
+    }
+
+    /// The event need not be here: a receipt may overtake it.
+    async fn check(
+        &self,
+        origin: &OwnedServerName,
+        room_id: OwnedRoomId,
+        user_id: OwnedUserId,
+        ReceiptData { data, mut event_ids, .. }: ReceiptData,
+    ) -> Result<Receipt> {
+        let room = self.sharing.remote_room(origin, &room_id, &user_id).await?;
+        let event_id = event_ids.pop().filter(|id| id.as_str().len() <= ID_MAX_BYTES);
+        let event_id = event_id.ok_or_else(|| MatrixError::invalid_param("It names no event"))?;
+        Ok(Receipt {
+            room_id,
+            user_id,
+            is_private: false,
+            thread: thread_name(&data.thread)?,
+            log_index: log_index(&room, event_id.clone()).await?.flatten(),
+            event_id,
+            time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
+        })
+    }
+}
+
+fn thread_name(thread: &ReceiptThread) -> Result<Option<String>> {
+    match thread {
+        ReceiptThread::Unthreaded => Ok(None),
+        ReceiptThread::Main => Ok(thread.as_str().map(String::from)),
+        ReceiptThread::Thread(root) if root.as_str().len() <= ID_MAX_BYTES => {
+            Ok(Some(root.to_string()))
+        }
+        _ => Err(MatrixError::invalid_param("`thread_id` must be `main` or an event ID")),
+    }
+}
+
+/// `None` if the room lacks the event, and `Some(None)` if it has it outside the log.
+async fn log_index(room: &Room, id: OwnedEventId) -> Result<Option<Option<LogIndex>>> {
+    let find = move |view: &View| {
+        view.find(&id)?.map(|event| Ok(view.meta(event.index)?.log_index)).transpose()
+    };
+    room.read(find).await
+}
+
+/// An event outside the log, such as state from before a join, comes before all that is in it.
+async fn own_log_index(room: &Room, event: &EventId) -> Result<LogIndex> {
+    let found = log_index(room, event.to_owned()).await?;
+    Ok(found.ok_or_else(|| MatrixError::not_found("No such event"))?.unwrap_or(LogIndex::MIN))
+}

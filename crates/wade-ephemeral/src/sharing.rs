@@ -1,0 +1,99 @@
+//! Whose word counts in a room, and which servers are told.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedRoomId, RoomId, ServerName, UserId};
+use serde::Serialize;
+use wade_edus::{Edu, EduQueue};
+use wade_graph::{Lookup, Membership, Slot};
+use wade_http::{MatrixError, Result};
+use wade_rooms::{Room, Rooms, Status, View};
+
+/// An EDU cannot be relayed, so beyond this many other servers it goes to none (ruling 12).
+const MAX_SERVERS: usize = 100;
+
+#[derive(Clone)]
+pub(crate) struct Sharing {
+    rooms: Rooms,
+    queue: EduQueue,
+}
+
+impl Sharing {
+    pub(crate) fn new(rooms: Rooms, queue: EduQueue) -> Self {
+        Self { rooms, queue }
+    }
+
+    /// The room, if one of our users is in it.
+    pub(crate) async fn joined_room(&self, id: &RoomId, user: &UserId) -> Result<Room> {
+        let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());
+        room.read(move |view| view.is_joined(&user)).await?.then_some(room).ok_or_else(not_in_room)
+    }
+
+    /// The room, if `origin` may speak in it for `user`.
+    pub(crate) async fn remote_room(
+        &self,
+        origin: &ServerName,
+        id: &RoomId,
+        user: &UserId,
+    ) -> Result<Room> {
+        require_own_user(origin, user)?;
+        let (room, user) = (self.rooms.get(id).ok_or_else(not_in_room)?, user.to_owned());
+        let is_member = room.read(move |view| is_remote_member(view, &user)).await?;
+        is_member.then_some(room).ok_or_else(not_in_room)
+    }
+
+    /// The small rooms that another server's user is in. This blocks.
+    pub(crate) fn small_rooms_of(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
+        let mut ids = Vec::new();
+        for room in self.rooms.all() {
+            let view = room.view();
+            if is_remote_member(&view, user)? && is_small(view.status()) {
+                ids.push(room.id().to_owned());
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Sends an EDU once to each server that is in any of `rooms`, leaving out the large rooms.
+    pub(crate) fn send<'r>(
+        &self,
+        rooms: impl IntoIterator<Item = &'r RoomId>,
+        edu_type: &str,
+        content: &impl Serialize,
+    ) -> Result<()> {
+        let mut servers = BTreeSet::new();
+        let statuses = rooms.into_iter().filter_map(|id| Some(self.rooms.get(id)?.status()));
+        for status in statuses.filter(is_small) {
+            let allowed = status.destinations.servers().filter(|name| status.acl.allows(name));
+            servers.extend(allowed.cloned());
+        }
+        if !servers.is_empty() {
+            self.queue.send_once(servers, &Edu::new(edu_type, content)?);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn require_own_user(origin: &ServerName, user: &UserId) -> Result<()> {
+    let is_own = user.server_name() == origin && user.as_str().len() <= ruma::ID_MAX_BYTES;
+    is_own.then_some(()).ok_or_else(|| MatrixError::forbidden("That is another server's user"))
+}
+
+fn is_small(status: &Status) -> bool {
+    status.destinations.servers().nth(MAX_SERVERS).is_none()
+}
+
+/// The room's ACL applies to these EDUs too (Server-Server API, "Server Access Control Lists").
+/// A partial state may omit the user, and then it is enough that their server is in the room.
+fn is_remote_member(view: &View, user: &UserId) -> wade_rooms::Result<bool> {
+    Ok(view.status().is_live()
+        && view.is_open_to(user.server_name())?
+        && match view.lookup(view.status().state, Slot::member(user))? {
+            Lookup::Unknown => true,
+            known => known.found().is_some_and(|entry| entry.membership == Some(Membership::Join)),
+        })
+}
+
+fn not_in_room() -> MatrixError {
+    MatrixError::forbidden("The user is not in this room")
+}

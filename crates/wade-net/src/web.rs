@@ -1,0 +1,89 @@
+//! Requests to web servers that are not homeservers, at addresses that users choose.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use http::{Request, header::CONTENT_TYPE};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::time;
+use url::{Origin, Position, Url};
+use wade_graph::escaping::unescape;
+
+use crate::{
+    Error, Limits, Refusal, Settings, SetupError, body,
+    connect::{Connection, Connector, Route},
+};
+
+/// Nearly all requests go to the few gateways of the popular apps.
+const MAX_IDLE_CONNECTIONS: usize = 16;
+
+/// It refuses private addresses as [`Transport`](crate::Transport) does, and follows no redirects.
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct WebClient(Arc<Shared>);
+
+struct Shared {
+    connector: Connector,
+    /// The oldest first.
+    idle: Mutex<VecDeque<(Origin, Connection)>>,
+}
+
+impl WebClient {
+    pub fn new(settings: &Settings) -> Result<Self, SetupError> {
+        Ok(Self(Arc::new(Shared { connector: Connector::new(settings)?, idle: Mutex::default() })))
+    }
+
+    /// Returns the body of a successful answer. The request may arrive twice.
+    pub async fn post_json(&self, url: &Url, json: &Value, limits: Limits) -> Result<Bytes, Error> {
+        let request = Request::post(&url[Position::BeforePath..Position::AfterQuery]);
+        let request = request.header(CONTENT_TYPE, "application/json");
+        let request =
+            request.body(unescape(&json.to_string()).into_owned().into()).map_err(Error::local)?;
+        let answer = time::timeout(limits.timeout, self.exchange(url, request, limits.max_bytes));
+        answer.await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    async fn exchange(
+        &self,
+        url: &Url,
+        request: Request<Bytes>,
+        max_bytes: u64,
+    ) -> Result<Bytes, Error> {
+        // A server may close an idle connection just as we use it.
+        let (response, connection) = if let Some(mut connection) = self.take_idle(url)
+            && let Ok(response) = connection.send(request.clone()).await
+        {
+            (response, connection)
+        } else {
+            let mut connection = self.connect(url).await?;
+            (connection.send(request).await?, connection)
+        };
+        let (head, body) = body::read(response, max_bytes, drop).await?.into_parts();
+
+        let mut idle = self.0.idle.lock();
+        idle.push_back((url.origin(), connection));
+        if idle.len() > MAX_IDLE_CONNECTIONS {
+            idle.pop_front();
+        }
+        match head.status.is_success() {
+            true => Ok(body),
+            false => Err(Error::Refused(Refusal::new(head.status, &head.headers, body))),
+        }
+    }
+
+    fn take_idle(&self, url: &Url) -> Option<Connection> {
+        let (mut idle, origin) = (self.0.idle.lock(), url.origin());
+        idle.retain(|(_, connection)| connection.is_open());
+        let newest = idle.iter().rposition(|(its, _)| *its == origin)?;
+        idle.remove(newest).map(|(_, connection)| connection)
+    }
+
+    async fn connect(&self, url: &Url) -> Result<Connection, Error> {
+        let (connector, route) = (&self.0.connector, Route::to(url, &self.0.connector).await?);
+        match url.scheme() {
+            "http" => connector.connect_without_tls(route).await,
+            _ => connector.connect(route).await,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Finding the push rule that an event matches (Client-Server API, "Push Rules").
+//!
+//! ruma has an evaluator, but it flattens the event and compiles each pattern anew for every user
+//! and event. Here an event is parsed once for all users, and rules are compiled once for all events.
+
+mod condition;
+mod glob;
+mod parsed_event;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+
+use ruma::{
+    RoomId,
+    push::{Action, AnyPushRuleRef, Ruleset},
+};
+use wade_rooms::Result;
+
+use self::condition::Condition;
+pub(crate) use self::{condition::RoomContext, glob::Glob, parsed_event::ParsedEvent};
+
+/// These are switched off by an event's `m.mentions`, even an empty one.
+const LEGACY_MENTION_RULES: [&str; 3] =
+    [".m.rule.contains_display_name", ".m.rule.roomnotif", ".m.rule.contains_user_name"];
+
+/// One user's enabled rules, from the highest priority to the lowest.
+pub(crate) struct CompiledRules {
+    rules: Vec<Rule>,
+    /// The indexes of the rules that can apply in any room.
+    everywhere: Vec<usize>,
+    /// The indexes of those for one room, which a user may have by the thousand. Keys are lowercase.
+    by_room: HashMap<String, Vec<usize>>,
+}
+
+pub(crate) struct Rule {
+    conditions: Vec<Condition>,
+    pub actions: Vec<Action>,
+    pub notifies: bool,
+    pub highlights: bool,
+}
+
+/// The rules that can apply in one room.
+pub(crate) struct RoomRules<'r>(Vec<&'r Rule>);
+
+impl CompiledRules {
+    pub(crate) fn new(ruleset: &Ruleset) -> Self {
+        let (rules, everywhere, by_room) = Default::default();
+        let mut all = Self { rules, everywhere, by_room };
+        for rule in ruleset.iter().filter(|rule| rule.enabled()) {
+            let mut conditions = conditions_of(rule);
+            if LEGACY_MENTION_RULES.contains(&rule.rule_id()) {
+                conditions.insert(0, Condition::HasNoMentions);
+            }
+            // This one reads the room's power levels, so it is asked last.
+            conditions.sort_by_key(|it| matches!(it, Condition::SenderMayNotify(_)));
+            match conditions.iter().find_map(Condition::only_room) {
+                Some(room) => all.by_room.entry(room.to_owned()).or_default().push(all.rules.len()),
+                None => all.everywhere.push(all.rules.len()),
+            }
+            all.rules.push(Rule {
+                conditions,
+                actions: rule.actions().to_vec(),
+                notifies: rule.triggers_notification(),
+                highlights: rule.triggers_highlight(),
+            });
+        }
+        all
+    }
+
+    pub(crate) fn in_room(&self, room: &RoomId) -> RoomRules<'_> {
+        let mut indexes = self.everywhere.clone();
+        indexes.extend(self.by_room.get(&room.as_str().to_lowercase()).into_iter().flatten());
+        indexes.sort_unstable();
+        RoomRules(indexes.into_iter().map(|index| &self.rules[index]).collect())
+    }
+}
+
+impl<'r> RoomRules<'r> {
+    /// The first rule that the event matches, if that rule notifies.
+    pub(crate) fn notifying(
+        &self,
+        event: &ParsedEvent,
+        room: &RoomContext,
+    ) -> Result<Option<&'r Rule>> {
+        'rules: for rule in &self.0 {
+            for condition in &rule.conditions {
+                if !condition.holds(event, room)? {
+                    continue 'rules;
+                }
+            }
+            return Ok(Some(*rule).filter(|rule| rule.notifies));
+        }
+        Ok(None)
+    }
+}
+
+fn conditions_of(rule: AnyPushRuleRef) -> Vec<Condition> {
+    match rule {
+        AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) => {
+            rule.conditions.iter().map(Condition::new).collect()
+        }
+        AnyPushRuleRef::Content(rule) => vec![Condition::BodyHas(Glob::new(&rule.pattern))],
+        AnyPushRuleRef::Room(rule) => vec![Condition::equals("room_id", rule.rule_id.as_str())],
+        AnyPushRuleRef::Sender(rule) => vec![Condition::equals("sender", rule.rule_id.as_str())],
+        _ => vec![Condition::Never],
+    }
+}

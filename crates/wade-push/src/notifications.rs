@@ -1,0 +1,233 @@
+//! What has notified each user. All of it is worked out from the rooms' logs and the user's receipts
+//! and rules, and what is kept in memory only saves doing so again.
+
+mod room;
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync::Cache};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId, push::Action};
+use serde_json::value::RawValue;
+use wade_account_data::IgnoredUsers;
+use wade_rooms::{LogIndex, Mark, Result, View};
+use wade_store::{
+    Store,
+    change_index::{Cursor, Kind, Kinds},
+};
+
+use self::room::RoomProgress;
+use crate::{
+    evaluation::{CompiledRules, ParsedEvent, RoomContext},
+    rules::PushRulesContent,
+    timeline::Timelines,
+    unread::{ReadUpTo, UnreadCounts},
+};
+
+/// Enough for 10,000 users in a few rooms each. Others are worked out again when they return.
+const USERS_BYTES: u64 = 128 << 20;
+
+/// How many events that a user has not been through are evaluated in one room. Older ones are not
+/// counted, so that a user who returns to a busy room costs a bounded time.
+const MAX_EVENTS_PER_ROOM: u64 = 10_000;
+/// The same for all the rooms of one request. Once it is spent, each further room gets the minimum.
+const MAX_EVENTS_PER_REQUEST: u64 = 50_000;
+const MIN_EVENTS_PER_ROOM: u64 = 200;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Notifications(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    timelines: Timelines,
+    users: Cache<OwnedUserId, (usize, Arc<Mutex<UserProgress>>), ByBytes>,
+}
+
+/// An event in a room's log that has notified a user.
+pub struct Notification {
+    pub log_index: LogIndex,
+    pub time: MilliSecondsSinceUnixEpoch,
+    pub actions: Vec<Action>,
+    pub is_highlight: bool,
+    pub is_read: bool,
+}
+
+/// One user's notifications, for the length of one request. All of its methods block.
+pub struct Recipient<'r> {
+    timelines: &'r Timelines,
+    user: &'r mut UserProgress,
+    /// How many more events may be evaluated.
+    budget: u64,
+}
+
+#[derive(Default)]
+struct UserProgress {
+    /// How far the preferences and receipts are up to date. `None` before they are first read.
+    read_at: Option<Cursor>,
+    preferences: Option<Preferences>,
+    receipts: HashMap<OwnedRoomId, ReadUpTo>,
+    rooms: HashMap<OwnedRoomId, RoomProgress>,
+    /// Roughly the bytes of memory that `preferences` and `rooms` hold.
+    weight: usize,
+}
+
+struct Preferences {
+    user_id: OwnedUserId,
+    stored_rules: Option<String>,
+    rules: CompiledRules,
+    ignored: IgnoredUsers,
+}
+
+impl Notifications {
+    pub(crate) fn new(store: Store) -> Self {
+        let users = Cache::with_weighter(1024, USERS_BYTES, ByBytes);
+        Self(Arc::new(Shared { store, timelines: Timelines::default(), users }))
+    }
+
+    /// The list that is kept here anyway, which spares a sync the read. This blocks.
+    pub fn ignored_by(&self, user_id: &UserId) -> wade_store::Result<IgnoredUsers> {
+        self.of(user_id, |recipient| Ok(recipient.user.preferences().ignored.clone()))
+    }
+
+    /// Runs `work` on a user's notifications. This blocks, and the user's other requests wait for it.
+    pub fn of<T, E: From<wade_store::Error>>(
+        &self,
+        user_id: &UserId,
+        work: impl FnOnce(&mut Recipient) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let Shared { store, timelines, users } = &*self.0;
+        let (old_weight, shared) = users.get(user_id).unwrap_or_default();
+        let mut user = shared.lock();
+        user.refresh(store, user_id)?;
+        let answer =
+            work(&mut Recipient { timelines, user: &mut user, budget: MAX_EVENTS_PER_REQUEST });
+        let weight = (user.weight + 256 * user.receipts.len()).next_multiple_of(1024);
+        if weight != old_weight {
+            users.insert(user_id.to_owned(), (weight, shared.clone()));
+        }
+        answer
+    }
+}
+
+impl UserProgress {
+    fn refresh(&mut self, store: &Store, user_id: &UserId) -> wade_store::Result<()> {
+        let index = store.changes();
+        let head = index.head();
+        let changed = self.read_at.map_or(Kinds::ALL, |at| index.changed(&user_id.into(), at));
+        if changed.has(Kind::AccountData) {
+            self.read_preferences(store, user_id)?;
+        }
+        if changed.has(Kind::Receipts) {
+            for receipt in store.receipts_of(user_id, self.read_at.unwrap_or_default().position)? {
+                self.receipts.entry(receipt.room_id.clone()).or_default().add(receipt);
+            }
+        }
+        self.read_at = Some(head);
+        Ok(())
+    }
+
+    /// Most changes of account data are read markers, which leave everything as it is.
+    fn read_preferences(&mut self, store: &Store, user_id: &UserId) -> wade_store::Result<()> {
+        /// What the default rules take once they are compiled.
+        const DEFAULT_RULES_BYTES: usize = 8192;
+        let stored = PushRulesContent::stored(store, user_id)?;
+        let stored_rules = stored.as_ref().map(|json| json.get().to_owned());
+        let ignored = IgnoredUsers::read(store, user_id)?;
+        let is_same =
+            |old: &Preferences| old.stored_rules == stored_rules && old.ignored == ignored;
+        if !self.preferences.as_ref().is_some_and(is_same) {
+            let rules =
+                CompiledRules::new(&PushRulesContent::new(user_id, stored.as_deref()).global);
+            let own_bytes = stored_rules.as_ref().map_or(0, String::len);
+            self.weight = DEFAULT_RULES_BYTES + 3 * own_bytes + ignored.weight();
+            self.preferences =
+                Some(Preferences { user_id: user_id.to_owned(), stored_rules, rules, ignored });
+            self.rooms.clear();
+        }
+        Ok(())
+    }
+
+    fn preferences(&self) -> &Preferences {
+        self.preferences.as_ref().expect("they are read before anything else")
+    }
+}
+
+impl Recipient<'_> {
+    /// For a room that the user is in, at `mark` or later.
+    pub fn counts(&mut self, view: &View, mark: Mark) -> Result<UnreadCounts> {
+        self.advance(view, mark)?;
+        Ok(self.user.rooms[view.id()].unread.counts())
+    }
+
+    /// What is unread from `start` up to `mark`, oldest first: the newest `limit` notifications,
+    /// and the newest `limit` highlights.
+    pub fn unread(
+        &mut self,
+        view: &View,
+        start: LogIndex,
+        mark: Mark,
+        limit: usize,
+    ) -> Result<Vec<Notification>> {
+        self.advance(view, mark)?;
+        let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
+        for index in room.unread.newest(start, limit).into_iter().filter(|&it| it < mark.log_end) {
+            let one = Mark { log_end: index.next(), ..mark };
+            found.extend(room.list(self.timelines, self.user.preferences(), view, index, one)?);
+        }
+        Ok(found)
+    }
+
+    /// The notifications among a room's latest events, read or not, oldest first.
+    pub fn recent(&mut self, view: &View, mark: Mark) -> Result<Vec<Notification>> {
+        self.advance(view, mark)?;
+        let room = &self.user.rooms[view.id()];
+        let start = spend(&mut self.budget, room.joined_at, mark.log_end);
+        room.list(self.timelines, self.user.preferences(), view, start, mark)
+    }
+
+    /// The actions for an invite, if it notifies.
+    pub fn invite(&self, room: &RoomId, invite: &RawValue) -> Result<Option<Vec<Action>>> {
+        let Preferences { rules, ignored, .. } = self.user.preferences();
+        let event = ParsedEvent::new(invite).filter(|event| !ignored.contains(&event.sender));
+        let Some(event) = event else { return Ok(None) };
+        let context = RoomContext { id: room, view: None, display_name: None };
+        Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))
+    }
+
+    /// Evaluates what the user has not been through in a room, up to `mark`.
+    fn advance(&mut self, view: &View, mark: Mark) -> Result<()> {
+        let known = self.user.rooms.remove_entry(view.id());
+        self.user.weight -= known.as_ref().map_or(0, |(_, room)| room.weight());
+        let (id, known) =
+            known.map_or_else(|| (view.id().to_owned(), None), |it| (it.0, Some(it.1)));
+        let (preferences, none) = (self.user.preferences(), ReadUpTo::default());
+        let read = self.user.receipts.get(view.id()).unwrap_or(&none);
+
+        let mut room = RoomProgress::resume(known, view, &preferences.user_id, mark)?;
+        let start =
+            spend(&mut self.budget, room.evaluated_until.max(read.everywhere), mark.log_end);
+        room.evaluate(self.timelines, preferences, view, start, mark)?;
+        room.unread.trim(read, room.evaluated_until);
+        self.user.weight += room.weight();
+        self.user.rooms.insert(id, room);
+        Ok(())
+    }
+}
+
+/// Where to begin, in order to cover as much of `start..end` as the budget allows.
+fn spend(budget: &mut u64, start: LogIndex, end: LogIndex) -> LogIndex {
+    let allowed = (*budget).clamp(MIN_EVENTS_PER_ROOM, MAX_EVENTS_PER_ROOM);
+    let rows = end.0.saturating_sub(start.0).min(allowed);
+    *budget = budget.saturating_sub(rows);
+    LogIndex(end.0 - rows)
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl<T> Weighter<OwnedUserId, (usize, T)> for ByBytes {
+    fn weight(&self, _: &OwnedUserId, (weight, _): &(usize, T)) -> u64 {
+        *weight as u64
+    }
+}

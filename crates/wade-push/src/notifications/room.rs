@@ -1,0 +1,158 @@
+//! How far one user's rules have been applied to one room's log.
+
+use ruma::UserId;
+use serde_json::Value;
+use wade_graph::{EventIndex, Graph, Membership, RoomState, Slot};
+use wade_rooms::{LogIndex, Mark, Result, View};
+
+use super::{Notification, Preferences};
+use crate::{
+    evaluation::{Glob, RoomContext, RoomRules, Rule},
+    timeline::{TimelineEvent, Timelines},
+    unread::Unread,
+};
+
+/// How many changes of a user's profile are followed back to find their join.
+const MAX_PROFILE_CHANGES: usize = 16;
+/// Searching for a name costs its length at each place in a message.
+const MAX_DISPLAY_NAME_BYTES: usize = 256;
+
+pub(super) struct RoomProgress {
+    pub unread: Unread,
+    pub evaluated_until: LogIndex,
+    /// Nothing from before the user's join notifies them.
+    pub joined_at: LogIndex,
+    withdrawals: u64,
+    /// The state in which `member` was last looked up.
+    state: RoomState,
+    member: Option<EventIndex>,
+    display_name: Option<Glob>,
+}
+
+impl RoomProgress {
+    /// Goes on from `known`, unless a withdrawal or a new join has made that untrue.
+    pub(super) fn resume(
+        known: Option<Self>,
+        view: &View,
+        user: &UserId,
+        mark: Mark,
+    ) -> Result<Self> {
+        let mut known = known.filter(|known| known.withdrawals >= mark.withdrawals);
+        let is_ahead = |known: &mut Self| known.evaluated_until > mark.log_end;
+        if let Some(known) = known.take_if(|known| known.state == mark.state || is_ahead(known)) {
+            return Ok(known);
+        }
+        let member = mark.state.known().get(view, Slot::member(user))?.map(|entry| entry.event);
+        if let Some(known) = known.take_if(|known| known.member == member) {
+            return Ok(Self { state: mark.state, ..known });
+        }
+
+        let event = member.map(|index| view.event(index)).transpose()?;
+        let content: Value = event.as_ref().and_then(|it| it.content_as()).unwrap_or_default();
+        let name = content["displayname"].as_str();
+        let name = name.filter(|name| (1..=MAX_DISPLAY_NAME_BYTES).contains(&name.len()));
+        let line = event.map(|it| view.member_line(it, MAX_PROFILE_CHANGES)).transpose()?;
+        let joins =
+            line.iter().flatten().take_while(|it| it.membership() == Some(Membership::Join));
+        let join = joins.last().map(|join| view.meta(join.index)).transpose()?;
+        let first_live = LogIndex::start_of(mark.log_end.participation());
+        let joined_at = join.and_then(|meta| meta.log_index).unwrap_or_default().max(first_live);
+
+        let (unread, evaluated_until) = match known.filter(|known| known.joined_at == joined_at) {
+            Some(known) => (known.unread, known.evaluated_until),
+            None => (Unread::default(), joined_at),
+        };
+        Ok(Self {
+            unread,
+            evaluated_until,
+            joined_at,
+            withdrawals: mark.withdrawals,
+            state: mark.state,
+            member,
+            display_name: name.map(Glob::literal),
+        })
+    }
+
+    /// Adds the events from `start` up to `mark`.
+    pub(super) fn evaluate(
+        &mut self,
+        timelines: &Timelines,
+        preferences: &Preferences,
+        view: &View,
+        start: LogIndex,
+        mark: Mark,
+    ) -> Result<()> {
+        if start < mark.log_end {
+            let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
+            timelines.visit(view, start, mark, |event| {
+                event.redacts.into_iter().for_each(|target| self.unread.remove(target));
+                // Whoever speaks has read what came before ("Receiving notifications").
+                if event.parsed.sender == preferences.user_id && is_speech(event) {
+                    self.unread.read_thread(&event.thread, event.log_index);
+                } else if let Some(rule) = evaluator.notifying(event)? {
+                    self.unread.add(&event.thread, event.log_index, rule.highlights);
+                }
+                Ok(())
+            })?;
+        }
+        self.evaluated_until = self.evaluated_until.max(mark.log_end);
+        Ok(())
+    }
+
+    /// The notifications from `start` up to `mark`, which must have been evaluated.
+    pub(super) fn list(
+        &self,
+        timelines: &Timelines,
+        preferences: &Preferences,
+        view: &View,
+        start: LogIndex,
+        mark: Mark,
+    ) -> Result<Vec<Notification>> {
+        let evaluator = Evaluator::new(preferences, view, self.display_name.as_ref());
+        let mut found: Vec<Notification> = Vec::new();
+        timelines.visit(view, start, mark, |event| {
+            event.redacts.into_iter().for_each(|target| found.retain(|it| it.log_index != target));
+            found.extend(evaluator.notifying(event)?.map(|rule| Notification {
+                log_index: event.log_index,
+                time: event.time,
+                actions: rule.actions.clone(),
+                is_highlight: rule.highlights,
+                is_read: !self.unread.contains(event.log_index),
+            }));
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        2 * size_of::<Self>() + self.unread.weight()
+    }
+}
+
+/// A change of profile or a moderator's redaction says nothing of what its sender has read.
+fn is_speech(event: &TimelineEvent) -> bool {
+    event.parsed.state_key.is_none() && event.parsed.event_type != "m.room.redaction"
+}
+
+/// One user's rules in one room.
+struct Evaluator<'e> {
+    preferences: &'e Preferences,
+    rules: RoomRules<'e>,
+    context: RoomContext<'e>,
+}
+
+impl<'e> Evaluator<'e> {
+    fn new(preferences: &'e Preferences, view: &'e View, display_name: Option<&'e Glob>) -> Self {
+        let context = RoomContext { id: view.id(), view: Some(view), display_name };
+        Self { preferences, rules: preferences.rules.in_room(view.id()), context }
+    }
+
+    fn notifying(&self, event: &TimelineEvent) -> Result<Option<&'e Rule>> {
+        let (Preferences { user_id, ignored, .. }, sender) =
+            (self.preferences, &event.parsed.sender);
+        if event.is_redacted || sender == user_id || ignored.contains(sender) {
+            return Ok(None);
+        }
+        self.rules.notifying(&event.parsed, &self.context)
+    }
+}

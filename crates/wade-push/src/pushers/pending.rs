@@ -1,0 +1,187 @@
+//! Finding what a pusher has yet to push.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedEventId, OwnedRoomId, UserId, api::Direction, push::Action};
+use serde_json::{Map, Value, value::RawValue};
+use wade_graph::{Membership, RoomState, Slot};
+use wade_poll::{Snapshot, Source, UserRoom};
+use wade_rooms::{Display, Result, View};
+use wade_store::{StreamPosition, change_index::Kind};
+
+use crate::{evaluation::ParsedEvent, notifications::Recipient};
+
+/// After an outage or in a flood, a phone is told of this many of a room's newest notifications and
+/// this many of its newest highlights. More would only bury them.
+const MAX_PER_ROOM: usize = 20;
+
+pub(super) struct Push {
+    pub room_id: OwnedRoomId,
+    pub event_id: OwnedEventId,
+    actions: Vec<Action>,
+    /// What a gateway gets unless the pusher asked for `event_id_only`.
+    pub details: Map<String, Value>,
+}
+
+impl Push {
+    pub(super) fn tweaks(&self) -> Map<String, Value> {
+        let tweak = |action: &Action| {
+            let action = serde_json::to_value(action).ok()?;
+            let value = action.get("value").cloned().unwrap_or(true.into());
+            Some((action["set_tweak"].as_str()?.to_owned(), value))
+        };
+        self.actions.iter().filter_map(tweak).collect()
+    }
+
+    /// Only the phone can tell whether an encrypted event is urgent, so it is woken for each.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.actions.iter().any(|action| action.is_highlight() || action.sound().is_some())
+            || self.details.get("type").is_some_and(|name| name == "m.room.encrypted")
+    }
+}
+
+/// What has happened for one user between two positions.
+pub(super) struct Pending {
+    /// Each room's are in order.
+    pub pushes: Vec<Push>,
+    /// The rooms with a notification that is unread, or an invite.
+    pub unread_rooms: BTreeSet<OwnedRoomId>,
+}
+
+impl Pending {
+    /// `unread_rooms` are those at `since`, if they are known. This blocks.
+    pub(super) fn find(
+        recipient: &mut Recipient,
+        user: &UserId,
+        snapshot: &Snapshot,
+        since: StreamPosition,
+        unread_rooms: Option<BTreeSet<OwnedRoomId>>,
+    ) -> Result<Self> {
+        let Snapshot { rooms, changed, now, .. } = snapshot;
+        let has_events = changed.rooms.iter().filter(|(_, kinds)| kinds.has(Kind::Events));
+        let mut ids = BTreeSet::from_iter(has_events.map(|(id, _)| id));
+        match &unread_rooms {
+            Some(unread) if !changed.user.has(Kind::Memberships) => {
+                ids.extend(unread.iter().filter(|_| !changed.user.is_empty()));
+            }
+            _ => ids.extend(rooms.by_id.keys()),
+        }
+
+        let mut pending =
+            Self { pushes: Vec::new(), unread_rooms: unread_rooms.clone().unwrap_or_default() };
+        for (id, room) in ids.into_iter().filter_map(|id| rooms.by_id.get_key_value(id)) {
+            let is_unread = match (room.record.membership, &room.source) {
+                (Membership::Join, Source::Graph(room)) => {
+                    pending.add_events(recipient, user, &room.view(), since, now.position)?
+                }
+                (Membership::Invite, _) => pending.add_invite(recipient, user, room, since)?,
+                _ => false,
+            };
+            match is_unread {
+                true => pending.unread_rooms.insert(id.clone()),
+                false => pending.unread_rooms.remove(id),
+            };
+        }
+        Ok(pending)
+    }
+
+    /// Returns whether anything in the room is unread.
+    fn add_events(
+        &mut self,
+        recipient: &mut Recipient,
+        user: &UserId,
+        view: &View,
+        since: StreamPosition,
+        now: StreamPosition,
+    ) -> Result<bool> {
+        let Some(mark) = view.mark(now)? else { return Ok(false) };
+        let start = view.mark(since)?.map(|mark| mark.log_end).unwrap_or_default();
+        for notification in recipient.unread(view, start, mark, MAX_PER_ROOM)? {
+            let row = notification.log_index..notification.log_index.next();
+            for entry in view.log(row, Direction::Forward, Display::Live, 1)? {
+                let event = view.shown(entry.event)?.event;
+                let state = naming_state(view, mark.state, event.sender())?;
+                self.pushes.push(Push {
+                    room_id: view.id().to_owned(),
+                    event_id: event.id().to_owned(),
+                    actions: notification.actions.clone(),
+                    details: details(user, event.json(), state),
+                });
+            }
+        }
+        Ok(recipient.counts(view, mark)?.total().notification_count > 0)
+    }
+
+    /// Returns whether the invite notifies.
+    fn add_invite(
+        &mut self,
+        recipient: &Recipient,
+        user: &UserId,
+        UserRoom { record, source }: &UserRoom,
+        since: StreamPosition,
+    ) -> Result<bool> {
+        let Some(event_id) = &record.event_id else { return Ok(false) };
+        let (invite, state) = match source {
+            Source::Outside(outside) => {
+                let state = outside
+                    .stripped_state
+                    .iter()
+                    .filter_map(|event| ParsedEvent::new(event.json()));
+                (outside.pdu.clone(), state.collect())
+            }
+            Source::Graph(room) => {
+                let view = room.view();
+                let Some(invite) = view.find(event_id)? else { return Ok(false) };
+                (
+                    invite.json().to_owned(),
+                    naming_state(&view, view.status().state, invite.sender())?,
+                )
+            }
+        };
+        let Some(actions) = recipient.invite(&record.room_id, &invite)? else { return Ok(false) };
+        if record.position > since {
+            let (room_id, event_id) = (record.room_id.clone(), event_id.clone());
+            self.pushes.push(Push {
+                room_id,
+                event_id,
+                actions,
+                details: details(user, &invite, state),
+            });
+        }
+        Ok(true)
+    }
+}
+
+/// The state events that name the room and the sender.
+fn naming_state(view: &View, state: RoomState, sender: &UserId) -> Result<Vec<ParsedEvent>> {
+    let slots = ["m.room.name", "m.room.canonical_alias"].map(|name| Slot::new(name, ""));
+    let mut events = Vec::new();
+    for slot in slots.into_iter().chain([Slot::member(sender)]) {
+        let event = state.known().event(view, slot)?.map(|event| view.shown(event)).transpose()?;
+        events.extend(event.and_then(|shown| ParsedEvent::new(shown.event.json())));
+    }
+    Ok(events)
+}
+
+fn details(user: &UserId, event: &RawValue, state: Vec<ParsedEvent>) -> Map<String, Value> {
+    let Some(event) = ParsedEvent::new(event) else { return Map::new() };
+    let from_state = |event_type: &str, state_key: &str, field: &str| {
+        let is_it = |it: &&ParsedEvent| {
+            it.event_type == event_type && it.state_key.as_deref() == Some(state_key)
+        };
+        state.iter().find(is_it).and_then(|it| it.content[field].as_str()).into()
+    };
+    let is_target = (event.event_type == "m.room.member")
+        .then(|| event.state_key.as_deref() == Some(user.as_str()));
+    let fields: [(_, Value); _] = [
+        ("sender_display_name", from_state("m.room.member", event.sender.as_str(), "displayname")),
+        ("room_name", from_state("m.room.name", "", "name")),
+        ("room_alias", from_state("m.room.canonical_alias", "", "alias")),
+        ("user_is_target", is_target.into()),
+        ("type", event.event_type.into()),
+        ("sender", event.sender.as_str().into()),
+        ("content", event.content),
+    ];
+    let present = fields.into_iter().filter(|(_, value)| !value.is_null());
+    present.map(|(name, value)| (name.to_owned(), value)).collect()
+}

@@ -1,0 +1,130 @@
+//! One pusher at work.
+//!
+//! Its position is saved after the gateway has taken everything before it. A crash in between
+//! repeats a notification, which a gateway recognizes by its event ID.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
+
+use ruma::{OwnedEventId, OwnedRoomId};
+use tokio::time::{Instant, sleep};
+use wade_http::MatrixError;
+use wade_poll::Poller;
+use wade_store::{
+    Batch, Store,
+    change_index::Cursor,
+    pushers::{PusherKey, PusherRecord},
+};
+
+use super::{
+    gateway::{Gateway, Outcome},
+    pending::Pending,
+};
+use crate::notifications::{Notifications, Recipient};
+
+/// The pause after each look. In a busy room a pusher thus takes many events at a time.
+const PAUSE: Duration = Duration::from_millis(500);
+const FIRST_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_hours(1);
+/// How often the position is saved while nothing is pushed, so that a restart has little to redo.
+const SAVE_EVERY: Duration = Duration::from_mins(10);
+
+pub(super) struct Worker {
+    store: Store,
+    poller: Poller,
+    notifications: Notifications,
+    gateway: Gateway,
+    key: PusherKey,
+    since: Cursor,
+    saved_at: Instant,
+    /// The rooms that were unread at `since`. `None` before the first look.
+    unread_rooms: Option<BTreeSet<OwnedRoomId>>,
+    /// What the gateway has taken after `since`, before a failure.
+    pushed: HashSet<OwnedEventId>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("the gateway failed: {0}")]
+    Gateway(#[from] wade_net::Error),
+    #[error(transparent)]
+    Ours(#[from] MatrixError),
+}
+
+impl Worker {
+    pub(super) fn new(
+        store: Store,
+        poller: Poller,
+        notifications: Notifications,
+        gateway: Gateway,
+        PusherRecord { key, position, .. }: PusherRecord,
+    ) -> Self {
+        let (since, saved_at) = (Cursor { position, ..Cursor::default() }, Instant::now());
+        let (unread_rooms, pushed) = (None, HashSet::new());
+        Self { store, poller, notifications, gateway, key, since, saved_at, unread_rooms, pushed }
+    }
+
+    /// Ends only if the gateway rejects the pusher's key.
+    pub(super) async fn run(mut self) {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            match self.push_next().await {
+                Ok(Outcome::KeyRejected) => return,
+                Ok(Outcome::Done) => {
+                    backoff = FIRST_BACKOFF;
+                    sleep(PAUSE).await;
+                }
+                Err(error) => {
+                    tracing::info!(user = %self.key.user_id, ?backoff, "cannot push: {error}");
+                    sleep(backoff).await;
+                    backoff = MAX_BACKOFF.min(2 * backoff);
+                }
+            }
+        }
+    }
+
+    /// Each attempt looks afresh, so that what has been read or redacted meanwhile is not pushed.
+    async fn push_next(&mut self) -> Result<Outcome, Failure> {
+        let (Pending { pushes, unread_rooms }, now) = self.wait().await?;
+        self.pushed.retain(|id| pushes.iter().any(|push| push.event_id == *id));
+        let has_fewer =
+            self.unread_rooms.as_ref().is_some_and(|old| unread_rooms.len() < old.len());
+        let only_counts = (pushes.is_empty() && has_fewer).then_some(None);
+
+        for push in pushes.iter().map(Some).chain(only_counts) {
+            if push.is_some_and(|push| self.pushed.contains(&push.event_id)) {
+                continue;
+            }
+            if let Outcome::KeyRejected = self.gateway.notify(push, unread_rooms.len()).await? {
+                self.commit(|batch, key| batch.remove_pusher(key)).await?;
+                return Ok(Outcome::KeyRejected);
+            }
+            self.pushed.extend(push.map(|push| push.event_id.clone()));
+        }
+        if !pushes.is_empty() || self.saved_at.elapsed() > SAVE_EVERY {
+            self.commit(|batch, key| batch.advance_pusher(key, now.position)).await?;
+            self.saved_at = Instant::now();
+        }
+        (self.since, self.unread_rooms) = (now, Some(unread_rooms));
+        Ok(Outcome::Done)
+    }
+
+    async fn wait(&self) -> Result<(Pending, Cursor), MatrixError> {
+        let (notifications, user) = (self.notifications.clone(), self.key.user_id.clone());
+        let (since, unread_rooms) = (self.since.position, self.unread_rooms.clone());
+        let poll = self.poller.poll(&self.key.user_id, None, Duration::from_hours(24));
+        poll.next(Some(self.since), move |_, snapshot| {
+            let find = |it: &mut Recipient| Pending::find(it, &user, snapshot, since, unread_rooms);
+            Ok((notifications.of(&user, find)?, snapshot.cursor))
+        })
+        .await
+    }
+
+    async fn commit(&self, write: impl FnOnce(&mut Batch, &PusherKey)) -> Result<(), MatrixError> {
+        let mut batch = Batch::default();
+        write(&mut batch, &self.key);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+}

@@ -1,0 +1,125 @@
+//! A user's push rules, which are kept in their `m.push_rules` account data.
+
+use ruma::{
+    UserId,
+    events::GlobalAccountDataEventType,
+    push::{PushCondition, Ruleset},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{json, value::RawValue};
+use wade_account_data::{AccountData, Key, parse_or_default};
+use wade_http::{MatrixError, Result};
+use wade_store::Store;
+
+/// Each of these searches a value of every event that the user has not read.
+const MAX_SEARCHES: usize = 100;
+const MAX_PATTERN_BYTES: usize = 512;
+
+/// The content of `m.push_rules`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PushRulesContent {
+    pub global: Ruleset,
+}
+
+impl PushRulesContent {
+    pub const TYPE: GlobalAccountDataEventType = GlobalAccountDataEventType::PushRules;
+
+    /// What is stored, if anything is, brought up to date with this version's default rules.
+    pub fn new(user: &UserId, stored: Option<&RawValue>) -> Self {
+        let mut content: Self = parse_or_default(stored);
+        content.global.update_with_server_default(defaults(user));
+        content
+    }
+
+    /// This blocks.
+    pub(crate) fn stored(
+        store: &Store,
+        user: &UserId,
+    ) -> wade_store::Result<Option<Box<RawValue>>> {
+        store.account_data(user, None, &Self::TYPE.to_string())
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct PushRules(AccountData);
+
+impl PushRules {
+    pub fn new(account_data: AccountData) -> Self {
+        Self(account_data)
+    }
+
+    pub async fn get(&self, user: &UserId) -> Result<Ruleset> {
+        let stored = self.0.get(&Key::global(user, PushRulesContent::TYPE)).await?;
+        Ok(PushRulesContent::new(user, stored.as_deref()).global)
+    }
+
+    pub async fn edit(
+        &self,
+        user: &UserId,
+        edit: impl FnOnce(&mut Ruleset) -> Result<()>,
+    ) -> Result<()> {
+        let change = |PushRulesContent { global }: &mut PushRulesContent| {
+            global.update_with_server_default(defaults(user));
+            edit(global)?;
+            require_cheap(global)
+        };
+        self.0.update(&Key::global(user, PushRulesContent::TYPE), change).await
+    }
+}
+
+/// Rules that only compare, such as those that mute a room, are bounded by account data's limits.
+fn require_cheap(rules: &Ruleset) -> Result<()> {
+    let mut searches = Vec::from_iter(rules.content.iter().map(|rule| rule.pattern.as_str()));
+    for condition in rules.override_.iter().chain(&rules.underride).flat_map(|it| &it.conditions) {
+        match condition {
+            PushCondition::EventMatch(it)
+                if it.key != "content.body" && !it.pattern.contains(['*', '?']) => {}
+            PushCondition::EventMatch(it) => searches.push(&it.pattern),
+            PushCondition::EventPropertyIs(_) | PushCondition::RoomMemberCount(_) => {}
+            other => searches.push(other.kind()),
+        }
+    }
+    if searches.len() > MAX_SEARCHES || searches.iter().any(|it| it.len() > MAX_PATTERN_BYTES) {
+        let why =
+            format!("At most {MAX_SEARCHES} patterns of {MAX_PATTERN_BYTES} bytes are allowed");
+        return Err(MatrixError::invalid_param(why));
+    }
+    Ok(())
+}
+
+/// The specification's "Predefined Rules", with the three for mentions in plain text that it dropped
+/// in v1.17. Those apply only to events without `m.mentions`, which bridges and bots still send.
+fn defaults(user: &UserId) -> Ruleset {
+    let sound = json!({ "set_tweak": "sound", "value": "default" });
+    let highlight = json!({ "set_tweak": "highlight" });
+    let legacy = json!({
+        "override": [{
+            "rule_id": ".m.rule.contains_display_name", "default": true, "enabled": true,
+            "conditions": [{ "kind": "contains_display_name" }],
+            "actions": ["notify", sound, highlight],
+        }, {
+            "rule_id": ".m.rule.roomnotif", "default": true, "enabled": true,
+            "conditions": [
+                { "kind": "event_match", "key": "content.body", "pattern": "@room" },
+                { "kind": "sender_notification_permission", "key": "room" },
+            ],
+            "actions": ["notify", highlight],
+        }],
+        "content": [{
+            "rule_id": ".m.rule.contains_user_name", "default": true, "enabled": true,
+            "pattern": user.localpart(),
+            "actions": ["notify", sound, highlight],
+        }],
+    });
+    let legacy: Ruleset = serde_json::from_str(&legacy.to_string()).expect("the rules are valid");
+
+    let mut rules = Ruleset::server_default(user);
+    let successors = [".m.rule.is_user_mention", ".m.rule.is_room_mention"];
+    for (rule, successor) in legacy.override_.into_iter().zip(successors) {
+        let index = rules.override_.get_index_of(successor).expect("it is a default rule");
+        rules.override_.shift_insert(index + 1, rule);
+    }
+    rules.content = legacy.content;
+    rules
+}

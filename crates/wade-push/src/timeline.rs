@@ -1,0 +1,132 @@
+//! Rooms' live events, parsed once and shared by all the users who evaluate them.
+
+use std::{ops::Range, sync::Arc};
+
+use quick_cache::{Weighter, sync::Cache};
+use ruma::{EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
+use serde_json::Value;
+use wade_graph::{Event, Graph};
+use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
+use wade_store::rooms::RoomNumber;
+
+use crate::evaluation::ParsedEvent;
+
+/// Events are cached this many rows of the log at a time, so that a user pays few look-ups.
+const BLOCK_ROWS: u64 = 32;
+/// About 8,000 messages.
+const CACHE_BYTES: u64 = 16 << 20;
+/// How far a reaction or an edit is followed to find its thread ("Threaded read receipts").
+const MAX_RELATION_HOPS: usize = 3;
+
+pub(crate) struct TimelineEvent {
+    pub log_index: LogIndex,
+    pub parsed: ParsedEvent,
+    pub time: MilliSecondsSinceUnixEpoch,
+    /// The root of its thread, or `None` in the main timeline.
+    pub thread: Option<OwnedEventId>,
+    /// Whether it was redacted already when it was parsed.
+    pub is_redacted: bool,
+    /// Where the event is that it redacts, if it is a redaction that applies.
+    pub redacts: Option<LogIndex>,
+    weight: usize,
+}
+
+/// A withdrawal changes rows that were cached, so the number of withdrawals is part of the key.
+type BlockKey = (RoomNumber, u64, u64);
+
+struct Block {
+    events: Vec<Arc<TimelineEvent>>,
+    /// The rows from here on had not been written yet.
+    end: LogIndex,
+}
+
+pub(crate) struct Timelines(Cache<BlockKey, Arc<Block>, ByBytes>);
+
+impl Default for Timelines {
+    fn default() -> Self {
+        Self(Cache::with_weighter(256, CACHE_BYTES, ByBytes))
+    }
+}
+
+impl Timelines {
+    /// Visits the live events from `start` up to `mark`, oldest first.
+    pub(crate) fn visit(
+        &self,
+        view: &View,
+        start: LogIndex,
+        mark: Mark,
+        mut visit: impl FnMut(&Arc<TimelineEvent>) -> Result<()>,
+    ) -> Result<()> {
+        let range = start..mark.log_end;
+        for number in start.0 / BLOCK_ROWS..mark.log_end.0.div_ceil(BLOCK_ROWS) {
+            let block = self.block(view, number, mark)?;
+            let mut wanted = block.events.iter().filter(|event| range.contains(&event.log_index));
+            wanted.try_for_each(&mut visit)?;
+        }
+        Ok(())
+    }
+
+    fn block(&self, view: &View, number: u64, mark: Mark) -> Result<Arc<Block>> {
+        let key = (view.number(), number, mark.withdrawals);
+        let end = LogIndex((number + 1) * BLOCK_ROWS).min(mark.log_end);
+        let (mut events, start) = match self.0.get(&key) {
+            Some(block) if block.end >= end => return Ok(block),
+            Some(block) => (block.events.clone(), block.end),
+            None => (Vec::new(), LogIndex(number * BLOCK_ROWS)),
+        };
+        events.extend(read(view, start..end)?);
+        let block = Arc::new(Block { events, end });
+        self.0.insert(key, block.clone());
+        Ok(block)
+    }
+}
+
+fn read(view: &View, rows: Range<LogIndex>) -> Result<Vec<Arc<TimelineEvent>>> {
+    let entries = view.log(rows, Direction::Forward, Display::Live, BLOCK_ROWS as usize)?;
+    entries.iter().filter_map(|entry| parse(view, entry).transpose()).collect()
+}
+
+fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
+    let LogEntry { log_index, event, state, .. } = entry;
+    let Some(mut parsed) = ParsedEvent::new(event.json()) else { return Ok(None) };
+    let counts = state.full().map(|state| state.member_counts(view)).transpose()?;
+    (parsed.member_count, parsed.index) = (counts.map(|it| it.joined.into()), Some(event.index));
+    Ok(Some(Arc::new(TimelineEvent {
+        log_index: *log_index,
+        time: event.origin_server_ts(),
+        thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
+        is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
+        redacts: redacted_by(view, event)?,
+        weight: size_of::<TimelineEvent>() + parsed.weight(),
+        parsed,
+    })))
+}
+
+fn thread_of(view: &View, content: &Value, hops: usize) -> Result<Option<OwnedEventId>> {
+    let relation = &content["m.relates_to"];
+    let parent = relation["event_id"].as_str().filter(|id| id.len() <= ID_MAX_BYTES);
+    let Some(Ok(parent)) = parent.map(<&EventId>::try_from) else { return Ok(None) };
+    if relation["rel_type"] == "m.thread" {
+        return Ok(Some(parent.to_owned()));
+    }
+    match view.find(parent)?.and_then(|parent| parent.content_as()) {
+        Some(content) if hops > 0 => thread_of(view, &content, hops - 1),
+        _ => Ok(None),
+    }
+}
+
+fn redacted_by(view: &View, redaction: &Event) -> Result<Option<LogIndex>> {
+    let target = redaction.redacts(view.version()).map(|id| view.find(&id)).transpose()?;
+    let Some(target) = target.flatten() else { return Ok(None) };
+    let applies = view.shown(view.event(target.index)?)?.redacted_because.is_some();
+    Ok(view.meta(target.index)?.log_index.filter(|_| applies))
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<BlockKey, Arc<Block>> for ByBytes {
+    fn weight(&self, _: &BlockKey, block: &Arc<Block>) -> u64 {
+        (128 + block.events.iter().map(|event| event.weight).sum::<usize>()) as u64
+    }
+}

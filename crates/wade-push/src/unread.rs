@@ -1,0 +1,151 @@
+//! The events in one room that have notified a user and that they have not read.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringTreemap;
+use ruma::OwnedEventId;
+use serde::Serialize;
+use wade_rooms::LogIndex;
+use wade_store::receipts::Receipt;
+
+/// Notifications in further threads are counted with the main timeline's.
+const MAX_THREADS: usize = 256;
+/// Only this many rows of the log are remembered, which bounds a set at a few times 8 KiB.
+const MAX_SPAN: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counts {
+    pub notification_count: u64,
+    pub highlight_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UnreadCounts {
+    pub main: Counts,
+    /// Only the threads that have any.
+    pub threads: BTreeMap<OwnedEventId, Counts>,
+}
+
+impl UnreadCounts {
+    pub fn total(&self) -> Counts {
+        self.threads.values().fold(self.main, |sum, thread| Counts {
+            notification_count: sum.notification_count + thread.notification_count,
+            highlight_count: sum.highlight_count + thread.highlight_count,
+        })
+    }
+}
+
+/// The root of a thread, or `None` for the main timeline.
+type Thread = Option<OwnedEventId>;
+
+/// How far a user's receipts say that they have read. Each index is that of the first unread row.
+#[derive(Default)]
+pub(crate) struct ReadUpTo {
+    pub everywhere: LogIndex,
+    threads: BTreeMap<Thread, LogIndex>,
+}
+
+impl ReadUpTo {
+    /// Of a public and a private receipt, the one that is further on counts ("Receiving
+    /// notifications").
+    pub(crate) fn add(&mut self, receipt: Receipt) {
+        let known = match receipt.thread {
+            None => &mut self.everywhere,
+            Some(name) => self.threads.entry(name.try_into().ok()).or_default(),
+        };
+        *known = receipt.log_index.unwrap_or_default().next().max(*known);
+    }
+
+    pub(crate) fn in_thread(&self, thread: &Thread) -> LogIndex {
+        self.threads.get(thread).map_or(self.everywhere, |&own| own.max(self.everywhere))
+    }
+}
+
+/// Sets of log indexes, so that a receipt or a redaction needs no second look at any event.
+#[derive(Default)]
+pub(crate) struct Unread(BTreeMap<Thread, Sets>);
+
+#[derive(Default)]
+struct Sets {
+    notifications: RoaringTreemap,
+    highlights: RoaringTreemap,
+}
+
+impl Unread {
+    pub(crate) fn add(&mut self, thread: &Thread, event: LogIndex, highlights: bool) {
+        let thread =
+            if self.0.len() < MAX_THREADS || self.0.contains_key(thread) { thread } else { &None };
+        let sets = self.0.entry(thread.clone()).or_default();
+        sets.notifications.insert(event.0);
+        if highlights {
+            sets.highlights.insert(event.0);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, event: LogIndex) {
+        for Sets { notifications, highlights } in self.0.values_mut() {
+            notifications.remove(event.0);
+            highlights.remove(event.0);
+        }
+    }
+
+    pub(crate) fn read_thread(&mut self, thread: &Thread, until: LogIndex) {
+        self.0.get_mut(thread).into_iter().for_each(|sets| sets.remove_before(until));
+    }
+
+    /// Drops what the receipts cover, and what lies too far behind `end`.
+    pub(crate) fn trim(&mut self, read: &ReadUpTo, end: LogIndex) {
+        let oldest = LogIndex(end.0.saturating_sub(MAX_SPAN));
+        self.0.retain(|thread, sets| {
+            sets.remove_before(read.in_thread(thread).max(oldest));
+            !sets.notifications.is_empty()
+        });
+    }
+
+    pub(crate) fn contains(&self, event: LogIndex) -> bool {
+        self.0.values().any(|sets| sets.notifications.contains(event.0))
+    }
+
+    /// The newest `limit` highlights from `start` on, and as many of all notifications.
+    pub(crate) fn newest(&self, start: LogIndex, limit: usize) -> Vec<LogIndex> {
+        let mut found = RoaringTreemap::new();
+        let (mut notifications, mut highlights) = (RoaringTreemap::new(), RoaringTreemap::new());
+        for sets in self.0.values() {
+            notifications |= &sets.notifications;
+            highlights |= &sets.highlights;
+        }
+        for set in [notifications, highlights] {
+            found.extend(set.iter().rev().take_while(|&index| index >= start.0).take(limit));
+        }
+        found.iter().map(LogIndex).collect()
+    }
+
+    pub(crate) fn counts(&self) -> UnreadCounts {
+        let mut all = UnreadCounts::default();
+        for (thread, Sets { notifications, highlights }) in &self.0 {
+            let counts = Counts {
+                notification_count: notifications.len(),
+                highlight_count: highlights.len(),
+            };
+            match thread {
+                Some(root) => drop(all.threads.insert(root.clone(), counts)),
+                None => all.main = counts,
+            }
+        }
+        all
+    }
+
+    /// Roughly the bytes of memory that it holds.
+    pub(crate) fn weight(&self) -> usize {
+        self.0.values().map(|sets| 512 + 2 * sets.notifications.serialized_size()).sum()
+    }
+}
+
+impl Sets {
+    fn remove_before(&mut self, until: LogIndex) {
+        if self.notifications.min().is_some_and(|first| first < until.0) {
+            self.notifications.remove_range(..until.0);
+            self.highlights.remove_range(..until.0);
+        }
+    }
+}

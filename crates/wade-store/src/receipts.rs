@@ -1,0 +1,94 @@
+//! How far each user has read in each room.
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
+
+use crate::{
+    Batch, Result, Store, StreamPosition,
+    change_index::Kind,
+    rooms::LogIndex,
+    value::{Row, params},
+};
+
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    pub room_id: OwnedRoomId,
+    pub user_id: OwnedUserId,
+    pub is_private: bool,
+    /// `main` or the ID of a thread's root. `None` if the receipt is for all threads.
+    pub thread: Option<String>,
+    pub event_id: OwnedEventId,
+    /// `None` if the event was not in the room's log when the receipt came.
+    pub log_index: Option<LogIndex>,
+    /// In milliseconds since the Unix epoch.
+    pub time: u64,
+}
+
+type Columns = (OwnedRoomId, OwnedUserId, bool, String, OwnedEventId, Option<LogIndex>, u64);
+
+fn receipt(columns: Columns) -> Receipt {
+    let (room_id, user_id, is_private, thread, event_id, log_index, time) = columns;
+    let thread = Some(thread).filter(|thread| !thread.is_empty());
+    Receipt { room_id, user_id, is_private, thread, event_id, log_index, time }
+}
+
+impl Store {
+    /// A user's own receipts, public and private, that came after `since`.
+    pub fn receipts_of(&self, user: &UserId, since: StreamPosition) -> Result<Vec<Receipt>> {
+        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time
+                   FROM receipts WHERE user_id = ?1 AND position > ?2";
+        Ok(self.rows(sql, params![user, since])?.into_iter().map(receipt).collect())
+    }
+
+    /// A user's own receipts in one room.
+    pub fn receipts_in(&self, user: &UserId, room: &RoomId) -> Result<Vec<Receipt>> {
+        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time
+                   FROM receipts WHERE user_id = ?1 AND room_id = ?2";
+        Ok(self.rows(sql, params![user, room])?.into_iter().map(receipt).collect())
+    }
+
+    /// For each room, the newest `limit` public receipts that came after its position.
+    pub fn public_receipts<'r>(
+        &self,
+        rooms: impl IntoIterator<Item = (&'r RoomId, StreamPosition)>,
+        limit: u32,
+    ) -> Result<Vec<Receipt>> {
+        let sql = "SELECT room_id, user_id, is_private, thread, event_id, log_index, time
+                   FROM receipts WHERE room_id = ?1 AND is_private = 0 AND position > ?2
+                   ORDER BY position DESC LIMIT ?3";
+        let each = Vec::from_iter(rooms.into_iter().map(|(id, since)| params![id, since, limit]));
+        let rows = self.database.query_each(sql, &each)?;
+        rows.into_iter().map(|row| Row::read(row).map(receipt)).collect()
+    }
+}
+
+impl Batch {
+    /// A receipt never moves backwards. The user keeps those of at most `max_threads` threads in
+    /// the room, and loses the oldest.
+    pub fn set_receipt(&mut self, receipt: &Receipt, max_threads: u32) {
+        let Receipt { room_id, user_id, is_private, thread, event_id, log_index, time } = receipt;
+        let (room, user, thread) = (&**room_id, &**user_id, thread.as_deref().unwrap_or_default());
+        self.push_at_position(
+            "INSERT INTO receipts VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+             ON CONFLICT (user_id, room_id, is_private, thread) DO UPDATE SET
+                event_id = excluded.event_id, log_index = excluded.log_index,
+                time = excluded.time, position = excluded.position
+             WHERE excluded.log_index IS NULL OR receipts.log_index IS NULL
+                OR excluded.log_index > receipts.log_index",
+            params![room, user, *is_private, thread, &**event_id, *log_index, *time],
+        );
+        if thread.starts_with('$') {
+            self.push(
+                "DELETE FROM receipts
+                 WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread IN (
+                    SELECT thread FROM receipts
+                    WHERE user_id = ?1 AND room_id = ?2 AND is_private = ?3 AND thread LIKE '$%'
+                    ORDER BY position DESC LIMIT 1 OFFSET ?4)",
+                params![user, room, *is_private, max_threads],
+            );
+        }
+        self.touch(user, Kind::Receipts);
+        if !is_private {
+            self.touch(room, Kind::Receipts);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+use serde_json::json;
+
+use super::{Scene, ephemeral, send_edu};
+use crate::harness::{Puppet, content};
+
+#[tokio::test]
+async fn public_receipts_cross_servers_and_private_ones_reach_only_their_user() {
+    let Scene { hub, room, ada, bob, _other, .. } = Scene::new().await;
+    let cat = hub.user("cat").await;
+    cat.join(&room, hub.name()).await;
+    let (first, second) = (bob.say(&room, "One").await, bob.say(&room, "Two").await);
+    ada.sees(&room, &second).await;
+
+    let mut phone = ada.following(ada.token_now().await);
+    ada.reads(&room, "m.read.private", &second, json!({})).await.ok();
+    let is_own = |sync: &_| {
+        ephemeral(sync, &room, "m.receipt")[&second]["m.read.private"][&ada.id].is_object()
+    };
+    phone.until(is_own).await;
+    ada.reads(&room, "m.read", &first, json!({ "thread_id": "main" })).await.ok();
+
+    for other in [&bob, &cat] {
+        let receipts =
+            |sync: &_| Some(ephemeral(sync, &room, "m.receipt").clone()).filter(|it| !it.is_null());
+        let receipts = other.sync_until("the receipt arrives", receipts).await;
+        assert_eq!(receipts[&first]["m.read"][&ada.id]["thread_id"], "main");
+        assert!(receipts[&second].is_null(), "{receipts}");
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_never_moves_backwards_and_outlasts_a_crash() {
+    let Scene { mut hub, room, ada, _other, .. } = Scene::new().await;
+    let (first, second) = (ada.say(&room, "One").await, ada.say(&room, "Two").await);
+    let since = ada.token_now().await;
+    let markers = json!({ "m.fully_read": first, "m.read": second });
+    ada.post(&format!("/rooms/{room}/read_markers"), markers).await.ok();
+    ada.reads(&room, "m.read", &first, json!({})).await.ok();
+    ada.reads(&room, "m.read", "$unknown", json!({})).await.refused(404, "M_NOT_FOUND");
+    let nonsense = json!({ "thread_id": "side" });
+    ada.reads(&room, "m.read", &first, nonsense).await.refused(400, "M_INVALID_PARAM");
+
+    hub.crash_and_restart().await;
+    let sync = ada.sync(Some(&since)).await;
+    let receipts = ephemeral(&sync, &room, "m.receipt").as_object().unwrap();
+    assert!(receipts.keys().eq([&second]));
+    let account_data = &sync["rooms"]["join"][&room]["account_data"];
+    assert_eq!(content(account_data, "m.fully_read")["event_id"], first);
+}
+
+#[tokio::test]
+async fn a_peer_cannot_forge_receipts_or_store_them_without_bound() {
+    let Scene { world, hub, room, ada, bob, _other } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    for number in 0..30 {
+        let data = json!({ "ts": 1, "thread_id": format!("$thread{number}") });
+        let receipt = json!({ "event_ids": [format!("$event{number}")], "data": data });
+        let read = json!({ peer.user(): receipt, &bob.id: receipt });
+        send_edu(&peer, &hub, "m.receipt", json!({ &room: { "m.read": read } })).await;
+    }
+    let receipts = ephemeral(&ada.sync(None).await, &room, "m.receipt").clone();
+    assert_eq!(receipts.as_object().unwrap().len(), 20);
+    assert!(receipts["$event29"].is_object() && !receipts.to_string().contains(&bob.id));
+}

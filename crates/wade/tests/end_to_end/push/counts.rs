@@ -1,0 +1,82 @@
+use serde_json::json;
+
+use super::{Scene, counts, unread};
+use crate::harness::{escape, texts};
+
+#[tokio::test]
+async fn counts_follow_receipts_redactions_and_the_users_own_messages() {
+    let mut scene = Scene::new().await;
+    let Scene { room, ada, bob, .. } = &scene;
+    let first = ada.say(room, "One").await;
+    let (regretted, _) = (scene.mention().await, scene.mention().await);
+    scene.send(json!({ "body": "Beep", "msgtype": "m.notice" })).await;
+    assert_eq!(unread(bob, room).await, [3, 2]);
+
+    let mut follower = bob.following(bob.token_now().await);
+    let mut next =
+        async || counts(&follower.next().await["rooms"]["join"][room]["unread_notifications"]);
+    bob.reads(room, "m.read.private", &first, json!({})).await.ok();
+    assert_eq!(next().await, [2, 2]);
+    ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
+    assert_eq!(next().await, [1, 1]);
+
+    scene.server.crash_and_restart().await;
+    let Scene { room, bob, .. } = &scene;
+    assert_eq!(unread(bob, room).await, [1, 1]);
+    bob.say(room, "Here I am").await;
+    assert_eq!(unread(bob, room).await, [0, 0]);
+}
+
+#[tokio::test]
+async fn threads_are_counted_and_read_apart() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    let root = ada.say(room, "A topic").await;
+    let related = |kind, to: &str, body| json!({ "body": body, "m.relates_to": { "rel_type": kind, "event_id": to } });
+    let reply = scene.send(related("m.thread", &root, "A reply")).await;
+    scene.send(related("m.reference", &reply, "About that, Bob")).await;
+    let last = ada.say(room, "Something else").await;
+
+    let filter = escape(r#"{"room":{"timeline":{"unread_thread_notifications":true}}}"#);
+    let apart = async || {
+        let entry = &bob.get(&format!("/sync?filter={filter}")).await.ok()["rooms"]["join"][room];
+        let thread = entry["unread_thread_notifications"].get(&root);
+        (counts(&entry["unread_notifications"]), thread.map(counts))
+    };
+    assert_eq!((unread(bob, room).await, apart().await), ([4, 1], ([2, 0], Some([2, 1]))));
+    bob.reads(room, "m.read", &last, json!({ "thread_id": "main" })).await.ok();
+    bob.reads(room, "m.read", &reply, json!({ "thread_id": root })).await.ok();
+    assert_eq!(apart().await, ([0, 0], Some([1, 1])));
+    bob.reads(room, "m.read", &last, json!({})).await.ok();
+    assert_eq!(apart().await, ([0, 0], None));
+}
+
+#[tokio::test]
+async fn what_was_said_while_a_user_was_out_of_the_room_is_not_counted() {
+    let Scene { server, room, ada, bob } = &Scene::new().await;
+    ada.say(room, "One").await;
+    assert_eq!(unread(bob, room).await, [1, 0]);
+    bob.leave(room).await;
+    ada.say(room, "Two").await;
+    bob.join(room, server.name()).await;
+    ada.say(room, "Three").await;
+    let name = json!({ "displayname": "Robert" });
+    bob.put(&format!("/profile/{}/displayname", bob.id), name).await.ok();
+    ada.say(room, "Nice name, Robert").await;
+    assert_eq!(unread(bob, room).await, [2, 1]);
+}
+
+#[tokio::test]
+async fn notifications_are_listed_newest_first_in_pages() {
+    let scene @ Scene { room, ada, bob, .. } = &Scene::new().await;
+    let events = [ada.say(room, "One").await, scene.mention().await, ada.say(room, "Three").await];
+    bob.reads(room, "m.read", &events[1], json!({})).await.ok();
+    let list = async |query: &str| bob.get(&format!("/notifications?{query}")).await.ok();
+    let ids = |page: &serde_json::Value| texts(&page["notifications"], "/event/event_id");
+
+    let page = list("limit=2").await;
+    assert_eq!(ids(&page), [&*events[2], &*events[1]]);
+    assert_eq!([0, 1].map(|nth| &page["notifications"][nth]["read"]), [false, true]);
+    let rest = list(&format!("from={}", page["next_token"].as_str().unwrap())).await;
+    assert_eq!((ids(&rest), rest.get("next_token")), (vec![events[0].clone()], None));
+    assert_eq!(ids(&list("only=highlight").await), [&*events[1]]);
+}

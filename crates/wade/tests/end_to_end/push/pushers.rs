@@ -1,0 +1,150 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use axum::{Json, Router, routing::post};
+use http::StatusCode;
+use serde_json::{Value, json};
+use tokio::{net::TcpListener, sync::mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Scene;
+use crate::harness::{Answer, User, World, eventually, patiently, texts};
+
+const PATH: &str = "/_matrix/push/v1/notify";
+
+/// A push gateway that rejects the pushkey `stale`.
+struct Gateway {
+    url: String,
+    is_down: Arc<AtomicBool>,
+    /// Each notification, and whether it was taken.
+    calls: mpsc::UnboundedReceiver<(Value, bool)>,
+    _serving: AbortOnDropHandle<std::io::Result<()>>,
+}
+
+impl Gateway {
+    async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}{PATH}", listener.local_addr().unwrap());
+        let (is_down, (sender, calls)) = (Arc::<AtomicBool>::default(), mpsc::unbounded_channel());
+        let down = is_down.clone();
+        let notify = async move |Json(body): Json<Value>| {
+            let is_taken = !down.load(Ordering::SeqCst);
+            sender.send((body["notification"].clone(), is_taken)).unwrap();
+            let answer = Json(json!({ "rejected": ["stale"] }));
+            is_taken.then_some(answer).ok_or(StatusCode::BAD_GATEWAY)
+        };
+        let serving = axum::serve(listener, Router::new().route(PATH, post(notify)));
+        Self {
+            url,
+            is_down,
+            calls,
+            _serving: AbortOnDropHandle::new(tokio::spawn(serving.into_future())),
+        }
+    }
+
+    async fn call(&mut self) -> (Value, bool) {
+        patiently("the gateway is called", self.calls.recv()).await.unwrap()
+    }
+
+    async fn taken(&mut self) -> Value {
+        loop {
+            if let (notification, true) = self.call().await {
+                return notification;
+            }
+        }
+    }
+}
+
+async fn set_pusher(user: &User, pushkey: &str, data: Value) -> Answer {
+    let pusher = json!({
+        "kind": "http", "app_id": "org.example.app", "pushkey": pushkey, "data": data,
+        "app_display_name": "App", "device_display_name": "Phone", "lang": "en",
+    });
+    user.post("/pushers/set", pusher).await
+}
+
+async fn pushkeys(user: &User) -> Vec<String> {
+    texts(&user.get("/pushers").await.ok()["pushers"], "/pushkey")
+}
+
+#[tokio::test]
+async fn a_gateway_hears_of_messages_invites_and_what_has_been_read() {
+    let (scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { room, ada, bob, .. } = &scene;
+    ada.say(room, "Before the pusher").await;
+    set_pusher(bob, "key", json!({ "url": gateway.url, "extra": 1 })).await.ok();
+    let mention = scene.mention().await;
+
+    let mut push = gateway.taken().await;
+    push["devices"][0]["pushkey_ts"].take().as_u64().unwrap();
+    let device = json!({
+        "app_id": "org.example.app", "pushkey": "key", "pushkey_ts": null, "data": { "extra": 1 },
+        "tweaks": { "highlight": true, "sound": "default" },
+    });
+    let expected = json!({
+        "event_id": mention, "room_id": room, "room_name": "Weir", "type": "m.room.message",
+        "sender": ada.id, "sender_display_name": "ada", "prio": "high", "counts": { "unread": 1 },
+        "content": { "body": "Look", "m.mentions": { "user_ids": [bob.id] } }, "devices": [device],
+    });
+    assert_eq!(push, expected);
+
+    let other = ada.create_room(json!({ "invite": [bob.id] })).await;
+    let push = gateway.taken().await;
+    assert_eq!((&push["room_id"], &push["user_is_target"]), (&json!(other), &json!(true)));
+    assert_eq!(push["counts"]["unread"], 2);
+    bob.reads(room, "m.read", &mention, json!({})).await.ok();
+    let push = gateway.taken().await;
+    assert_eq!((push.get("event_id"), &push["counts"]["unread"]), (None, &json!(1)));
+}
+
+#[tokio::test]
+async fn nothing_is_lost_to_an_outage_and_a_crash_and_nothing_redacted_is_pushed() {
+    let (mut scene, mut gateway) = (Scene::new().await, Gateway::start().await);
+    let Scene { room, ada, bob, .. } = &scene;
+    set_pusher(bob, "key", json!({ "url": gateway.url, "format": "event_id_only" })).await.ok();
+    ada.say(room, "Pushed at once").await;
+    assert!(gateway.taken().await.get("content").is_none());
+
+    gateway.is_down.store(true, Ordering::SeqCst);
+    let first = ada.say(room, "One").await;
+    assert!(!gateway.call().await.1);
+    let (regretted, last) = (ada.say(room, "Oops").await, ada.say(room, "Two").await);
+    ada.put(&format!("/rooms/{room}/redact/{regretted}/1"), json!({})).await.ok();
+    scene.server.crash_and_restart().await;
+    // One failure after the restart, so that it is a retry that succeeds.
+    while gateway.calls.try_recv().is_ok() {}
+    assert!(!gateway.call().await.1);
+    gateway.is_down.store(false, Ordering::SeqCst);
+    assert_eq!(gateway.taken().await["event_id"], first);
+    assert_eq!(gateway.taken().await["event_id"], last);
+}
+
+#[tokio::test]
+async fn a_pusher_ends_when_it_is_rejected_replaced_or_logged_out() {
+    let (scene, gateway) = (Scene::new().await, Gateway::start().await);
+    let (Scene { ada, bob, .. }, data) = (&scene, json!({ "url": gateway.url }));
+    let phone = bob.on_another_device().await;
+    for (user, pushkey) in [(bob, "stale"), (bob, "shared"), (&phone, "phone"), (bob, "kept")] {
+        set_pusher(user, pushkey, data.clone()).await.ok();
+    }
+    set_pusher(ada, "shared", data).await.ok();
+    phone.post("/logout", json!({})).await.ok();
+    assert_eq!(pushkeys(bob).await, ["kept", "stale"]);
+    scene.mention().await;
+    eventually("the pusher is removed", async || (pushkeys(bob).await == ["kept"]).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+async fn a_user_cannot_make_the_server_call_a_private_address() {
+    let (server, mut gateway) = (World::new().wade().await, Gateway::start().await);
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let elsewhere = json!({ "url": gateway.url.replace(PATH, "/admin") });
+    set_pusher(&bob, "key", elsewhere).await.refused(400, "M_INVALID_PARAM");
+    set_pusher(&bob, "key", json!({ "url": gateway.url })).await.ok();
+    ada.create_room(json!({ "invite": [bob.id] })).await;
+    server.logs("127.0.0.1 is private").await;
+    assert!(gateway.calls.try_recv().is_err());
+}
