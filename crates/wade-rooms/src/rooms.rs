@@ -229,11 +229,14 @@ impl Rooms {
 
 impl Shared {
     fn load_the_rest(&self) -> Result<()> {
-        for RoomRecord { number, id, version } in self.store.rooms()? {
-            if !self.by_number.read().contains_key(&number) {
-                let cache = self.cache(number, id, version);
-                self.start(Engine::load(cache, self.identity.clone())?);
-            }
+        let mut records = self.store.rooms()?;
+        records.retain(|record| !self.by_number.read().contains_key(&record.number));
+        let engines =
+            self.store.map_in_parallel(records, |RoomRecord { number, id, version }| {
+                Engine::load(self.cache(number, id, version), self.identity.clone())
+            })?;
+        for engine in engines {
+            self.start(engine);
         }
         Ok(())
     }

@@ -31,6 +31,10 @@ impl<D: Database> Database for Guarded<D> {
         self.attempt(|database| database.query_each(sql, each))
     }
 
+    fn is_remote(&self) -> bool {
+        self.database.is_remote()
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.attempt(|database| database.transaction(work))
     }

@@ -21,6 +21,11 @@ pub trait Database: Send + Sync + 'static {
         Ok(answers.collect::<Result<Vec<_>>>()?.concat())
     }
 
+    /// Whether each query waits for a network, so that it pays to overlap them and to keep rows.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
     /// Runs `work` atomically, and returns `Ok` only once it would survive a power cut.
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()>;
 }
@@ -37,6 +42,12 @@ pub trait Transaction {
 
     /// Runs a query that sees this transaction's writes.
     fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>>;
+
+    /// The rows of the query for each list of parameters in turn, in one round trip.
+    fn query_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<Vec<Vec<Value>>> {
+        let answers = each.iter().map(|params| self.query(sql, params));
+        Ok(answers.collect::<Result<Vec<_>>>()?.concat())
+    }
 
     /// Runs a script of schema changes.
     fn define(&mut self, script: &'static str) -> Result<()>;

@@ -24,6 +24,7 @@ pub mod encryption;
 mod error;
 pub mod joins;
 mod keys;
+mod parallel;
 pub mod parked;
 pub mod postgres;
 mod published_rooms;

@@ -10,6 +10,7 @@ use crate::{
     Batch, Database, Error, Limits, Result, Sqlite, StreamPosition, Value,
     commit::Committer,
     damage::Guarded,
+    parallel,
     rooms::RoomNumber,
     runs::{Run, last_position},
     schema,
@@ -125,6 +126,16 @@ impl Store {
             Err(error) if error.is_cancelled() => std::future::pending().await,
             Err(error) => Err(Error::Failed(error.to_string()).into()),
         }
+    }
+
+    /// Applies `read` to every item, such as each of a user's rooms, and keeps their order. It blocks.
+    /// On PostgreSQL several items are read at once, so that their round trips overlap.
+    pub fn map_in_parallel<T: Send, U: Send, E: Send>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        read: impl Fn(T) -> Result<U, E> + Sync,
+    ) -> Result<Vec<U>, E> {
+        parallel::map(&*self.database, items, read)
     }
 
     pub(crate) fn rows<R: Row>(&self, sql: &'static str, params: Vec<Value>) -> Result<Vec<R>> {

@@ -34,6 +34,9 @@ pub use self::{
 };
 use crate::{Error, Gap, Result, Status, cache::ReadCache, engine::gap_field};
 
+/// More events than this would push each other out of the cache before they were used.
+const MAX_PRELOADED: usize = 128;
+
 /// It is a [`Graph`], so any state of the room can be read through it.
 #[derive(Clone)]
 pub struct View {
@@ -130,7 +133,13 @@ impl View {
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
         let rows = self.cache.store.log(self.cache.number, range, direction, display, limit)?;
+        self.preload(rows.iter().map(|row| row.event))?;
         rows.into_iter().map(|row| self.entry(row)).collect()
+    }
+
+    /// Reads a few events together, so that asking for them one by one costs no further query.
+    pub fn preload(&self, events: impl Iterator<Item = EventIndex>) -> Result<()> {
+        self.cache.preload(events.take(MAX_PRELOADED))
     }
 
     /// `None` for an event that clients are not shown: an outlier, or one that is rejected,

@@ -126,6 +126,10 @@ impl Database for Postgres {
         self.0.read(&Vec::from_iter(each.iter().map(|params| (sql, params.as_slice()))))
     }
 
+    fn is_remote(&self) -> bool {
+        true
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.0.writer.lock().transaction(|transaction| work(transaction))
     }

@@ -153,6 +153,14 @@ impl Transaction for Open<'_> {
         self.send_queued()
     }
 
+    fn query_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<Rows> {
+        if each.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.queued.extend(each.iter().map(|params| (sql, params.clone())));
+        self.send_queued()
+    }
+
     fn define(&mut self, script: &'static str) -> Result<()> {
         self.wait()?;
         self.lease

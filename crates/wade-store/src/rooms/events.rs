@@ -117,9 +117,11 @@ impl Store {
         mut visit: impl FnMut(Found),
     ) -> Result<Vec<EventHash>> {
         let (mut candidates, mut is_held) = (Vec::new(), vec![false; hashes.len()]);
-        for (at, &hash) in hashes.iter().enumerate() {
-            let here = self.events_like(hash)?.into_iter().filter(|like| like.0 == room);
-            candidates.extend(here.map(|(_, index)| (index, at)));
+        for (step, some) in hashes.chunks(SEARCH_STEP).enumerate() {
+            for (at, like) in (step * SEARCH_STEP..).zip(self.events_like(some)?) {
+                let here = like.into_iter().filter(|like| like.0 == room);
+                candidates.extend(here.map(|(_, index)| (index, at)));
+            }
         }
         candidates.sort_unstable();
         for some in candidates.chunks(SEARCH_STEP) {

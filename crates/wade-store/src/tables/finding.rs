@@ -8,7 +8,7 @@ use super::{Table, ids::fingerprint};
 use crate::{
     Result, Store,
     rooms::{RoomNumber, index_of},
-    value::params,
+    value::{Row, params},
 };
 
 impl Store {
@@ -35,17 +35,26 @@ impl Store {
 
     /// The rooms that may hold the event.
     pub fn rooms_with_event(&self, hash: EventHash) -> Result<BTreeSet<RoomNumber>> {
-        Ok(self.events_like(hash)?.into_iter().map(|(room, _)| room).collect())
+        Ok(self.events_like(&[hash])?.into_iter().flatten().map(|(room, _)| room).collect())
     }
 
-    /// Every event that may have this hash.
+    /// For each hash, every event that may have it. They share one round trip.
     pub(crate) fn events_like(
         &self,
-        hash: EventHash,
-    ) -> Result<BTreeSet<(RoomNumber, EventIndex)>> {
-        let (unswept, has_swept) = self.unswept_like(hash)?;
-        let swept = if has_swept { self.swept_like(hash)? } else { Vec::new() };
-        Ok(unswept.into_iter().chain(swept).collect())
+        hashes: &[EventHash],
+    ) -> Result<Vec<BTreeSet<(RoomNumber, EventIndex)>>> {
+        let (mut found, mut each) = (Vec::new(), Vec::new());
+        for (at, &hash) in (0_u32..).zip(hashes) {
+            let (unswept, has_swept) = self.unswept_like(hash)?;
+            found.push(BTreeSet::from_iter(unswept));
+            each.extend(has_swept.then(|| params![i64::from(fingerprint(&hash.0)), at]));
+        }
+        let sql = "SELECT ?2, key FROM event_ids WHERE fingerprint = ?1";
+        for row in self.database.query_each(sql, &each)? {
+            let (at, key): (u32, u64) = Row::read(row)?;
+            found[at as usize].insert((RoomNumber::of_key(key), index_of(key)));
+        }
+        Ok(found)
     }
 
     fn unswept_like(&self, hash: EventHash) -> Result<(Vec<(RoomNumber, EventIndex)>, bool)> {

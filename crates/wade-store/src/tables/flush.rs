@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Changes, Table, block};
+use super::{Changes, Layout, Table, block, cache::Block};
 use crate::{
     Result, Transaction,
     rooms::RoomNumber,
@@ -12,19 +12,40 @@ use crate::{
 /// How many of an event's citers share a row.
 const CITERS_PER_ROW: usize = 128;
 
-/// `newer` prevails over `older`.
-pub(super) fn flush(older: &Changes, newer: &Changes, to: &mut dyn Transaction) -> Result<()> {
+/// `newer` prevails over `older`. `written` is given each block.
+pub(super) fn flush(
+    older: &Changes,
+    newer: &Changes,
+    to: &mut dyn Transaction,
+    mut written: impl FnMut(Block),
+) -> Result<()> {
     let records = older.records.iter().chain(&newer.records);
     let records =
         Vec::from_iter(BTreeMap::from_iter(records.map(|(&key, record)| (key, &**record))));
     let block_of = |(table, room, number): (Table, RoomNumber, u64)| {
         (table, room, table.layout().block_of(number))
     };
-    for records in records.chunk_by(|(a, _), (b, _)| block_of(*a) == block_of(*b)) {
-        let (table, room, number) = block_of(records[0].0);
-        let records = records.iter().map(|&((.., number), record)| (number, record));
-        let block = updated_block(table, room, number, records, to)?;
-        to.execute(table.layout().put, &[room.into(), number.into(), block.into()])?;
+    let blocks = Vec::from_iter(records.chunk_by(|(a, _), (b, _)| block_of(*a) == block_of(*b)));
+    for blocks in blocks.chunk_by(|a, b| a[0].0.0 == b[0].0.0) {
+        let (table, ..) = blocks[0][0].0;
+        let layout = table.layout();
+        // The blocks that change only in part are read first, all in one round trip.
+        let partial =
+            blocks.iter().filter(|records| (records.len() as u64) < layout.records_per_block);
+        let each = partial.map(|records| block_of(records[0].0));
+        let each = Vec::from_iter(each.map(|(_, room, number)| params![room, number]));
+        let mut old_blocks = BTreeMap::new();
+        for row in to.query_each(layout.get_with_room, &each)? {
+            let (room, number, block): (RoomNumber, u64, Vec<u8>) = Row::read(row)?;
+            old_blocks.insert((room, number), block);
+        }
+        for records in blocks {
+            let (_, room, number) = block_of(records[0].0);
+            let records = records.iter().map(|&((.., number), record)| (number, record));
+            let block = updated_block(layout, number, old_blocks.remove(&(room, number)), records)?;
+            to.execute(layout.put, &[room.into(), number.into(), block.as_slice().into()])?;
+            written((table, room, number, block));
+        }
     }
 
     for ((table, room, name), record) in older.named.iter().chain(&newer.named) {
@@ -49,25 +70,19 @@ pub(super) fn flush(older: &Changes, newer: &Changes, to: &mut dyn Transaction) 
 }
 
 fn updated_block<'a>(
-    table: Table,
-    room: RoomNumber,
+    layout: &Layout,
     number: u64,
-    records: impl ExactSizeIterator<Item = (u64, &'a [u8])>,
-    transaction: &mut dyn Transaction,
+    old_block: Option<Vec<u8>>,
+    records: impl Iterator<Item = (u64, &'a [u8])>,
 ) -> Result<Vec<u8>> {
-    let layout = table.layout();
     if layout.records_per_block == 1 {
         return Ok(records.last().map(|(_, record)| record.to_vec()).unwrap_or_default());
     }
     let offset = |number: u64| (number % layout.records_per_block) as u8;
     let mut old = Vec::new();
-    if (records.len() as u64) < layout.records_per_block {
-        for row in transaction.query(layout.get, &[room.into(), number.into()])? {
-            let (_, block): (u64, Vec<u8>) = Row::read(row)?;
-            layout.open(number, &block, |number, record| {
-                old.push((offset(number), record.to_vec()))
-            })?;
-        }
+    if let Some(block) = old_block {
+        layout
+            .open(number, &block, |number, record| old.push((offset(number), record.to_vec())))?;
     }
     let old = old.iter().map(|(offset, record)| (*offset, &**record));
     let new = records.map(|(number, record)| (offset(number), record));

@@ -10,7 +10,7 @@ use wade_graph::EventIndex;
 
 use super::Table;
 use crate::{
-    Database, Result, Transaction,
+    Database, Result, Transaction, parallel,
     rooms::RoomNumber,
     value::{Row, params},
 };
@@ -57,24 +57,15 @@ pub(super) struct Stroke {
 
 impl Ids {
     pub(super) fn load(database: &dyn Database) -> Result<Self> {
-        let (mut entries, mut ends) = (Vec::new(), BTreeMap::new());
-        let layout = Table::Hashes.layout();
         let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";
-        for row in database.query(sql, &[])? {
+        let rooms = parallel::map(database, database.query(sql, &[])?, |row| {
             let (room, swept): (RoomNumber, u64) = Row::read(row)?;
-            let mut from = Some(layout.block_of(swept));
-            while let Some(first) = from.take() {
-                let params = params![room, first, layout.last_block, BLOCKS_AT_ONCE];
-                for row in database.query(layout.forward, &params)? {
-                    let (number, block): (u64, Vec<u8>) = Row::read(row)?;
-                    from = Some(number + 1);
-                    layout.open(number, &block, |index, hash| {
-                        entries.push((fingerprint(hash), room, EventIndex(index as u32)));
-                    })?;
-                }
-            }
-            let last = entries.last().filter(|entry| entry.1 == room);
-            ends.insert(room, last.map_or(swept, |entry| u64::from(entry.2.0) + 1));
+            unswept_entries(database, room, swept).map(|entries| (room, swept, entries))
+        })?;
+        let (mut entries, mut ends) = (Vec::new(), BTreeMap::new());
+        for (room, swept, its) in rooms {
+            ends.insert(room, its.last().map_or(swept, |entry| u64::from(entry.2.0) + 1));
+            entries.extend(its);
         }
         entries.sort_unstable();
         let has_swept = !database.query("SELECT key FROM event_ids LIMIT 1", &[])?.is_empty();
@@ -134,5 +125,26 @@ impl Ids {
         let Stroke { sweep, next, .. } = stroke;
         self.unswept -= if next.is_none() { sweep.covers } else { 0 };
         (self.sweep, self.has_swept) = (next.map(|from| Sweep { from, ..sweep }), true);
+    }
+}
+
+/// Works out the entries of a room's events, from the block that has the first unswept one.
+fn unswept_entries(database: &dyn Database, room: RoomNumber, swept: u64) -> Result<Vec<Entry>> {
+    let (layout, mut entries) = (Table::Hashes.layout(), Vec::new());
+    let mut first = layout.block_of(swept);
+    loop {
+        let params = params![room, first, layout.last_block, BLOCKS_AT_ONCE];
+        let rows = database.query(layout.forward, &params)?;
+        let is_last = (rows.len() as u64) < BLOCKS_AT_ONCE;
+        for row in rows {
+            let (number, block): (u64, Vec<u8>) = Row::read(row)?;
+            first = number + 1;
+            layout.open(number, &block, |index, hash| {
+                entries.push((fingerprint(hash), room, EventIndex(index as u32)));
+            })?;
+        }
+        if is_last {
+            return Ok(entries);
+        }
     }
 }

@@ -1,7 +1,11 @@
 //! What is on disk but not yet in its own tables. It only ever follows the disk.
 
+use std::sync::Arc;
+
 use super::{
-    Changes, flush,
+    Changes,
+    cache::{Block, RowCache},
+    flush,
     ids::{Ids, Stroke},
 };
 use crate::{
@@ -39,6 +43,8 @@ pub(crate) struct Memory {
     /// Of the rows of `recent`.
     weight: usize,
     pub(super) ids: Ids,
+    /// Only for a database across a network.
+    pub(super) cache: Option<Arc<RowCache>>,
 }
 
 /// How a commit's changes were written.
@@ -47,6 +53,8 @@ pub(crate) struct Written {
     /// `None` if everything was filed.
     weight: Option<usize>,
     stroke: Option<Stroke>,
+    /// What a flush has written, if there is a cache for it.
+    blocks: Vec<Block>,
 }
 
 impl Store {
@@ -66,12 +74,13 @@ impl Memory {
     /// No commit may be under way.
     pub(crate) fn load(database: &dyn Database) -> Result<Self> {
         let (position, ids) = (StreamPosition::default(), Ids::load(database)?);
-        let mut memory = Self { position, changes: Changes::default(), weight: 0, ids };
+        let cache = database.is_remote().then(Arc::default);
+        let mut memory = Self { position, changes: Changes::default(), weight: 0, ids, cache };
         for row in database.query("SELECT position, changes FROM recent ORDER BY position", &[])? {
             let (position, changes): (_, Option<Packed<Changes>>) = Row::read(row)?;
             let changes = changes.map(|Packed(changes)| changes).unwrap_or_default();
             let weight = Some(memory.weight + changes.weight());
-            memory.follow(changes, Written { position, weight, stroke: None });
+            memory.follow(changes, Written { position, weight, stroke: None, blocks: Vec::new() });
         }
         Ok(memory)
     }
@@ -86,17 +95,18 @@ impl Memory {
     ) -> Result<Written> {
         let weight = Some(changes.weight()).filter(|&new| new <= limits.unfiled_bytes / LARGE);
         let weight = weight.map(|new| self.weight + new).filter(|&all| all <= limits.unfiled_bytes);
-        let mut stroke = None;
+        let (mut stroke, mut blocks) = (None, Vec::new());
         if weight.is_none() {
             to.execute("DELETE FROM recent", &[])?;
-            flush::flush(&self.changes, changes, to)?;
+            let keep = |block| blocks.extend(self.cache.is_some().then_some(block));
+            flush::flush(&self.changes, changes, to, keep)?;
             let added = self.changes.hashes().chain(changes.hashes()).count();
             // Twice as fast as they come, so that it ends.
             stroke = self.ids.sweep(limits.least_swept.max(2 * added), limits.unswept_ids, to)?;
         }
         let unflushed = weight.map(|_| Packed(changes));
         to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unflushed.into()])?;
-        Ok(Written { position, weight, stroke })
+        Ok(Written { position, weight, stroke, blocks })
     }
 
     /// What was written is on disk.
@@ -106,7 +116,13 @@ impl Memory {
         (self.position, self.weight) = (written.position, written.weight.unwrap_or(0));
         match written.weight {
             Some(_) => self.changes.extend(changes),
-            None => self.changes = Changes::default(),
+            None => {
+                if let Some(cache) = &self.cache {
+                    let named = self.changes.named.keys().chain(changes.named.keys());
+                    cache.follow(written.blocks, named.map(|&(table, room, _)| (table, room)));
+                }
+                self.changes = Changes::default();
+            }
         }
     }
 }

@@ -5,6 +5,7 @@
 //! their own tables in order, many to a row where they are small (journal/171).
 
 mod block;
+mod cache;
 mod changes;
 mod finding;
 mod flush;
@@ -21,7 +22,7 @@ pub(crate) use self::{changes::Changes, memory::Memory};
 use crate::{Error, Result};
 
 /// A table of records that each room numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Table {
     Events,
     Hashes,
@@ -32,7 +33,7 @@ pub(crate) enum Table {
 }
 
 /// A table of records that each room names, and may remove.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum NamedTable {
     Fields,
     Pending,
@@ -44,6 +45,7 @@ struct Layout {
     last_block: u64,
     put: &'static str,
     get: &'static str,
+    get_with_room: &'static str,
     forward: &'static str,
     backward: &'static str,
 }
@@ -66,6 +68,7 @@ macro_rules! layout {
             put: concat!("INSERT INTO ", $table, " VALUES (", $values, ", ?3) ON CONFLICT (", $key,
                 ") DO UPDATE SET block = excluded.block"),
             get: concat!("SELECT ?2, block FROM ", $table, " WHERE ", $one),
+            get_with_room: concat!("SELECT ?1, ?2, block FROM ", $table, " WHERE ", $one),
             forward: concat!("SELECT ", $number, ", block FROM ", $table, " WHERE ", $range,
                 " ORDER BY ", $order, " LIMIT ?4"),
             backward: concat!("SELECT ", $number, ", block FROM ", $table, " WHERE ", $range,
@@ -110,6 +113,7 @@ struct Handles {
     remove: &'static str,
     get: &'static str,
     all: &'static str,
+    first: &'static str,
 }
 
 macro_rules! handles {
@@ -123,6 +127,7 @@ macro_rules! handles {
             remove: concat!("DELETE FROM ", $table, " WHERE room = ?1 AND name = ?2"),
             get: concat!("SELECT record FROM ", $table, " WHERE room = ?1 AND name = ?2"),
             all: concat!("SELECT name, record FROM ", $table, " WHERE room = ?1"),
+            first: concat!("SELECT name, record FROM ", $table, " WHERE room = ?1 LIMIT ?2"),
         }
     };
 }

@@ -1,5 +1,5 @@
-//! Reading the shelves and drawers. Memory is always asked before the tables: whatever leaves it
-//! in between has been filed by then.
+//! Reading a room's records. Memory is always asked before the tables, because a record that
+//! leaves memory between the two looks has been flushed to the tables by then.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
 use ruma::api::Direction;
 use wade_graph::EventIndex;
 
-use super::{NamedTable, Table};
+use super::{NamedTable, Table, cache::RowCache};
 use crate::{
     Result, Store,
     rooms::RoomNumber,
@@ -19,6 +19,8 @@ use crate::{
 /// How many blocks are asked for at once, which is how long a connection is kept.
 const BLOCKS_AT_ONCE: usize = 64;
 const CITERS_AT_ONCE: usize = 32;
+/// Most rooms have fewer fields than this, so one round trip fetches them all.
+const NAMED_AT_ONCE: usize = 32;
 
 impl Store {
     pub(crate) fn record(
@@ -27,20 +29,44 @@ impl Store {
         room: RoomNumber,
         number: u64,
     ) -> Result<Option<Vec<u8>>> {
-        let mut found =
-            self.remembered(|memory| memory.changes.records.get(&(table, room, number)).cloned())?;
-        let layout = table.layout();
-        if found.is_none()
-            && let Some((at, block)) =
-                self.row::<(u64, Vec<u8>)>(layout.get, params![room, layout.block_of(number)])?
-        {
-            layout.open(at, &block, |its, record| {
-                if its == number {
-                    found = Some(record.to_vec())
-                }
-            })?;
+        let (mut found, cache) = self.remembered(|memory| {
+            (memory.changes.records.get(&(table, room, number)).cloned(), memory.cache.clone())
+        })?;
+        if found.is_none() {
+            let layout = table.layout();
+            for (at, block) in
+                self.blocks(table, room, &[layout.block_of(number)], cache.as_deref())?
+            {
+                layout.open(at, &block, |its, record| {
+                    if its == number {
+                        found = Some(record.to_vec())
+                    }
+                })?;
+            }
         }
         Ok(found)
+    }
+
+    /// Those of the blocks `numbers` that exist, in one round trip at most.
+    fn blocks(
+        &self,
+        table: Table,
+        room: RoomNumber,
+        numbers: &[u64],
+        cache: Option<&RowCache>,
+    ) -> Result<Vec<(u64, Vec<u8>)>> {
+        let read = |numbers: &[u64]| {
+            let each = Vec::from_iter(numbers.iter().map(|&number| params![room, number]));
+            self.database
+                .query_each(table.layout().get, &each)?
+                .into_iter()
+                .map(Row::read)
+                .collect()
+        };
+        match cache {
+            Some(cache) => cache.blocks(table, room, numbers, read),
+            None => read(numbers),
+        }
     }
 
     /// Those of `numbers` that there are.
@@ -51,19 +77,18 @@ impl Store {
         numbers: impl IntoIterator<Item = u64>,
     ) -> Result<BTreeMap<u64, Vec<u8>>> {
         let (mut wanted, mut found) = (BTreeSet::from_iter(numbers), BTreeMap::new());
-        self.remembered(|memory| {
+        let cache = self.remembered(|memory| {
             wanted.retain(|&number| {
                 let record = memory.changes.records.get(&(table, room, number));
                 record.map(|record| found.insert(number, record.clone())).is_none()
             });
+            memory.cache.clone()
         })?;
         let layout = table.layout();
         let mut blocks = Vec::from_iter(wanted.iter().map(|&number| layout.block_of(number)));
         blocks.dedup();
         for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
-            let each = Vec::from_iter(blocks.iter().map(|&block| params![room, block]));
-            for row in self.database.query_each(layout.get, &each)? {
-                let (at, block): (u64, Vec<u8>) = Row::read(row)?;
+            for (at, block) in self.blocks(table, room, blocks, cache.as_deref())? {
                 layout.open(at, &block, |number, record| {
                     found.extend(wanted.contains(&number).then(|| (number, record.to_vec())));
                 })?;
@@ -140,8 +165,23 @@ impl Store {
         name: &[u8],
     ) -> Result<Option<Vec<u8>>> {
         let key = (table, room, name.to_vec());
-        let recent = self.remembered(|memory| memory.changes.named.get(&key).cloned())?;
-        recent.map_or_else(|| self.value(table.handles().get, params![room, name]), Ok)
+        let (recent, cache) = self
+            .remembered(|memory| (memory.changes.named.get(&key).cloned(), memory.cache.clone()))?;
+        if let Some(recent) = recent {
+            return Ok(recent);
+        }
+        if let Some(cache) = cache {
+            let rows = cache.first_named(table, room, || {
+                let rows = self.rows(table.handles().first, params![room, NAMED_AT_ONCE as u64])?;
+                Ok(rows.into_iter().flat_map(|(name, record)| [name, record]).collect())
+            })?;
+            let (rows, _) = rows.as_chunks::<2>();
+            let found = rows.iter().find(|[its_name, _]| its_name == name);
+            if found.is_some() || rows.len() < NAMED_AT_ONCE {
+                return Ok(found.map(|[_, record]| record.clone()));
+            }
+        }
+        self.value(table.handles().get, params![room, name])
     }
 
     pub(crate) fn all_named(

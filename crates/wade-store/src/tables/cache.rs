@@ -1,0 +1,143 @@
+//! Rows of the rooms' tables, kept in memory when the database is across a network.
+//!
+//! A room's writer looks up an event's auth events one after the other. SQLite answers from the
+//! kernel's cache of pages, but on PostgreSQL each would cost a round trip, and a busy room would
+//! fall behind (`journal/two-databases.md`).
+//!
+//! Only this process writes, and only in a flush, which then replaces what it has changed here.
+//! A reader reserves an entry *before* it asks the database. A flush cancels the reservation, so
+//! that a row that was read before the flush cannot be put in after it.
+
+use std::{sync::Arc, time::Duration};
+
+use quick_cache::{
+    Weighter,
+    sync::{Cache, GuardResult},
+};
+
+use super::{NamedTable, Table};
+use crate::{Result, rooms::RoomNumber};
+
+/// Enough for the hashes and verdicts of a room with 400,000 state events, and most of the events.
+const BYTES: u64 = 192 << 20;
+
+/// About what an entry, or a row in it, costs beside its bytes.
+const OVERHEAD: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    Block(Table, RoomNumber, u64),
+    FirstNamed(NamedTable, RoomNumber),
+}
+
+/// One block, or none if there is no such block. For a named table, names and records in turn.
+type Rows = Arc<[Vec<u8>]>;
+
+/// A row of a table, with its table, room and number.
+pub(super) type Block = (Table, RoomNumber, u64, Vec<u8>);
+
+pub(super) struct RowCache(Cache<Key, Rows, ByBytes>);
+
+impl Default for RowCache {
+    fn default() -> Self {
+        Self(Cache::with_weighter(BYTES as usize / 1024, BYTES, ByBytes))
+    }
+}
+
+impl RowCache {
+    /// Those of the blocks `numbers` that exist. `read` is asked once, for all that are not here.
+    pub(super) fn blocks(
+        &self,
+        table: Table,
+        room: RoomNumber,
+        numbers: &[u64],
+        read: impl FnOnce(&[u64]) -> Result<Vec<(u64, Vec<u8>)>>,
+    ) -> Result<Vec<(u64, Vec<u8>)>> {
+        let (mut found, mut missing, mut reserved) = (Vec::new(), Vec::new(), Vec::new());
+        for &number in numbers {
+            // Waiting for another reader's reservation while holding some could deadlock.
+            match self.0.get_value_or_guard(&Key::Block(table, room, number), Some(Duration::ZERO))
+            {
+                GuardResult::Value(rows) => {
+                    found.extend(rows.first().map(|it| (number, it.clone())))
+                }
+                GuardResult::Timeout => missing.push(number),
+                GuardResult::Guard(entry) => {
+                    missing.push(number);
+                    reserved.push((number, entry));
+                }
+            }
+        }
+        let read = read(&missing)?;
+        for (number, entry) in reserved {
+            let block = read.iter().find(|(its_number, _)| *its_number == number);
+            _ = entry.insert(block.into_iter().map(|(_, block)| block.clone()).collect());
+        }
+        found.extend(read);
+        Ok(found)
+    }
+
+    /// The first few rows that a room has in a named table.
+    pub(super) fn first_named(
+        &self,
+        table: NamedTable,
+        room: RoomNumber,
+        read: impl FnOnce() -> Result<Rows>,
+    ) -> Result<Rows> {
+        match self.0.get_value_or_guard(&Key::FirstNamed(table, room), Some(Duration::ZERO)) {
+            GuardResult::Value(rows) => Ok(rows),
+            GuardResult::Timeout => read(),
+            GuardResult::Guard(entry) => read().inspect(|rows| _ = entry.insert(rows.clone())),
+        }
+    }
+
+    /// Follows a flush that has written `blocks`, and has changed the rooms' rows in `named`.
+    pub(super) fn follow(
+        &self,
+        blocks: Vec<Block>,
+        named: impl Iterator<Item = (NamedTable, RoomNumber)>,
+    ) {
+        for (table, room, number, block) in blocks {
+            let key = Key::Block(table, room, number);
+            self.0.remove(&key);
+            self.0.insert(key, [block].into());
+        }
+        for (table, room) in named {
+            self.0.remove(&Key::FirstNamed(table, room));
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Key, Rows> for ByBytes {
+    fn weight(&self, _: &Key, rows: &Rows) -> u64 {
+        (OVERHEAD + rows.iter().map(|row| OVERHEAD + row.len()).sum::<usize>()) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOM: RoomNumber = RoomNumber(1);
+
+    #[test]
+    fn a_row_that_was_read_before_a_flush_is_not_kept_after_it() {
+        let (cache, table, fields) = (RowCache::default(), Table::Log, NamedTable::Fields);
+        let overtaken = |_: &[u64]| {
+            cache.follow(vec![(table, ROOM, 7, b"new".into())], [].into_iter());
+            Ok(vec![(7, b"old".into())])
+        };
+        cache.blocks(table, ROOM, &[7], overtaken).unwrap();
+        assert_eq!(cache.blocks(table, ROOM, &[7], |_| Ok(vec![])).unwrap(), [(7, b"new".into())]);
+
+        let overtaken = || {
+            cache.follow(vec![], [(fields, ROOM)].into_iter());
+            Ok([b"old".into()].into())
+        };
+        cache.first_named(fields, ROOM, overtaken).unwrap();
+        assert!(cache.first_named(fields, ROOM, || Ok([].into())).unwrap().is_empty());
+    }
+}
