@@ -5,7 +5,7 @@ use wade_graph::EventHash;
 use crate::{
     Result, StreamPosition, Transaction, Value,
     change_index::{Kind, Subject},
-    rooms::RoomNumber,
+    numbers::RoomNumber,
     tables::{Changes, Table},
 };
 
@@ -14,7 +14,7 @@ use crate::{
 pub struct Batch {
     statements: Vec<Statement>,
     pub(crate) changes: Changes,
-    /// Their number on the shelf is the batch's position.
+    /// Their number in their table is the batch's position.
     pub(crate) marks: Vec<(RoomNumber, Vec<u8>)>,
     /// What the redactions among the statements name.
     pub(crate) targets: Vec<EventHash>,
@@ -32,6 +32,11 @@ struct Statement {
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.statements.is_empty() && self.changes.is_empty() && self.marks.is_empty()
+    }
+
+    /// Says that the batch changes something about `subject`, which wakes those who wait on it.
+    pub fn touch(&mut self, subject: impl Into<Subject>, kind: Kind) {
+        self.touched.push((subject.into(), kind));
     }
 
     pub(crate) fn push(&mut self, sql: &'static str, params: Vec<Value>) {

@@ -1,6 +1,6 @@
 //! Which rooms, users and devices have changed since a position.
 //!
-//! Each write names what it [touches](Batch::touch), and the commit records that here before its
+//! Each write names what it [touches](crate::Batch::touch), and the commit records that here before its
 //! position becomes visible. So whoever has read [`ChangeIndex::head`] finds every change up to it.
 //!
 //! The index is in memory and only saves work. Asked about a time that it does not cover, because
@@ -16,7 +16,7 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use tokio::sync::watch;
 
 use self::recency::Recency;
-use crate::{Batch, Store, StreamPosition};
+use crate::StreamPosition;
 
 /// Whom a change concerns. A sync waits on its device, its user and the user's rooms.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -233,19 +233,6 @@ impl Orders {
             (self.durable.after(position.0)?, self.in_memory.after(serial?)?);
         let subjects = Vec::from_iter(durable.chain(in_memory).take(limit.saturating_add(1)));
         (subjects.len() <= limit).then_some(subjects)
-    }
-}
-
-impl Store {
-    pub fn changes(&self) -> &ChangeIndex {
-        &self.committer.change_index
-    }
-}
-
-impl Batch {
-    /// Says that the batch changes something about `subject`, which wakes those who wait on it.
-    pub fn touch(&mut self, subject: impl Into<Subject>, kind: Kind) {
-        self.touched.push((subject.into(), kind));
     }
 }
 

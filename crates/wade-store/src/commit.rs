@@ -12,26 +12,15 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::{
-    Batch, Database, Limits, Result,
+    Batch, Database, Limits, Result, StreamPosition,
     change_index::{ChangeIndex, Kind, Subject},
-    rooms::Targets,
+    redaction_targets::Targets,
     runs::{Run, last_position},
     tables::{Changes, Memory},
-    value::column_type,
 };
-
-/// A place in the order of commits, which is the order that clients see. It only grows.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct StreamPosition(pub u64);
-
-column_type!(StreamPosition as Integer:
-    |position| position.0.try_into().unwrap_or(i64::MAX), |n| n.try_into().ok().map(Self));
 
 type Outcome = Result<StreamPosition>;
 
@@ -158,7 +147,7 @@ impl Committer {
         }
     }
 
-    /// For when the shelves' tables have been changed directly.
+    /// For when the rooms' tables have been changed directly.
     pub(crate) fn reload(&self) {
         let mut turn = self.turn.lock();
         (*self.memory.write(), turn.doubted) = (None, None);

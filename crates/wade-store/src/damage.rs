@@ -2,7 +2,7 @@
 
 use tokio::sync::watch;
 
-use crate::{Database, Error, Result, Store, Transaction, Value};
+use crate::{Database, Error, Result, Transaction, Value};
 
 pub(crate) struct Guarded<D> {
     pub(crate) database: D,
@@ -37,17 +37,5 @@ impl<D: Database> Database for Guarded<D> {
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.attempt(|database| database.transaction(work))
-    }
-}
-
-impl Store {
-    pub(crate) fn refuse_if_damaged(&self) -> Result<()> {
-        self.damage.borrow().clone().map_or(Ok(()), Err)
-    }
-
-    /// Waits until the database is found to be damaged, from when on every call fails.
-    pub async fn damage(&self) -> Error {
-        let found = self.damage.clone().wait_for(Option::is_some).await.map(|found| found.clone());
-        found.ok().flatten().expect("the database lives as long as the store")
     }
 }

@@ -4,8 +4,8 @@
 //! [`Database`] trait. Reads are blocking methods of [`Store`]. Writes are methods of [`Batch`],
 //! and a batch is visible to nobody until it is on disk (ruling 8).
 //!
-//! The busiest tables are behind `tables`, which make a commit one row and write the tables later
-//! in bulk. So only this crate's methods can say what a room has, and never SQL alone.
+//! The busiest tables are written later and in bulk, so that a commit is one row (see the module
+//! `tables`). So only this crate's methods can say what a room has, and never SQL alone.
 //!
 //! This crate knows what the records are, and never what they mean for a room or a user.
 
@@ -24,12 +24,15 @@ pub mod encryption;
 mod error;
 pub mod joins;
 mod keys;
+mod numbers;
 mod parallel;
 pub mod parked;
 pub mod postgres;
 mod published_rooms;
 pub mod pushers;
 pub mod receipts;
+mod records;
+mod redaction_targets;
 pub mod rooms;
 mod runs;
 mod schema;
@@ -42,10 +45,10 @@ mod value;
 
 pub use self::{
     batch::Batch,
-    commit::StreamPosition,
     database::{Database, Transaction},
     delivery::Cursors,
     error::{Error, Result},
+    numbers::StreamPosition,
     runs::Moment,
     sqlite::{Sqlite, SqliteFile, read_slowly_on_this_thread},
     store::Store,

@@ -4,7 +4,7 @@
 //! commits. So each run of the process draws a number, and a position that leaves the server
 //! carries the number of the run that gave it.
 
-use crate::{Database, Error, Result, Store, StreamPosition, Transaction, value::Row};
+use crate::{Database, Error, Result, StreamPosition, Transaction, value::Row};
 
 /// A position that no other history of this server shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub struct Moment {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
-    start: StreamPosition,
+    pub(crate) start: StreamPosition,
     pub(crate) number: u64,
 }
 
@@ -42,21 +42,4 @@ pub(crate) fn last_position(database: &dyn Database) -> Result<StreamPosition> {
     let row = database.query("SELECT MAX(position) FROM recent", &[])?.pop();
     let (position,) = Row::read(row.ok_or_else(|| Error::damaged("the stream is missing"))?)?;
     Ok(position)
-}
-
-impl Store {
-    pub fn moment(&self, position: StreamPosition) -> Moment {
-        let begun = &self.runs[..self.runs.partition_point(|run| run.start <= position)];
-        Moment { position, run: begun.last().map_or(0, |run| run.number) }
-    }
-
-    /// No earlier than anything that has been read, which [`Self::position`] may briefly be.
-    pub fn latest_moment(&self) -> Result<Moment> {
-        Ok(self.moment(last_position(&*self.database)?))
-    }
-
-    /// False if the moment came after the copy from which this database was restored.
-    pub fn has_seen(&self, moment: Moment) -> bool {
-        self.moment(moment.position) == moment
-    }
 }

@@ -8,11 +8,12 @@ use wade_graph::{EventHash, EventIndex};
 
 use crate::{
     Batch, Database, Error, Limits, Result, Sqlite, StreamPosition, Value,
+    change_index::ChangeIndex,
     commit::Committer,
     damage::Guarded,
+    numbers::RoomNumber,
     parallel,
-    rooms::RoomNumber,
-    runs::{Run, last_position},
+    runs::{Moment, Run, last_position},
     schema,
     tables::Memory,
     value::{Column, Row},
@@ -83,6 +84,35 @@ impl Store {
     /// Every batch up to this position is durable and can be read.
     pub fn position(&self) -> StreamPosition {
         self.committer.durable()
+    }
+
+    pub fn changes(&self) -> &ChangeIndex {
+        &self.committer.change_index
+    }
+
+    pub fn moment(&self, position: StreamPosition) -> Moment {
+        let begun = &self.runs[..self.runs.partition_point(|run| run.start <= position)];
+        Moment { position, run: begun.last().map_or(0, |run| run.number) }
+    }
+
+    /// No earlier than anything that has been read, which [`Self::position`] may briefly be.
+    pub fn latest_moment(&self) -> Result<Moment> {
+        Ok(self.moment(last_position(&*self.database)?))
+    }
+
+    /// False if the moment came after the copy from which this database was restored.
+    pub fn has_seen(&self, moment: Moment) -> bool {
+        self.moment(moment.position) == moment
+    }
+
+    pub(crate) fn refuse_if_damaged(&self) -> Result<()> {
+        self.damage.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Waits until the database is found to be damaged, from when on every call fails.
+    pub async fn damage(&self) -> Error {
+        let found = self.damage.clone().wait_for(Option::is_some).await.map(|found| found.clone());
+        found.ok().flatten().expect("the database lives as long as the store")
     }
 
     /// Returns once the batch is on disk.

@@ -43,8 +43,8 @@ enum Command {
         room: PathBuf,
         events: usize,
         /// Zero writes to every table at every commit.
-        #[arg(long, default_value_t = Limits::SERVING.unfiled_bytes)]
-        unfiled_bytes: usize,
+        #[arg(long, default_value_t = Limits::SERVING.unflushed_bytes)]
+        unflushed_bytes: usize,
     },
 }
 
@@ -55,8 +55,9 @@ async fn main() -> Result<()> {
         Command::Hold { room, by_member } => {
             hold(state_events(&room, by_member)?, folder.path()).await?
         }
-        Command::Live { room, events, unfiled_bytes } => {
-            live(&room, events, Limits { unfiled_bytes, ..Limits::SERVING }, folder.path()).await?
+        Command::Live { room, events, unflushed_bytes } => {
+            live(&room, events, Limits { unflushed_bytes, ..Limits::SERVING }, folder.path())
+                .await?
         }
     }
     let sizes = fs::read_dir(folder.path())?.map(|file| Ok(file?.metadata()?.len()));

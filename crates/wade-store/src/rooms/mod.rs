@@ -8,16 +8,12 @@ mod outbox;
 mod pending;
 mod record;
 mod sender_order;
-mod targets;
 mod transactions;
 
-use std::ops::Range;
-
 use ruma::{OwnedRoomId, RoomId};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use wade_graph::{EventHash, EventIndex, RoomVersion};
+use serde::{Serialize, de::DeserializeOwned};
+use wade_graph::RoomVersion;
 
-pub(crate) use self::targets::Targets;
 pub use self::{
     event_meta::{AuthResult, EventMeta, Provenance, Provisional, Verdict},
     events::{EventRecord, Found},
@@ -29,40 +25,13 @@ pub use self::{
     sender_order::{LastShown, SenderKey},
     transactions::ClientTransaction,
 };
+pub use crate::numbers::RoomNumber;
+use crate::numbers::index_of;
 use crate::{
     Batch, Error, Result, Store,
     tables::NamedTable,
-    value::{column_type, pack, params, unpack},
+    value::{pack, params, unpack},
 };
-
-pub(crate) const KEY_BITS: u32 = 40;
-
-/// A room's number on this server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RoomNumber(pub u32);
-
-column_type!(RoomNumber as Integer: |room| room.0.into(), |n| n.try_into().ok().map(Self));
-column_type!(EventIndex as Integer: |index| index.0.into(), |n| n.try_into().ok().map(Self));
-column_type!(EventHash as Blob: |hash| hash.0.into(), |bytes| bytes.try_into().ok().map(Self));
-
-impl RoomNumber {
-    pub(crate) fn key(self, within: impl Into<u64>) -> u64 {
-        u64::from(self.0) << KEY_BITS | within.into()
-    }
-
-    fn keys(self) -> Range<u64> {
-        self.key(0_u64)..self.key(0_u64) + (1 << KEY_BITS)
-    }
-
-    pub(crate) fn of_key(key: u64) -> Self {
-        Self((key >> KEY_BITS) as u32)
-    }
-}
-
-/// The low half of an event's key.
-pub(crate) fn index_of(key: u64) -> EventIndex {
-    EventIndex(key as u32)
-}
 
 #[derive(Clone, Debug)]
 pub struct RoomRecord {

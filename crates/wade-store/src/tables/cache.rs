@@ -16,7 +16,7 @@ use quick_cache::{
 };
 
 use super::{NamedTable, Table};
-use crate::{Result, rooms::RoomNumber};
+use crate::{Result, numbers::RoomNumber};
 
 /// Enough for the hashes and verdicts of a room with 400,000 state events, and most of the events.
 const BYTES: u64 = 192 << 20;
@@ -34,9 +34,9 @@ enum Key {
 type Rows = Arc<[Vec<u8>]>;
 
 /// A row of a table, with its table, room and number.
-pub(super) type Block = (Table, RoomNumber, u64, Vec<u8>);
+pub(crate) type Block = (Table, RoomNumber, u64, Vec<u8>);
 
-pub(super) struct RowCache(Cache<Key, Rows, ByBytes>);
+pub(crate) struct RowCache(Cache<Key, Rows, ByBytes>);
 
 impl Default for RowCache {
     fn default() -> Self {
@@ -46,7 +46,7 @@ impl Default for RowCache {
 
 impl RowCache {
     /// Those of the blocks `numbers` that exist. `read` is asked once, for all that are not here.
-    pub(super) fn blocks(
+    pub(crate) fn blocks(
         &self,
         table: Table,
         room: RoomNumber,
@@ -78,7 +78,7 @@ impl RowCache {
     }
 
     /// The first few rows that a room has in a named table.
-    pub(super) fn first_named(
+    pub(crate) fn first_named(
         &self,
         table: NamedTable,
         room: RoomNumber,
@@ -92,7 +92,7 @@ impl RowCache {
     }
 
     /// Follows a flush that has written `blocks`, and has changed the rooms' rows in `named`.
-    pub(super) fn follow(
+    pub(crate) fn follow(
         &self,
         blocks: Vec<Block>,
         named: impl Iterator<Item = (NamedTable, RoomNumber)>,

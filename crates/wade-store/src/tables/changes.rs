@@ -1,4 +1,4 @@
-//! What some commits have put on the shelves and into the drawers.
+//! What some commits have added to the tables or removed from them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wade_graph::EventIndex;
 
 use super::{NamedTable, Table};
-use crate::rooms::RoomNumber;
+use crate::numbers::RoomNumber;
 
 /// About what a key costs, in the row of a commit.
 const KEY_BYTES: usize = 8;
@@ -14,11 +14,11 @@ const KEY_BYTES: usize = 8;
 /// Its layout is part of the schema.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
-    pub(super) records: BTreeMap<(Table, RoomNumber, u64), Vec<u8>>,
+    pub(crate) records: BTreeMap<(Table, RoomNumber, u64), Vec<u8>>,
     /// `None` removes the record.
-    pub(super) named: BTreeMap<(NamedTable, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
+    pub(crate) named: BTreeMap<(NamedTable, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
     /// An event, and a state event that cites it.
-    pub(super) citations: BTreeSet<(RoomNumber, EventIndex, EventIndex)>,
+    pub(crate) citations: BTreeSet<(RoomNumber, EventIndex, EventIndex)>,
 }
 
 impl Changes {
@@ -55,14 +55,14 @@ impl Changes {
     }
 
     /// Roughly its bytes, and never none, since a commit that changes nothing still takes a row.
-    pub(super) fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         let records = self.records.values().chain(self.named.values().flatten());
         let keys = 1 + self.records.len() + self.named.len() + self.citations.len();
         keys * KEY_BYTES + records.map(Vec::len).sum::<usize>()
     }
 
     /// The hashes of the events that it adds.
-    pub(super) fn hashes(&self) -> impl Iterator<Item = (RoomNumber, u64, &[u8])> {
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = (RoomNumber, u64, &[u8])> {
         let (first, last) =
             ((Table::Hashes, RoomNumber(0), 0), (Table::Hashes, RoomNumber(u32::MAX), u64::MAX));
         self.records.range(first..=last).map(|(&(_, room, number), hash)| (room, number, &**hash))

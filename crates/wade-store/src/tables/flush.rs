@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{Changes, Layout, Table, block, cache::Block};
 use crate::{
     Result, Transaction,
-    rooms::RoomNumber,
+    numbers::RoomNumber,
     value::{Packed, Row, params},
 };
 
@@ -51,10 +51,10 @@ pub(super) fn flush(
     for ((table, room, name), record) in older.named.iter().chain(&newer.named) {
         match record {
             Some(record) => to.execute(
-                table.handles().put,
+                table.statements().put,
                 &[(*room).into(), (&**name).into(), (&**record).into()],
             )?,
-            None => to.execute(table.handles().remove, &[(*room).into(), (&**name).into()])?,
+            None => to.execute(table.statements().remove, &[(*room).into(), (&**name).into()])?,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! On disk, each new entry would cost a page. So the newest entries are only in memory, and are
 //! worked out again from the hashes at a start. When there are too many, a *sweep* moves them to
-//! the table `event_ids` in order, a few with each filing (journal/172).
+//! the table `event_ids` in order, a few with each flush (journal/172).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +10,9 @@ use wade_graph::EventIndex;
 
 use super::Table;
 use crate::{
-    Database, Result, Transaction, parallel,
-    rooms::RoomNumber,
+    Database, Result, Transaction,
+    numbers::RoomNumber,
+    parallel,
     value::{Row, params},
 };
 
@@ -19,23 +20,23 @@ use crate::{
 const BLOCKS_AT_ONCE: u64 = 1024;
 
 /// The first four bytes of a hash. Whoever finds an event by it must compare the rest.
-pub(super) type Fingerprint = i32;
+pub(crate) type Fingerprint = i32;
 
 type Entry = (Fingerprint, RoomNumber, EventIndex);
 
-pub(super) fn fingerprint(hash: &[u8]) -> Fingerprint {
+pub(crate) fn fingerprint(hash: &[u8]) -> Fingerprint {
     Fingerprint::from_be_bytes(hash.first_chunk().copied().unwrap_or_default())
 }
 
-pub(super) struct Ids {
+pub(crate) struct Ids {
     entries: BTreeSet<Entry>,
     /// How many events each room has.
     ends: BTreeMap<RoomNumber, u64>,
     /// How many entries a start would have to work out.
-    pub(super) unswept: u64,
+    pub(crate) unswept: u64,
     sweep: Option<Sweep>,
     /// Whether `event_ids` has anything.
-    pub(super) has_swept: bool,
+    pub(crate) has_swept: bool,
 }
 
 #[derive(Clone)]
@@ -47,8 +48,8 @@ struct Sweep {
     covers: u64,
 }
 
-/// What one filing has swept.
-pub(super) struct Stroke {
+/// What one flush has swept.
+pub(crate) struct SweepStep {
     entries: Vec<Entry>,
     sweep: Sweep,
     /// Where the next begins, unless that was the last.
@@ -56,7 +57,7 @@ pub(super) struct Stroke {
 }
 
 impl Ids {
-    pub(super) fn load(database: &dyn Database) -> Result<Self> {
+    pub(crate) fn load(database: &dyn Database) -> Result<Self> {
         let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";
         let rooms = parallel::map(database, database.query(sql, &[])?, |row| {
             let (room, swept): (RoomNumber, u64) = Row::read(row)?;
@@ -73,13 +74,13 @@ impl Ids {
         Ok(Self { entries: entries.into_iter().collect(), ends, unswept, sweep: None, has_swept })
     }
 
-    pub(super) fn add(&mut self, room: RoomNumber, index: u64, hash: &[u8]) {
+    pub(crate) fn add(&mut self, room: RoomNumber, index: u64, hash: &[u8]) {
         self.entries.insert((fingerprint(hash), room, EventIndex(index as u32)));
         self.ends.insert(room, index + 1);
         self.unswept += 1;
     }
 
-    pub(super) fn with(
+    pub(crate) fn with(
         &self,
         wanted: Fingerprint,
     ) -> impl Iterator<Item = (RoomNumber, EventIndex)> {
@@ -87,17 +88,17 @@ impl Ids {
         from.take_while(move |entry| entry.0 == wanted).map(|&(_, room, index)| (room, index))
     }
 
-    pub(super) fn highest_room(&self) -> Option<RoomNumber> {
+    pub(crate) fn highest_room(&self) -> Option<RoomNumber> {
         self.ends.keys().next_back().copied()
     }
 
     /// Sweeps `count` entries, if a sweep is under way or more than `limit` call for one.
-    pub(super) fn sweep(
+    pub(crate) fn sweep(
         &self,
         count: usize,
         limit: u64,
         to: &mut dyn Transaction,
-    ) -> Result<Option<Stroke>> {
+    ) -> Result<Option<SweepStep>> {
         let begin =
             || Sweep { from: Fingerprint::MIN, ends: self.ends.clone(), covers: self.unswept };
         let Some(sweep) = self.sweep.clone().or_else(|| (self.unswept > limit).then(begin)) else {
@@ -114,15 +115,15 @@ impl Ids {
             let sql = "INSERT INTO swept VALUES (?1, ?2) ON CONFLICT (room) DO UPDATE SET events = excluded.events";
             to.execute(sql, &[room.into(), events.into()])?;
         }
-        Ok(Some(Stroke { entries, sweep, next }))
+        Ok(Some(SweepStep { entries, sweep, next }))
     }
 
-    /// The stroke is on disk.
-    pub(super) fn swept(&mut self, stroke: Stroke) {
-        for entry in &stroke.entries {
+    /// The step is on disk.
+    pub(crate) fn swept(&mut self, sweep_step: SweepStep) {
+        for entry in &sweep_step.entries {
             self.entries.remove(entry);
         }
-        let Stroke { sweep, next, .. } = stroke;
+        let SweepStep { sweep, next, .. } = sweep_step;
         self.unswept -= if next.is_none() { sweep.covers } else { 0 };
         (self.sweep, self.has_swept) = (next.map(|from| Sweep { from, ..sweep }), true);
     }

@@ -1,24 +1,22 @@
 //! The tables that nearly every event writes to, which a commit does not touch.
 //!
 //! A commit appends its [`Changes`] to the table `recent` as one row, and they are kept in
-//! [`Memory`], where readers look first. Once enough have gathered they are *filed*: written to
+//! [`Memory`], where readers look first. Once enough have gathered they are *flushed*: written to
 //! their own tables in order, many to a row where they are small (journal/171).
 
 mod block;
 mod cache;
 mod changes;
-mod finding;
 mod flush;
 mod ids;
 mod memory;
-mod reading;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::memory::Limits;
-pub(crate) use self::{changes::Changes, memory::Memory};
+pub(crate) use self::{cache::RowCache, changes::Changes, ids::fingerprint, memory::Memory};
 use crate::{Error, Result};
 
 /// A table of records that each room numbers.
@@ -40,19 +38,19 @@ pub(crate) enum NamedTable {
 }
 
 /// Every statement takes the room first, and then the numbers of blocks.
-struct Layout {
-    records_per_block: u64,
+pub(crate) struct Layout {
+    pub(crate) records_per_block: u64,
     last_block: u64,
     put: &'static str,
-    get: &'static str,
+    pub(crate) get: &'static str,
     get_with_room: &'static str,
-    forward: &'static str,
-    backward: &'static str,
+    pub(crate) forward: &'static str,
+    pub(crate) backward: &'static str,
 }
 
 macro_rules! layout {
     ($table:literal in blocks of $records:literal) => {
-        layout!(@ $table, $records, (1 << crate::rooms::KEY_BITS) - 1, "key", "?1 * 1099511627776 + ?2",
+        layout!(@ $table, $records, (1 << crate::numbers::KEY_BITS) - 1, "key", "?1 * 1099511627776 + ?2",
             "key = ?1 * 1099511627776 + ?2", "key - ?1 * 1099511627776",
             "key BETWEEN ?1 * 1099511627776 + ?2 AND ?1 * 1099511627776 + ?3", "key")
     };
@@ -78,7 +76,7 @@ macro_rules! layout {
 }
 
 impl Table {
-    fn layout(self) -> &'static Layout {
+    pub(crate) fn layout(self) -> &'static Layout {
         match self {
             Self::Events => layout!("events" in blocks of 1),
             Self::Hashes => layout!("event_hashes" in blocks of 16),
@@ -91,12 +89,17 @@ impl Table {
 }
 
 impl Layout {
-    fn block_of(&self, record: u64) -> u64 {
+    pub(crate) fn block_of(&self, record: u64) -> u64 {
         (record / self.records_per_block).min(self.last_block)
     }
 
     /// Visits a block's records with their numbers.
-    fn open(&self, number: u64, block: &[u8], mut visit: impl FnMut(u64, &[u8])) -> Result<()> {
+    pub(crate) fn open(
+        &self,
+        number: u64,
+        block: &[u8],
+        mut visit: impl FnMut(u64, &[u8]),
+    ) -> Result<()> {
         if self.records_per_block == 1 {
             visit(number, block);
             return Ok(());
@@ -108,17 +111,17 @@ impl Layout {
 }
 
 /// Every statement takes the room first, and then a name.
-struct Handles {
+pub(crate) struct NamedStatements {
     put: &'static str,
     remove: &'static str,
-    get: &'static str,
-    all: &'static str,
-    first: &'static str,
+    pub(crate) get: &'static str,
+    pub(crate) all: &'static str,
+    pub(crate) first: &'static str,
 }
 
-macro_rules! handles {
+macro_rules! named_statements {
     ($table:literal) => {
-        &Handles {
+        &NamedStatements {
             put: concat!(
                 "INSERT INTO ",
                 $table,
@@ -133,10 +136,10 @@ macro_rules! handles {
 }
 
 impl NamedTable {
-    fn handles(self) -> &'static Handles {
+    pub(crate) fn statements(self) -> &'static NamedStatements {
         match self {
-            Self::Fields => handles!("room_notes"),
-            Self::Pending => handles!("pending"),
+            Self::Fields => named_statements!("room_notes"),
+            Self::Pending => named_statements!("pending"),
         }
     }
 }

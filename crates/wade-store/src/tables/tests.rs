@@ -7,7 +7,7 @@ use ruma::api::Direction;
 use wade_graph::{EventHash, EventIndex, RoomVersion};
 
 use super::{NamedTable, Table};
-use crate::{Batch, Limits, Store, rooms::RoomNumber, tests::TestDatabase};
+use crate::{Batch, Limits, Store, numbers::RoomNumber, tests::TestDatabase};
 
 const ROOMS: [RoomNumber; 2] = [RoomNumber(1), RoomNumber(2)];
 

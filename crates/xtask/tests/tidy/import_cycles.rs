@@ -19,7 +19,6 @@ const NOT_YET_UNTANGLED: &[&str] = &[
     "wade-graph", //
     "wade-keys",  //
     "wade-rooms", //
-    "wade-store", //
 ];
 
 /// The paths that a file names outside its tests, each as its segments.

@@ -22,7 +22,7 @@ fn compact(world: &World, server: &mut Server) -> PathBuf {
 
 /// What was said last is read at the start, and damage there keeps the server from starting.
 async fn bury(user: &User, room: &str) {
-    for _ in 0..=Limits::SERVING.unfiled_bytes / 60_000 {
+    for _ in 0..=Limits::SERVING.unflushed_bytes / 60_000 {
         user.say(room, &"=".repeat(60_000)).await;
     }
 }

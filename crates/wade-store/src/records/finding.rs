@@ -1,13 +1,13 @@
-//! Finding an event by its hash: in the [index](super::ids) in memory, and then in that on disk.
+//! Finding an event by its hash: in the index in memory, and then in that on disk.
 
 use std::collections::BTreeSet;
 
 use wade_graph::{EventHash, EventIndex};
 
-use super::{Table, ids::fingerprint};
 use crate::{
     Result, Store,
-    rooms::{RoomNumber, index_of},
+    numbers::{RoomNumber, index_of},
+    tables::{Table, fingerprint},
     value::{Row, params},
 };
 

@@ -9,10 +9,10 @@ use std::{
 use ruma::api::Direction;
 use wade_graph::EventIndex;
 
-use super::{NamedTable, Table, cache::RowCache};
 use crate::{
     Result, Store,
-    rooms::RoomNumber,
+    numbers::RoomNumber,
+    tables::{NamedTable, RowCache, Table},
     value::{Packed, Row, params},
 };
 
@@ -172,7 +172,8 @@ impl Store {
         }
         if let Some(cache) = cache {
             let rows = cache.first_named(table, room, || {
-                let rows = self.rows(table.handles().first, params![room, NAMED_AT_ONCE as u64])?;
+                let rows =
+                    self.rows(table.statements().first, params![room, NAMED_AT_ONCE as u64])?;
                 Ok(rows.into_iter().flat_map(|(name, record)| [name, record]).collect())
             })?;
             let (rows, _) = rows.as_chunks::<2>();
@@ -181,7 +182,7 @@ impl Store {
                 return Ok(found.map(|[_, record]| record.clone()));
             }
         }
-        self.value(table.handles().get, params![room, name])
+        self.value(table.statements().get, params![room, name])
     }
 
     pub(crate) fn all_named(
@@ -194,7 +195,7 @@ impl Store {
             let within = from.take_while(|(key, _)| (key.0, key.1) == (table, room));
             within.map(|((.., name), record)| (name.clone(), record.clone())).collect()
         })?;
-        for (name, record) in self.rows(table.handles().all, params![room])? {
+        for (name, record) in self.rows(table.statements().all, params![room])? {
             all.entry(name).or_insert(Some(record));
         }
         Ok(all.into_values().flatten())
