@@ -53,7 +53,7 @@ These are single runs in a small room. A large server adds its start-up time.
 
 ## What failed
 
-- The first design sent `BEGIN`, the check and `COMMIT` in one round trip. Then a delayed packet could commit *after* the process had asked
+- The first idea was to send `BEGIN`, the check and `COMMIT` in one round trip. But then a delayed packet could commit *after* the process had asked
   and been told no. The check now has a round trip of its own, so the row is known to be locked before a `COMMIT` is sent. This was found by reasoning, not by a test.
 - Refusing requests the instant that the lease runs out would turn every stall of a lone process into errors. Requests wait for the renewal that is under way.
 

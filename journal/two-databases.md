@@ -24,4 +24,16 @@ So the store runs on SQLite and on PostgreSQL. Its statements were portable from
 more for each batch with statements of its own. Independent reads share a round trip (`query_each`). Chains of dependent reads, one for each room,
 overlap on up to 16 threads (`map_in_parallel`). Because only one process writes, a cache of rows can be exact, and a flush fills it with what it writes.
 
-FIGURES
+## What failed
+
+- **Pipelining alone** ("store: run on PostgreSQL, with a standby that takes over and a verified migration"). The writer of a joined room reads the hash, the
+  verdict and the record of each sender's member event, one after the other. At 300 messages a second and 0.6 ms a trip it fell behind: in `lone-join`
+  it made 260,000 round trips in five minutes and never reached full state. With the cache it made 30,000, and did. Nobody had expected the live path to be the limit, rather than the download.
+- **Start-up was overlooked.** Loading 500 rooms took 6.6 s, which is more than a whole failover may take.
+- **A cache keyed by the room's last flush** was written first, and replaced before it was committed. A busy room flushes every few seconds, and would lose all its entries each time.
+
+## Whether it still stands
+
+Yes. The cache may take 192 MiB, and only on PostgreSQL. After a takeover it is empty, so a busy room again pays about three round trips for each sender's first message;
+that has not been measured. Batching the look-ups for a whole group of incoming events is the next step, and comes before spreading rooms or syncs over processes.
+The ceiling of one active process has not been measured either.
