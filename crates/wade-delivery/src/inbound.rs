@@ -17,8 +17,8 @@ use serde_json::value::RawValue;
 use tokio::time;
 use wade_graph::{Body, Membership, Unverified, Verified};
 use wade_keys::{
-    Unproven, Witnesses,
-    verify::{KeySearch, parse, usable},
+    Refused, Route, WayIn,
+    verify::{parse, usable},
 };
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Error, Result, Room, Rooms};
@@ -32,8 +32,6 @@ use self::{
 };
 use crate::outside::outside_event;
 
-/// An origin has one transaction in flight, so a missing key must not hold it up for long.
-const KEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Less than senders wait for an answer.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -94,7 +92,9 @@ impl Inbox {
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
     ) -> Result<Report> {
-        let takes = by_room(pdus).into_iter().map(|(room, pdus)| self.take(room, pdus, origin));
+        let takes = by_room(pdus)
+            .into_iter()
+            .map(|(room, pdus)| self.take(Route::Transaction, room, pdus, origin));
         let reports = join_all(takes).await.into_iter().collect::<Result<Vec<_>>>()?;
         Ok(reports.into_iter().flatten().collect())
     }
@@ -102,6 +102,7 @@ impl Inbox {
     /// Takes events of one room that `origin` has pushed, or given as if it had.
     pub async fn take(
         &self,
+        route: Route,
         id: OwnedRoomId,
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
@@ -121,11 +122,12 @@ impl Inbox {
             self.reminders.infer(&room, origin).await?;
         }
         if let Some(room) = live() {
-            return self.take_inside(&room, pdus, origin).await;
+            return self.take_inside(route, &room, pdus, origin).await;
         }
         let mut report = Report::new();
         for pdu in pdus {
-            report.extend(self.take_outside(&id, &pdu).await?.map(|id| (id, Ok(()))));
+            report
+                .extend(self.take_outside(route, &id, &pdu, origin).await?.map(|id| (id, Ok(()))));
         }
         Ok(report)
     }
@@ -141,28 +143,22 @@ impl Inbox {
 
     async fn take_inside(
         &self,
+        route: Route,
         room: &Room,
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
     ) -> Result<Report> {
-        let (id, version) = (room.id().to_owned(), room.version());
-        let parse = move |pdu: Box<RawValue>| usable(parse(version, &id, &pdu));
-        if !room.watch().borrow().acl.allows(origin) {
-            let events = self.peer_clients.verifier.map(pdus, parse).await.into_iter().flatten();
-            let banned = || Err("Your server is banned from the room".to_owned());
-            return Ok(events.map(|event| (event.id().to_owned(), banned())).collect());
-        }
-
-        let search = KeySearch::new(room, KEY_TIMEOUT);
+        let way = WayIn::new(route, room, origin);
         let (mut report, mut verified) = (Report::new(), Vec::new());
-        for (id, outcome) in self.peer_clients.verifier.parse_and_verify(pdus, parse, &search).await
+        for (id, outcome) in
+            self.peer_clients.verifier.parse_and_verify(&way, room.version(), pdus).await
         {
             let taken = match outcome {
                 Ok(event) => {
                     verified.push(event);
                     Ok(())
                 }
-                Err(Unproven::KeyUnavailable { event, .. }) => self
+                Err(Refused::KeyUnavailable { event, .. }) => self
                     .key_queue
                     .queue_for_key(&event, origin)
                     .await?
@@ -182,7 +178,13 @@ impl Inbox {
     }
 
     /// Of a room that we are not in, we want only the end of one of our users' invites or knocks.
-    async fn take_outside(&self, room: &RoomId, pdu: &RawValue) -> Result<Option<OwnedEventId>> {
+    async fn take_outside(
+        &self,
+        route: Route,
+        room: &RoomId,
+        pdu: &RawValue,
+        origin: &OwnedServerName,
+    ) -> Result<Option<OwnedEventId>> {
         #[derive(Deserialize)]
         struct About {
             state_key: ruma::OwnedUserId,
@@ -194,9 +196,8 @@ impl Inbox {
             return Ok(None);
         };
         let Some(event) = usable(parse(version, room, pdu)) else { return Ok(None) };
-        let search = KeySearch::among(Witnesses::none(room), KEY_TIMEOUT);
-        let event =
-            usable(self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0));
+        let way = WayIn::outside(route, room, origin);
+        let event = usable(self.peer_clients.verifier.verify_one(&way, event).await);
         let Some(event) = event.filter(|event| ends(event, &standing)) else { return Ok(None) };
         self.rooms.record_outside(&event, Vec::new()).await?;
         Ok(Some(event.id().to_owned()))

@@ -18,7 +18,7 @@ pub async fn outside_event(
         let (id, outside) = record.event_id.zip(record.outside)?;
         RoomVersion::ALL.into_iter().find_map(|version| {
             let event = Unverified::parse(version, &outside.pdu).ok()?;
-            (event.id() == id).then(|| (version, event.vouch().into_pdu()))
+            (event.id() == id).then(|| (version, event.claimed().clone()))
         })
     }))
 }

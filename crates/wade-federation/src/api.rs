@@ -39,7 +39,7 @@ use wade_delivery::{
 use wade_directory::Directory;
 use wade_edus::EduHandlers;
 use wade_encryption::{IdentityKeys, OneTimeKeys};
-use wade_keys::KeyRing;
+use wade_keys::{KeyRing, verify::Verifier};
 use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
@@ -96,6 +96,7 @@ parts! {
     identity: Arc<Identity>,
     inbox: Inbox,
     keys: KeyRing,
+    verifier: Verifier,
     key_hint_cache: KeyHintCache,
     gossip: Gossip,
     repair: Repair,
@@ -120,7 +121,7 @@ tuples! { (A, B) (A, B, C) (A, B, C, D) }
 impl FromRef<Api> for Resident {
     fn from_ref(api: &Api) -> Self {
         let (identity, keys, rooms) = FromRef::from_ref(api);
-        Self { identity, keys, rooms }
+        Self { identity, keys, verifier: api.verifier.clone(), rooms }
     }
 }
 

@@ -10,10 +10,10 @@ mod membership;
 mod preview;
 mod restricted;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, serde::Base64};
 use wade_delivery::{
     gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
@@ -21,7 +21,7 @@ use wade_delivery::{
     repair::Repair,
     roster::Rosters,
 };
-use wade_graph::Identity;
+use wade_graph::{Identity, VerifyKey};
 use wade_keys::KeyRing;
 use wade_keys::verify::Verifier;
 use wade_limits::RateLimits;
@@ -49,6 +49,8 @@ pub use self::{
 /// The operator's choices about federation, beside those of [`wade_net::Settings`].
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
+    /// Public keys that this server once signed with and no longer has on its disk, by their IDs.
+    pub old_keys: BTreeMap<String, Base64>,
     /// Servers whose word is taken for other servers' keys.
     pub notaries: Vec<OwnedServerName>,
     /// The `m.server` to publish at `/.well-known/matrix/server`.
@@ -103,13 +105,19 @@ impl Federation {
             extension_mode,
         )
         .await?;
+        for (id, key) in &settings.old_keys {
+            match VerifyKey::from_bytes(key.as_bytes()) {
+                Some(key) => keys.add_own_old_key(id.clone(), key),
+                None => tracing::warn!("`federation.old_keys` has no Ed25519 key under {id}"),
+            }
+        }
         let (verifier, joins) = (Verifier::new(keys.clone()), Joins::default());
         let snapshots = Snapshots::new(identity.clone(), spool_folder, settings.chunks_above);
         let peer_clients = PeerClients::new(
             store.clone(),
             transport.clone(),
             keys.clone(),
-            verifier,
+            verifier.clone(),
             snapshots.clone(),
             spool_folder,
         );
@@ -196,6 +204,7 @@ impl Federation {
                 identity,
                 inbox,
                 keys,
+                verifier,
                 key_hint_cache: KeyHintCache::new(),
                 read_limiter: ReadLimiter::new(),
                 gossip,

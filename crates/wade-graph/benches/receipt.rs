@@ -2,6 +2,7 @@
 //!
 //!     cargo bench -p wade-graph --bench receipt
 
+#![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 #![allow(clippy::unwrap_used)]
 
 use std::{collections::HashMap, hint::black_box, time::Instant};

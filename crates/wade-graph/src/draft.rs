@@ -93,7 +93,7 @@ impl Draft {
         let hashes = CanonicalJsonObject::from([("sha256".to_owned(), hash.encode().into())]);
         object.insert("hashes".to_owned(), hashes.into());
         redaction::sign(version, &mut object, identity)?;
-        Ok(Unverified::from_object(version, object)?.vouch())
+        Ok(Unverified::from_object(version, object)?.into_verified())
     }
 }
 

@@ -80,7 +80,7 @@ pub fn verify_json(
 }
 
 /// The Ed25519 signatures that one server put on an object.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signatures {
     server: OwnedServerName,
     by_key_id: Vec<(String, Vec<u8>)>,

@@ -16,9 +16,9 @@ use crate::{
     redaction,
 };
 
-/// A well-formed event whose signatures were checked, or that this server signed or vouches for.
+/// A well-formed event.
 ///
-/// It says nothing about whether the event is authorized. Cloning it costs nothing.
+/// It says nothing about whether the event is signed or authorized. Cloning it costs nothing.
 #[derive(Clone, Debug)]
 pub struct Pdu(Arc<Parsed>);
 

@@ -11,7 +11,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    EventHash, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
+    EventHash, Identity, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
     auth::{AUTHORIZER, server_of},
     canonical::Object,
     ed25519::Equation,
@@ -150,6 +150,16 @@ impl Unverified {
         self.pdu.sender()
     }
 
+    /// What the event says. Anybody may have written it.
+    pub fn claimed(&self) -> &Pdu {
+        &self.pdu
+    }
+
+    /// The same event with our signature added, as invites and restricted joins need.
+    pub fn countersigned(&self, version: RoomVersion, us: &Identity) -> Result<Self, Malformed> {
+        Self::parse(version, self.pdu.countersigned(version, us).json())
+    }
+
     /// What it would be in a state.
     pub fn listed(&self) -> Option<Listed> {
         Some(Listed {
@@ -176,13 +186,24 @@ impl Unverified {
         self,
         key: impl Fn(&ServerName, &str) -> Option<VerifyKey>,
     ) -> Result<Verified, (Box<Self>, SignatureError)> {
-        let checked = self.required.iter().try_for_each(|signatures| {
-            signatures.verify(self.signed_bytes.as_bytes(), |id| key(signatures.server(), id))
-        });
-        match checked {
-            Ok(()) => Ok(self.vouch()),
+        match self.check_signatures(key) {
+            Ok(()) => Ok(self.into_verified()),
             Err(error) => Err((Box::new(self), error)),
         }
+    }
+
+    /// Whether [`Self::verify`] would succeed.
+    pub fn is_signed(&self, key: impl Fn(&ServerName, &str) -> Option<VerifyKey>) -> bool {
+        self.check_signatures(key).is_ok()
+    }
+
+    fn check_signatures(
+        &self,
+        key: impl Fn(&ServerName, &str) -> Option<VerifyKey>,
+    ) -> Result<(), SignatureError> {
+        self.required.iter().try_for_each(|signatures| {
+            signatures.verify(self.signed_bytes.as_bytes(), |id| key(signatures.server(), id))
+        })
     }
 
     /// A cheaper [`Self::verify`] for the usual event, which has one signature and a right one.
@@ -197,28 +218,48 @@ impl Unverified {
             key(event, signatures.server(), id)?.equation(event.signed_bytes.as_bytes(), signature)
         }));
         let verdict = |(event, holds): (Self, _)| match holds {
-            true => Ok(event.vouch()),
+            true => Ok(event.into_verified()),
             false => Err(event.into()),
         };
         events.into_iter().zip(Equation::each_holds(&equations)).map(verdict).collect()
     }
 
-    /// Skips the signatures, for an event that we signed or that the operator imports.
-    pub fn vouch(self) -> Verified {
-        Verified { pdu: self.pdu, body: self.body }
+    /// Lets in an old event whose key cannot be had (ruling 4). A room holds it as
+    /// [unproven](Verified::is_proven).
+    pub fn take_without_proof(self) -> Verified {
+        Verified { is_proven: false, ..self.into_verified() }
+    }
+
+    /// Skips the signatures, for an event that the operator imports.
+    pub fn take_from_operator(self) -> Verified {
+        self.into_verified()
+    }
+
+    pub(crate) fn into_verified(self) -> Verified {
+        Verified { pdu: self.pdu, body: self.body, is_proven: true }
     }
 }
 
-/// A copy of an event that passed every check that needs no room.
+/// A copy of an event that passed every check that comes before authorization. A room takes no other.
+///
+/// We get one by [signing a draft](crate::Draft::sign). Every other way to make one is listed under
+/// `disallowed-methods` in `clippy.toml`, and is allowed in a single place: the verifier for a
+/// peer's events, the store for its own records, and `wade import` for the operator's.
 #[derive(Clone, Debug)]
 pub struct Verified {
     pdu: Pdu,
     body: Body,
+    is_proven: bool,
 }
 
 impl Verified {
     pub fn body(&self) -> Body {
         self.body
+    }
+
+    /// If not, it counts only as a part of the state at our join, or of the history before it.
+    pub fn is_proven(&self) -> bool {
+        self.is_proven
     }
 
     pub fn into_pdu(self) -> Pdu {
@@ -227,12 +268,25 @@ impl Verified {
 
     /// Brings back a copy that was checked before it was stored.
     pub fn from_storage(pdu: Pdu, body: Body) -> Self {
-        Self { pdu, body }
+        Self { pdu, body, is_proven: true }
     }
 
     /// See [`Pdu::countersigned`].
-    pub fn countersigned(&self, version: RoomVersion, identity: &crate::Identity) -> Self {
-        Self { pdu: self.pdu.countersigned(version, identity), body: self.body }
+    pub fn countersigned(&self, version: RoomVersion, identity: &Identity) -> Self {
+        Self { pdu: self.pdu.countersigned(version, identity), ..*self }
+    }
+
+    /// See [`Pdu::redacted`].
+    pub fn to_redacted(&self, version: RoomVersion) -> Self {
+        Self { pdu: self.pdu.redacted(version), body: Body::Redacted, ..*self }
+    }
+
+    /// This event with the signatures of `copy`, which must be the same event. Those that it needs
+    /// must be unchanged, so that only signatures on which no verdict depends can be added.
+    pub fn with_signatures_of(&self, version: RoomVersion, copy: Unverified) -> Option<Self> {
+        let ours = Unverified::parse(version, self.json()).ok()?;
+        ((ours.hash(), ours.body, &ours.required) == (copy.hash(), copy.body, &copy.required))
+            .then(|| Self { pdu: copy.pdu, ..*self })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The checks on a received event that need no room.
 
+#![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
 #![allow(clippy::unwrap_used)]
 
 use ruma::{MilliSecondsSinceUnixEpoch, owned_server_name, owned_user_id, room_id, uint};
@@ -194,7 +195,7 @@ fn ruma_agrees_on_the_id_and_content_hash_of_every_kind_of_event() {
 
 /// Its packed size, once it has come back as it was.
 fn packed_size(event: &Value) -> usize {
-    let pdu = parse(event).unwrap().vouch();
+    let pdu = parse(event).unwrap().take_from_operator();
     let packed = PackedPdu::of(&pdu);
     assert_eq!(packed.unpack(pdu.room_id()).unwrap(), pdu.json().get());
     assert_eq!(PackedPdu::slot(&packed.rest).unwrap(), pdu.slot());

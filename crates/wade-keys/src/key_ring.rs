@@ -1,17 +1,22 @@
-//! The key ring: other servers' signing keys, and whose word we have for them.
+//! The key ring: other servers' signing keys, and whose word we have for them (ruling 9).
 //!
-//! [`KeyRing::check`] judges an event by the keys at hand and never waits, so it suits CPU threads.
-//! What it lacks it names as [`KeyNeed`]s, any number of which go to one `fetch`.
-//! `verify` does both for a single event.
+//! A key is *first-hand* if it came from its owner or from a configured notary, and *second-hand*
+//! if it came from a room's [`Witnesses`].
 //!
-//! A missing key is never a verdict, and neither is a signature that fails under a key which we
-//! know only second-hand.
+//! - Only a first-hand key authenticates a request.
+//! - A second-hand key counts in that one room, and only while every witness that knows its owner
+//!   lists it. Witnesses are never counted, so one honest witness outweighs any number of liars.
+//! - A second-hand key verifies a new event only while its owner cannot be reached, and never if we
+//!   know the owner's keys first-hand and it is not among them.
+//! - Nobody's word counts for our own keys.
 
 mod bulk_query;
 mod disputes;
 mod document;
-mod fetch;
+mod first_hand;
 mod held;
+mod key;
+mod need;
 mod notary;
 mod owners;
 mod queries;
@@ -21,84 +26,38 @@ mod testimony;
 #[cfg(test)]
 mod tests;
 
-use std::{cell::RefCell, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use quick_cache::unsync::Cache;
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, ServerName};
-use serde_json::value::RawValue;
-use tokio::{sync::watch, time::Instant};
-use wade_graph::{Identity, SignatureError, Signatures, Unverified, Verified, VerifyKey};
+use tokio::sync::watch;
+use wade_graph::{Identity, Unverified, VerifyKey};
 use wade_net::Transport;
 use wade_protocol::{Extension, ExtensionMode, Extensions};
 use wade_store::Store;
 
-pub use self::{bulk_query::BulkQuery, disputes::Dispute, fetch::Urgency};
+pub use self::{bulk_query::BulkQuery, disputes::Dispute, need::KeyNeed, notary::KeyQuery};
+pub(crate) use self::{held::Provenance, owners::Asker};
 use self::{
-    held::{HeldKeys, Provenance},
+    held::{HeldKeys, SecondHand},
+    notary::Notary,
     owners::Owners,
     queries::Queries,
     ring::Ring,
+    search::Fruitless,
 };
 use crate::Witnesses;
-
-const MAX_FRUITLESS_SEARCHES: usize = 4096;
-
-/// An event may claim any number of signatures, and an honest one has a few at most.
-const MAX_KEY_IDS: usize = 16;
 
 /// The extensions of each server whose key document we have from itself.
 pub type Announced = imbl::OrdMap<OwnedServerName, Extensions>;
 
-/// Any one of a server's keys, as valid at some moment.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct KeyNeed {
-    server: OwnedServerName,
-    key_ids: Vec<String>,
-    /// `None` if any key that the server has ever had will do.
-    at: Option<Timestamp>,
-    /// Second-hand keys under which a signature failed, and which therefore will not do.
-    doubted: Vec<[u8; 32]>,
-}
-
-impl KeyNeed {
-    pub fn new<'a>(
-        server: &ServerName,
-        ids: impl IntoIterator<Item = &'a str>,
-        at: Timestamp,
-    ) -> Self {
-        let key_ids = ids.into_iter().take(MAX_KEY_IDS).map(str::to_owned).collect();
-        Self { server: server.to_owned(), key_ids, at: Some(at), doubted: Vec::new() }
-    }
-
-    fn for_any_key_of(server: OwnedServerName) -> Self {
-        Self { server, key_ids: Vec::new(), at: None, doubted: Vec::new() }
-    }
-
-    /// The keys that `event` must be checked with, held or not.
-    pub fn of(event: &Unverified) -> impl Iterator<Item = Self> {
-        let need = |by: &Signatures| Self::new(by.server(), by.key_ids(), event.origin_server_ts());
-        event.required_signatures().iter().map(need)
-    }
-
-    pub(crate) fn is_for_a_better_key(&self) -> bool {
-        !self.doubted.is_empty()
-    }
-
-    pub fn server(&self) -> &ServerName {
-        &self.server
-    }
-}
-
-/// Why an event did not verify.
-#[derive(Debug, thiserror::Error)]
-pub enum Unproven {
-    /// This copy is no good. Another copy of the same event may be.
-    #[error("the signature of {0} is missing or wrong")]
-    BadSignature(OwnedServerName),
-    /// Undecided until the `needs` are met.
-    #[error("a key that signed {} is unavailable", event.id())]
-    KeyUnavailable { event: Box<Unverified>, needs: Vec<KeyNeed> },
+/// What a key is wanted for, which decides whether a second-hand one will do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum KeyUse {
+    FirstHandOnly,
+    /// Events that may have been made up just now, whatever time they state.
+    NewEvents,
+    /// The state at our join, and the history before it.
+    OldEvents,
 }
 
 /// Clones share their keys.
@@ -113,18 +72,12 @@ struct Shared {
     ring: Arc<Ring>,
     owners: Owners,
     queries: Queries,
-    /// How long owners have lately taken to answer.
-    usual_wait: Mutex<Duration>,
-    fruitless: Mutex<Cache<Search, Instant>>,
-    /// Our own document, with when it was signed.
-    published: Mutex<Option<(Instant, Box<RawValue>)>>,
+    fruitless: Fruitless,
+    as_notary: Notary,
 }
 
-/// A server, its key IDs, and the witnesses that were asked for them.
-type Search = (OwnedServerName, Vec<String>, Witnesses);
-
 impl KeyRing {
-    /// Loads the keys in `store`. The word of `notaries` is taken for any server's keys.
+    /// Loads the keys in `store`. The word of `notaries` is taken for any other server's keys.
     pub async fn open(
         identity: Arc<Identity>,
         store: Store,
@@ -134,89 +87,97 @@ impl KeyRing {
     ) -> wade_store::Result<Self> {
         let ring = Ring::load(store).await?;
         ring.update(&identity.server_name, |held| held.adopt(&identity, Timestamp::now()));
-        let (owners, fruitless) = (Owners::new(), Cache::new(MAX_FRUITLESS_SEARCHES).into());
-        let (extensions, queries) = (extension_mode.extensions(), Queries::new(transport.clone()));
-        let shared = Shared {
+        Ok(Self(Arc::new(Shared {
+            queries: Queries::new(transport.clone()),
             identity,
             transport,
             notaries,
-            extensions,
+            extensions: extension_mode.extensions(),
             ring,
-            owners,
-            queries,
-            usual_wait: Mutex::default(),
-            fruitless,
-            published: Mutex::default(),
-        };
-        Ok(Self(Arc::new(shared)))
+            owners: Owners::new(),
+            fruitless: Fruitless::new(),
+            as_notary: Notary::new(),
+        })))
     }
 
-    /// Checks the signatures on `event` with the keys at hand.
-    pub fn check(&self, event: Unverified) -> Result<Verified, Unproven> {
-        let (at, room) = (event.origin_server_ts(), event.room_id().to_owned());
-        // Remembered as they are used, since a better key may arrive while we judge.
-        let second_hand = RefCell::new(Vec::new());
-        let (event, error) = match event.verify(|server, id| {
-            let (key, provenance) =
-                self.0.ring.read(server, |held| held.for_event(&room, id, at))?;
-            if provenance < Provenance::Notary {
-                second_hand.borrow_mut().push((server.to_owned(), *key.as_bytes()));
-            }
-            Some(key)
-        }) {
-            Ok(verified) => return Ok(verified),
-            Err(failure) => failure,
-        };
-
-        let mut needs: Vec<_> = KeyNeed::of(&event).collect();
-        if let SignatureError::Bad(server) = error {
-            let used = second_hand.into_inner().into_iter();
-            let doubted: Vec<_> = used.filter(|(s, _)| *s == server).map(|(_, key)| key).collect();
-            match needs.iter_mut().find(|need| need.server == server) {
-                Some(need) if !doubted.is_empty() => need.doubted = doubted,
-                _ => return Err(Unproven::BadSignature(server)),
-            }
-        }
-        Err(Unproven::KeyUnavailable { event, needs })
+    /// Takes the operator's word for a key that this server once signed with.
+    pub fn add_own_old_key(&self, id: String, key: VerifyKey) {
+        let us = &self.0.identity.server_name;
+        self.0.ring.update(us, |held| held.add_retired(id, key, Timestamp::now()));
     }
 
-    /// [`Self::check`] for each of `events`, at less cost.
-    pub fn check_all(&self, events: Vec<Unverified>) -> Vec<Result<Verified, Unproven>> {
-        let outcomes = Unverified::verify_usual(events, |event, server, id| {
-            let (room, at) = (event.room_id(), event.origin_server_ts());
-            self.0.ring.read(server, |held| held.for_event(room, id, at)).map(|(key, _)| key)
-        });
-        outcomes.into_iter().map(|outcome| outcome.or_else(|event| self.check(*event))).collect()
-    }
-
-    /// Checks the signatures on `event`, fetching keys as `fetch` does if it must.
-    pub async fn verify(
+    /// The key at hand for an event of `room` that was signed `at` that time.
+    pub(crate) fn event_key(
         &self,
-        event: Unverified,
-        witnesses: &Witnesses,
-    ) -> Result<Verified, Unproven> {
-        self.fetch(KeyNeed::of(&event).collect::<Vec<_>>(), witnesses).await;
-        match self.check(event) {
-            Err(Unproven::KeyUnavailable { event, needs })
-                if needs.iter().any(KeyNeed::is_for_a_better_key) =>
-            {
-                self.fetch(needs, witnesses).await;
-                self.check(*event)
-            }
-            outcome => outcome,
+        room: &RoomId,
+        server: &ServerName,
+        id: &str,
+        at: Timestamp,
+        key_use: KeyUse,
+        asker: Asker,
+    ) -> Option<(VerifyKey, Provenance)> {
+        let (found, is_kept) = self.0.ring.read(server, |held| {
+            Some((self.key_in(held, room, server, id, at, key_use)?, held.is_kept))
+        })?;
+        if !is_kept && asker == Asker::Rooms {
+            self.keep(server);
         }
+        Some(found)
+    }
+
+    fn key_in(
+        &self,
+        held: &HeldKeys,
+        room: &RoomId,
+        server: &ServerName,
+        id: &str,
+        at: Timestamp,
+        key_use: KeyUse,
+    ) -> Option<(VerifyKey, Provenance)> {
+        held.for_event(id, at, SecondHand::None).or_else(|| match key_use {
+            KeyUse::FirstHandOnly => None,
+            KeyUse::OldEvents => held.for_event(id, at, SecondHand::Agreed(room)),
+            KeyUse::NewEvents => held
+                .for_event(id, at, SecondHand::Established(room))
+                .filter(|_| self.0.owners.is_unreachable(server)),
+        })
+    }
+
+    /// Whether the keys at hand verify `event`.
+    pub(crate) fn verifies(&self, room: &RoomId, event: &Unverified, key_use: KeyUse) -> bool {
+        let at = event.origin_server_ts();
+        event.is_signed(|server, id| {
+            Some(
+                self.0
+                    .ring
+                    .read(server, |held| self.key_in(held, room, server, id, at, key_use))?
+                    .0,
+            )
+        })
     }
 
     /// Whether a key at hand meets `need` for an event of `room`.
-    pub fn meets(&self, need: &KeyNeed, room: &RoomId) -> bool {
-        let good = |(key, provenance): (VerifyKey, Provenance)| {
-            provenance >= Provenance::Notary || !need.doubted.contains(key.as_bytes())
+    pub(crate) fn meets(&self, need: &KeyNeed, room: &RoomId, key_use: KeyUse) -> bool {
+        let is_good = |(key, provenance): (VerifyKey, Provenance)| {
+            provenance > Provenance::Witnesses || !need.doubted.contains(key.as_bytes())
         };
         let is_met = |held: &HeldKeys| match need.at {
-            Some(at) => need.key_ids.iter().filter_map(|id| held.for_event(room, id, at)).any(good),
+            Some(at) => (need.key_ids.iter())
+                .filter_map(|id| self.key_in(held, room, &need.server, id, at, key_use))
+                .any(is_good),
             None => held.has_any_for(room),
         };
         self.0.ring.read(&need.server, |held| Some(is_met(held))) == Some(true)
+    }
+
+    /// The key at hand that may authenticate a request now.
+    pub fn request_key(&self, server: &ServerName, key_id: &str) -> Option<VerifyKey> {
+        self.0.ring.read(server, |held| held.for_request(key_id, Timestamp::now()))
+    }
+
+    /// Saves the keys of a server that has entered one of our rooms. A stranger's are only cached.
+    pub fn keep(&self, server: &ServerName) {
+        self.0.ring.update(server, |_| {});
     }
 
     /// Whether both `server` and we have announced `extension`.
@@ -238,9 +199,12 @@ impl KeyRing {
     pub fn announced(&self) -> watch::Receiver<Announced> {
         self.0.ring.announced.subscribe()
     }
+}
 
-    /// The key at hand that may authenticate a request now.
-    pub fn request_key(&self, server: &ServerName, key_id: &str) -> Option<VerifyKey> {
-        self.0.ring.read(server, |held| held.for_request(key_id, Timestamp::now()))
+impl Witnesses {
+    /// Those that can confirm the state that `source` supplied, at the cost of one short answer.
+    pub fn with_digests(&self, keys: &KeyRing, source: &ServerName) -> Vec<&OwnedServerName> {
+        let others = self.all().filter(|server| **server != *source);
+        others.filter(|server| keys.shares(server, Extension::StateDigests)).collect()
     }
 }

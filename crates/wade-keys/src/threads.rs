@@ -1,15 +1,14 @@
 //! Threads for the work that nobody is waiting for, which the kernel runs when others let it.
 
-use std::{sync::Arc, time::Duration};
+use std::{future, panic, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
     runtime::{self, Runtime},
     sync::Semaphore,
+    task::{self, JoinHandle},
     time::Instant,
 };
-
-use crate::verify::{joined, on_one_of};
 
 /// A tenth of a busy processor. With less, a neighbour that never rests would keep a resync from
 /// its ten minutes, and a lock that such a thread held would be held for too long (journal/281).
@@ -92,5 +91,28 @@ mod tests {
         let before = niceness();
         assert_eq!(Background::new(1).run(niceness).await, (before + NICENESS).min(19));
         assert_eq!(niceness(), before);
+    }
+}
+
+/// Runs `work` on a blocking thread, once one of `threads` is free.
+pub(crate) async fn on_one_of<T: Send + 'static>(
+    threads: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let permit = threads.clone().acquire_owned().await;
+    joined(task::spawn_blocking(move || {
+        let _permit = permit;
+        work()
+    }))
+    .await
+}
+
+/// The result of a task that nobody aborts.
+pub async fn joined<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(task::JoinError::try_into_panic) {
+        Ok(result) => result,
+        Err(Ok(cause)) => panic::resume_unwind(cause),
+        // The runtime is shutting down.
+        Err(Err(_)) => future::pending().await,
     }
 }

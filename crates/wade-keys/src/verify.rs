@@ -1,19 +1,28 @@
-//! The checks on received events that need no room, for one event or for hundreds of thousands.
+//! The checks on received events that come before authorization, for one event or for hundreds of
+//! thousands (Server-Server API, "Checks performed on receipt of a PDU", 1 to 3).
+//!
+//! [`parse`] checks the size, the format and the content hash, and gives an [`Unverified`].
+//! [`Verifier::check`] checks the ACL and the signatures, and gives a [`Verified`]. Everything else
+//! here finds the keys for it, and chooses the thread that it runs on.
 
-use std::{num::NonZeroUsize, panic, sync::Arc, thread, time::Duration};
+use std::{cell::RefCell, num::NonZeroUsize, sync::Arc, thread};
 
 use futures_util::{StreamExt, future, stream};
-use ruma::{OwnedEventId, RoomId};
+use ruma::{OwnedEventId, OwnedServerName, RoomId, ServerName};
 use serde_json::value::RawValue;
 use tokio::{
     sync::Semaphore,
-    task::{self, JoinHandle},
     time::{self, Instant},
 };
-use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, Unverified, Verified};
+use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, SignatureError, Unverified, Verified};
 use wade_rooms::Room;
 
-use crate::{KeyNeed, KeyRing, Unproven, Urgency, Witnesses, threads::Background};
+pub use crate::threads::joined;
+use crate::{
+    KeyNeed, KeyRing, Route, WayIn, Witnesses,
+    key_ring::{Asker, KeyUse, Provenance},
+    threads::{Background, on_one_of},
+};
 
 /// Room for an event of the largest size together with an `unsigned` that quotes two more.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_PDU_BYTES;
@@ -27,58 +36,23 @@ const MAX_INLINE_BYTES: usize = 8192;
 /// More threads than this would only wait for the room's writer.
 const MAX_THREADS: usize = 8;
 
-/// Whom to ask for the keys that their owners do not serve, and how long to wait.
-#[derive(Clone)]
-pub struct KeySearch {
-    among: Among,
-    until: Instant,
-    /// At which to ask again those who were busy. Without it each is asked once.
-    insistence: Option<Urgency>,
+/// Why a well-formed event was not let in.
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    #[error("the server that sent it is banned from the room")]
+    Banned,
+    #[error("it belongs to another room")]
+    WrongRoom,
+    /// This copy is no good. Another copy of the same event may be.
+    #[error("the signature of {0} is missing or wrong")]
+    BadSignature(OwnedServerName),
+    /// This is no verdict: the event may pass once the `needs` are met.
+    #[error("a key that signed {} is unavailable", event.id())]
+    KeyUnavailable { event: Box<Unverified>, needs: Vec<KeyNeed> },
 }
 
-#[derive(Clone)]
-enum Among {
-    /// Its witnesses are worked out only if a key turns out to be missing.
-    Room(Room),
-    These(Arc<Witnesses>),
-}
-
-impl KeySearch {
-    pub fn new(room: &Room, timeout: Duration) -> Self {
-        Self { among: Among::Room(room.clone()), until: Instant::now() + timeout, insistence: None }
-    }
-
-    /// For a room that we are not in, and which so has no witnesses of its own.
-    pub fn among(witnesses: Witnesses, timeout: Duration) -> Self {
-        Self {
-            among: Among::These(witnesses.into()),
-            until: Instant::now() + timeout,
-            insistence: None,
-        }
-    }
-
-    /// For keys without which a join or a resync fails.
-    pub fn insisting(self, pace: Urgency) -> Self {
-        Self { insistence: Some(pace), ..self }
-    }
-
-    fn room(&self) -> &RoomId {
-        match &self.among {
-            Among::Room(room) => room.id(),
-            Among::These(witnesses) => &witnesses.room,
-        }
-    }
-
-    async fn witnesses(self) -> Arc<Witnesses> {
-        match self.among {
-            // Failing to read them costs only the keys of the dead, and only this time.
-            Among::Room(room) => {
-                Witnesses::of(&room).await.unwrap_or_else(|_| Witnesses::none(room.id())).into()
-            }
-            Among::These(witnesses) => witnesses,
-        }
-    }
-}
+/// What became of one event.
+pub type Outcome = Result<Verified, Refused>;
 
 /// Who is waiting for many events to be checked.
 #[derive(Clone, Copy)]
@@ -104,12 +78,71 @@ impl Verifier {
         Self { keys, background: Background::new(cores), bulk_threads, live_threads }
     }
 
+    /// The one way in. It uses the keys at hand and never waits. The outcomes are in order.
+    #[expect(clippy::disallowed_methods, reason = "this is the one way in")]
+    pub fn check(&self, way: &WayIn, events: Vec<Unverified>) -> Vec<Outcome> {
+        if way.is_banned() {
+            return events.iter().map(|_| Err(Refused::Banned)).collect();
+        }
+        let (key_use, asker) = (way.route.key_use(), way.asker());
+        let key = |event: &Unverified, server: &ServerName, id: &str| {
+            self.keys.event_key(&way.room_id, server, id, event.origin_server_ts(), key_use, asker)
+        };
+        // History comes from any member, so a witness's key does not prove a change of state in it.
+        let second_hand_proves = |event: &Unverified| {
+            way.route != Route::Backfill || event.claimed().state_key().is_none()
+        };
+
+        let usual = Unverified::verify_usual(events, |event, server, id| {
+            let (key, provenance) = key(event, server, id)?;
+            (provenance > Provenance::Witnesses || second_hand_proves(event)).then_some(key)
+        });
+        let verify_fully = |event: Box<Unverified>| {
+            // They are noted as they are used, since a better key may arrive meanwhile.
+            let (second_hand, claim) = (RefCell::new(Vec::new()), Unverified::clone(&event));
+            let outcome = event.verify(|server, id| {
+                let (key, provenance) = key(&claim, server, id)?;
+                if provenance == Provenance::Witnesses {
+                    second_hand.borrow_mut().push((server.to_owned(), *key.as_bytes()));
+                }
+                Some(key)
+            });
+            let second_hand = second_hand.into_inner();
+            match outcome {
+                Ok(event) if second_hand.is_empty() || second_hand_proves(&claim) => Ok(event),
+                Ok(_) => Ok(claim.take_without_proof()),
+                Err((event, error)) => Err(refusal(event, error, second_hand)),
+            }
+        };
+        let outcomes = usual.into_iter().map(|outcome| outcome.or_else(verify_fully));
+        let in_this_room = |outcome: Outcome| match &outcome {
+            Ok(event) if event.room_id() != way.room_id => Err(Refused::WrongRoom),
+            Err(Refused::KeyUnavailable { event, .. }) if event.room_id() != way.room_id => {
+                Err(Refused::WrongRoom)
+            }
+            _ => outcome,
+        };
+        outcomes.map(in_this_room).collect()
+    }
+
+    /// Checks `events`, looking for the keys that are missing. The outcomes are in order.
+    pub async fn verify(&self, way: &WayIn, events: Vec<Unverified>) -> Vec<Outcome> {
+        let (verifier, copy) = (self.clone(), way.clone());
+        let outcomes = self.map_slices(events, move |slice| verifier.check(&copy, slice)).await;
+        self.retry_with_more_keys(way, outcomes).await
+    }
+
+    /// [`Self::verify`] for a single event.
+    pub async fn verify_one(&self, way: &WayIn, event: Unverified) -> Outcome {
+        self.verify(way, vec![event]).await.swap_remove(0)
+    }
+
     /// The events of a peer's answer that verify and that `room` does not hold yet.
     pub async fn sift(
         &self,
+        way: &WayIn,
         room: &Room,
         answer: Vec<Box<RawValue>>,
-        search: &KeySearch,
     ) -> wade_rooms::Result<Vec<Verified>> {
         let (view, id) = (room.view(), room.id().to_owned());
         let unless_held = move |json: Box<RawValue>| {
@@ -117,97 +150,122 @@ impl Verifier {
             view.has_intact(event.id()).map(|is_held| (!is_held).then_some(event)).transpose()
         };
         let new = self.map(answer, unless_held).await.into_iter().flatten();
-        let verified = self.verify(new.collect::<Result<_, _>>()?, search).await;
+        let verified = self.verify(way, new.collect::<Result<_, _>>()?).await;
         Ok(verified.into_iter().filter_map(usable).collect())
     }
 
-    /// Parses and verifies a transaction's worth of events in one go, if their keys are at hand.
+    /// Parses and verifies a transaction's worth of events. Malformed ones are left out, since they
+    /// have no ID to report.
     pub async fn parse_and_verify(
         &self,
+        way: &WayIn,
+        version: RoomVersion,
         pdus: Vec<Box<RawValue>>,
-        parse: impl Fn(Box<RawValue>) -> Option<Unverified> + Send + Sync + 'static,
-        search: &KeySearch,
-    ) -> Vec<(OwnedEventId, Result<Verified, Unproven>)> {
-        let keys = self.keys.clone();
+    ) -> Vec<(OwnedEventId, Outcome)> {
+        let (verifier, copy) = (self.clone(), way.clone());
         let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
         let check = move || {
-            let events = Vec::from_iter(pdus.into_iter().filter_map(parse));
+            let events = pdus.iter().filter_map(|pdu| usable(parse(version, &copy.room_id, pdu)));
+            let events = Vec::from_iter(events);
             let ids = Vec::from_iter(events.iter().map(|event| event.id().to_owned()));
-            (ids, keys.check_all(events))
+            (ids, verifier.check(&copy, events))
         };
-        let (ids, outcomes) = self.check(bytes, check).await;
-        ids.into_iter().zip(self.look_for_keys(outcomes, search).await).collect()
+        let (ids, outcomes) = self.run_unless_small(bytes, check).await;
+        ids.into_iter().zip(self.retry_with_more_keys(way, outcomes).await).collect()
     }
 
-    /// Checks signatures, looking for the keys that are missing. The outcomes are in order.
-    pub async fn verify(
-        &self,
-        events: Vec<Unverified>,
-        search: &KeySearch,
-    ) -> Vec<Result<Verified, Unproven>> {
-        let keys = self.keys.clone();
-        let outcomes = self.map_slices(events, move |slice| keys.check_all(slice)).await;
-        self.look_for_keys(outcomes, search).await
-    }
-
-    /// Checks the signatures of the events that `read` gives, on the same thread and while they are
-    /// in its cache. What else it gives comes back beside the events that verify.
+    /// Checks the events that `read` gives, on the same thread and while they are in its cache.
+    /// What else it gives comes back beside the events that verify.
     pub async fn verify_in_bulk<T: Send + 'static, E: Send + 'static>(
         &self,
+        way: &WayIn,
         read: impl FnOnce() -> Result<(Vec<Unverified>, T), E> + Send + 'static,
-        search: &KeySearch,
         awaited: Awaited,
     ) -> Result<(Vec<Verified>, T), E> {
-        let keys = self.keys.clone();
-        let check = move || read().map(|(events, rest)| (keys.check_all(events), rest));
+        let (verifier, copy) = (self.clone(), way.clone());
+        let check = move || read().map(|(events, rest)| (verifier.check(&copy, events), rest));
         let (outcomes, rest) = match awaited {
             Awaited::ByAUser => on_one_of(&self.bulk_threads, check).await?,
             Awaited::ByAResync => self.run_in_background(check).await?,
         };
-        let outcomes = self.look_for_keys(outcomes, search).await;
+        let outcomes = self.retry_with_more_keys(way, outcomes).await;
         Ok((outcomes.into_iter().filter_map(usable).collect(), rest))
     }
 
-    async fn look_for_keys(
-        &self,
-        mut outcomes: Vec<Result<Verified, Unproven>>,
-        search: &KeySearch,
-    ) -> Vec<Result<Verified, Unproven>> {
-        // A second look is for the keys that the first one put in doubt.
+    async fn retry_with_more_keys(&self, way: &WayIn, mut outcomes: Vec<Outcome>) -> Vec<Outcome> {
+        // The second round is for the second-hand keys that the first one put in doubt.
         for is_sought in [|_: &KeyNeed| true, KeyNeed::is_for_a_better_key] {
             let needs = outcomes.iter().flat_map(|outcome| match outcome {
-                Err(Unproven::KeyUnavailable { needs, .. }) => &needs[..],
+                Err(Refused::KeyUnavailable { needs, .. }) => &needs[..],
                 _ => &[],
             });
-            let needs: Vec<_> = needs.filter(|need| is_sought(need)).cloned().collect();
+            let needs = Vec::from_iter(needs.filter(|need| is_sought(need)).cloned());
             if needs.is_empty() {
                 break;
             }
-            self.find_keys(needs, search).await;
-            let keys = self.keys.clone();
+            self.find_keys(way, needs).await;
+            let (verifier, way) = (self.clone(), way.clone());
             let check = move |outcome| match outcome {
-                Err(Unproven::KeyUnavailable { event, .. }) => keys.check(*event),
+                Err(Refused::KeyUnavailable { event, .. }) => {
+                    verifier.check(&way, vec![*event]).swap_remove(0)
+                }
                 decided => decided,
             };
             outcomes = self.map(outcomes, check).await;
         }
-        outcomes
+        #[expect(clippy::disallowed_methods, reason = "ruling 4")]
+        let last_resort = |outcome| match outcome {
+            Err(Refused::KeyUnavailable { event, .. }) if way.route.brings_state_at_join() => {
+                Ok(event.take_without_proof())
+            }
+            decided => decided,
+        };
+        outcomes.into_iter().map(last_resort).collect()
     }
 
-    /// The search outlives our timeout, so that a slow owner's keys are there the next time.
-    pub async fn find_keys(&self, mut needs: Vec<KeyNeed>, search: &KeySearch) {
-        needs.retain(|need| !self.keys.meets(need, search.room()));
-        if !needs.is_empty() && Instant::now() < search.until {
-            let (keys, witnesses) = (self.keys.clone(), search.clone().witnesses());
-            let KeySearch { until, insistence, .. } = *search;
-            let fetch = tokio::spawn(async move {
-                match insistence {
-                    Some(pace) => keys.insist(needs, &*witnesses.await, pace, until).await,
-                    None => keys.fetch(needs, &*witnesses.await).await,
-                }
+    /// Whether a key at hand meets `need` for an event that comes by `way`.
+    pub fn has_key(&self, way: &WayIn, need: &KeyNeed) -> bool {
+        self.keys.meets(need, &way.room_id, way.route.key_use())
+    }
+
+    /// Waits for keys until the deadline of `way`. The search goes on after that, so that a slow
+    /// owner's keys are there the next time.
+    pub async fn find_keys(&self, way: &WayIn, mut needs: Vec<KeyNeed>) {
+        needs.retain(|need| !self.has_key(way, need));
+        if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
+            let (keys, copy) = (self.keys.clone(), way.clone());
+            let search = tokio::spawn(async move {
+                let witnesses = copy.witnesses().await;
+                keys.search(needs, &witnesses, copy.route.key_use(), copy.asker()).await;
             });
-            time::timeout_at(search.until, fetch).await.ok();
+            time::timeout_at(way.deadline, search).await.ok();
         }
+    }
+
+    /// Whether the keys at hand verify an event that `room` holds.
+    pub fn still_verifies(&self, room: &RoomId, event: &Unverified) -> bool {
+        self.keys.verifies(room, event, KeyUse::OldEvents)
+    }
+
+    /// Those of `events` that no key verifies which we have first-hand or from `witness`. If that
+    /// witness's state lacks such an event, it is only one server's word against another's.
+    pub async fn unproven_to(
+        &self,
+        witness: &ServerName,
+        room: &RoomId,
+        events: Vec<Unverified>,
+    ) -> Vec<Unverified> {
+        let needs = |events: &[Unverified]| events.iter().flat_map(KeyNeed::of).collect();
+        let nobody = Witnesses::none(room);
+        self.keys.search(needs(&events), &nobody, KeyUse::FirstHandOnly, Asker::Rooms).await;
+        let (keys, id) = (self.keys.clone(), room.to_owned());
+        let unless_proven =
+            move |event| (!keys.verifies(&id, &event, KeyUse::FirstHandOnly)).then_some(event);
+        let events = Vec::from_iter(self.map(events, unless_proven).await.into_iter().flatten());
+
+        let theirs = self.keys.keys_known_to(witness, needs(&events)).await;
+        let unless_proven = move |event| (!theirs.verify(&event)).then_some(event);
+        self.map(events, unless_proven).await.into_iter().flatten().collect()
     }
 
     /// Applies `work` to each item, away from the async threads, and keeps their order.
@@ -243,8 +301,9 @@ impl Verifier {
         self.background.run(work).await
     }
 
-    /// [`Self::run`] for the checks on so many `bytes` of events, which must read nothing.
-    pub async fn check<T: Send + 'static>(
+    /// [`Self::run`] for the checks on so many `bytes` of events. A few are checked on the spot, so
+    /// `work` must not read from the store.
+    pub async fn run_unless_small<T: Send + 'static>(
         &self,
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
@@ -258,19 +317,25 @@ impl Verifier {
     }
 }
 
-pub(crate) async fn on_one_of<T: Send + 'static>(
-    threads: &Arc<Semaphore>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    let permit = threads.clone().acquire_owned().await;
-    joined(task::spawn_blocking(move || {
-        let _permit = permit;
-        work()
-    }))
-    .await
+/// A signature that fails under a second-hand key is no verdict, since the key may be the false one.
+fn refusal(
+    event: Box<Unverified>,
+    error: SignatureError,
+    second_hand: Vec<(OwnedServerName, [u8; 32])>,
+) -> Refused {
+    let mut needs = Vec::from_iter(KeyNeed::of(&event));
+    if let SignatureError::Bad(server) = error {
+        let doubted = second_hand.into_iter().filter(|(owner, _)| *owner == server);
+        let doubted = Vec::from_iter(doubted.map(|(_, key)| key));
+        match needs.iter_mut().find(|need| need.server() == server) {
+            Some(need) if !doubted.is_empty() => need.doubt(doubted),
+            _ => return Refused::BadSignature(server),
+        }
+    }
+    Refused::KeyUnavailable { event, needs }
 }
 
-/// Checks the format of an event that ought to be of `room`.
+/// Checks the size, the format and the content hash of an event that ought to be of `room`.
 pub fn parse(
     version: RoomVersion,
     room: &RoomId,
@@ -289,14 +354,4 @@ pub fn parse(
 /// One bad event does not spoil the answer that it came in.
 pub fn usable<T>(outcome: Result<T, impl std::fmt::Display>) -> Option<T> {
     outcome.inspect_err(|flaw| tracing::debug!("an event was left out: {flaw}")).ok()
-}
-
-/// The result of a task that nobody aborts.
-pub async fn joined<T>(task: JoinHandle<T>) -> T {
-    match task.await.map_err(task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(cause)) => panic::resume_unwind(cause),
-        // The runtime is shutting down.
-        Err(Err(_)) => future::pending().await,
-    }
 }

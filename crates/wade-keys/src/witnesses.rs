@@ -6,10 +6,7 @@
 use std::collections::HashSet;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use wade_protocol::Extension;
 use wade_rooms::{Result, Room};
-
-use crate::KeyRing;
 
 const MAX_CHOSEN: usize = 6;
 pub const MAX_MODERATORS: usize = 10;
@@ -50,12 +47,7 @@ impl Witnesses {
         self.chosen.iter().chain(&self.moderators)
     }
 
-    /// Those that can bear out `teller`'s word on a state at the cost of one short answer.
-    pub fn with_digests(&self, keys: &KeyRing, teller: &ServerName) -> Vec<&OwnedServerName> {
-        let others = self.all().filter(|server| **server != *teller);
-        others.filter(|server| keys.shares(server, Extension::StateDigests)).collect()
-    }
-
+    /// Whether our user named `server` when joining.
     pub fn has_chosen(&self, server: &ServerName) -> bool {
         self.chosen.iter().any(|chosen| chosen == server)
     }

@@ -59,3 +59,18 @@ pub const INVITES: Rate = Rate {
 /// are all in that user's first sync. An invite with its preview usually has about 3 KiB.
 pub const OPEN_INVITE_BYTES: Quota =
     Quota { name: "open_invite_bytes", each: MIB, light: 16 * KIB, total: 8 * MIB };
+
+/// Requests to servers for their keys that are under way, each of which takes a socket for up to
+/// 15 s. Our own rooms share it with the strangers, so that they always get their part.
+pub const KEY_REQUESTS: Budget = Budget::shared("key_requests", 2048);
+
+/// Keys that we fetch because somebody asked us for them as a notary. Beyond this, a query is
+/// answered from the keys that we hold.
+pub const NOTARY_FETCHES: Rate = Rate {
+    quota: Quota { name: "notary_fetches", each: 256, light: 16, total: 512 },
+    period: Duration::from_secs(15),
+};
+
+/// Memory for the keys of servers that are in none of our rooms. It holds those of about 4,000
+/// ordinary servers. They are never written to the disk.
+pub const CACHED_KEY_BYTES: usize = 8 * MIB;

@@ -26,8 +26,6 @@ pub struct Offer {
 pub struct KeyHints {
     /// For the answer to `send_join`: a server, the IDs of its keys, and when it last used them.
     pub signers: Vec<(OwnedServerName, Vec<String>, Timestamp)>,
-    /// Those who can bear witness to the keys of the dead among them.
-    pub moderators: Vec<OwnedServerName>,
     /// For the [feed](super::feed): the servers of the latest events.
     pub speakers: Vec<OwnedServerName>,
 }

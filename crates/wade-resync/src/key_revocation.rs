@@ -12,7 +12,7 @@ use futures_util::future;
 use ruma::ServerName;
 use tokio::time;
 use wade_graph::{Event, EventIndex, Pdu, Unverified};
-use wade_keys::{Dispute, KeyRing, Witnesses};
+use wade_keys::{Dispute, Witnesses, verify::Verifier};
 use wade_rooms::{Authenticity, Result, Room, Rooms, View};
 
 use crate::peer_client::{PeerClients, Sighting};
@@ -64,25 +64,25 @@ pub async fn supervise(rooms: Rooms, peer_clients: PeerClients) {
 }
 
 async fn audit(peer_clients: &PeerClients, room: &Room, signer: &ServerName) -> Result<Pass> {
-    let (keys, server) = (peer_clients.keys.clone(), signer.to_owned());
+    let (verifier, server) = (peer_clients.verifier.clone(), signer.to_owned());
     let some_wait = move |view: &View| -> Result<_> {
-        Ok(view.pending_events()?.iter().any(|pdu| is_in_doubt(&keys, view, pdu, &server)))
+        Ok(view.pending_events()?.iter().any(|pdu| is_in_doubt(&verifier, view, pdu, &server)))
     };
     let may_grow = room.status().state.is_partial() || room.read(some_wait).await?;
     let mut pass = if may_grow { Pass::Inconclusive } else { Pass::Conclusive };
 
     let mut from = Some(EventIndex(0));
     while let Some(start) = from {
-        let (keys, server) = (peer_clients.keys.clone(), signer.to_owned());
+        let (verifier, server) = (peer_clients.verifier.clone(), signer.to_owned());
         let page = move |view: &View| -> Result<_> {
             let mut events = view.signed_by(&server, start)?;
             let next = events.last().map(|last| EventIndex(last.index.0 + 1));
-            events.retain(|event| is_in_doubt(&keys, view, event, &server));
+            events.retain(|event| is_in_doubt(&verifier, view, event, &server));
             Ok((events, next))
         };
-        let suspects;
-        (suspects, from) = room.read(page).await?;
-        for event in suspects {
+        let doubtful;
+        (doubtful, from) = room.read(page).await?;
+        for event in doubtful {
             if inquire(peer_clients, room, signer, &event).await? == Pass::Inconclusive {
                 pass = Pass::Inconclusive;
             }
@@ -91,10 +91,10 @@ async fn audit(peer_clients: &PeerClients, room: &Room, signer: &ServerName) -> 
     Ok(pass)
 }
 
-fn is_in_doubt(keys: &KeyRing, view: &View, pdu: &Pdu, signer: &ServerName) -> bool {
+fn is_in_doubt(verifier: &Verifier, view: &View, pdu: &Pdu, signer: &ServerName) -> bool {
     Unverified::parse(view.version(), pdu.json()).is_ok_and(|event| {
         event.required_signatures().iter().any(|by| by.server() == signer)
-            && keys.check(event).is_err()
+            && !verifier.still_verifies(pdu.room_id(), &event)
     })
 }
 
@@ -121,18 +121,16 @@ async fn inquire(
     Ok(if is_settled { Pass::Conclusive } else { Pass::Inconclusive })
 }
 
-/// The signer counts as one voice against the event, and needs a witness beside it.
+/// One witness that lacks the event is enough to reject it. The signer's own denial is not.
 fn weigh(signer: Sighting, witnesses: Vec<Sighting>) -> Authenticity {
-    let count = |is: fn(&Sighting) -> bool| witnesses.iter().filter(|s| is(s)).count();
-    let deniers = count(|sighting| matches!(sighting, Sighting::Denied));
-    let holders = count(|sighting| matches!(sighting, Sighting::Unproven));
+    let is_denied = witnesses.iter().any(|sighting| matches!(sighting, Sighting::Denied));
     let proof = witnesses.into_iter().chain([signer]).find_map(|sighting| match sighting {
         Sighting::Proven(copy) => Some(copy),
         _ => None,
     });
     match proof {
         Some(copy) => Authenticity::Proven(copy),
-        None if deniers > 0 && deniers >= holders => Authenticity::Forged,
+        None if is_denied => Authenticity::Forged,
         None => Authenticity::Upheld,
     }
 }

@@ -15,7 +15,10 @@ use ruma::ServerName;
 use serde_json::value::RawValue;
 use tokio::task;
 use wade_graph::{Listed, Unverified};
-use wade_keys::verify::{Awaited, KeySearch, Verifier, joined, parse, usable};
+use wade_keys::{
+    WayIn,
+    verify::{Awaited, Verifier, joined, parse, usable},
+};
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 
@@ -98,10 +101,10 @@ impl LargeAnswers {
         &self,
         room: &Room,
         answer: &Spooled,
-        search: &KeySearch,
+        way: &WayIn,
         awaited: Awaited,
     ) -> Result<Vec<Listed>> {
-        self.verifier.find_keys(answer.index.keys(), search).await;
+        self.verifier.find_keys(way, answer.index.keys()).await;
         tracing::debug!("the keys are found");
 
         let places = &answer.index.places;
@@ -112,10 +115,8 @@ impl LargeAnswers {
                 let read = |place| read_event(&room, &file, place).transpose();
                 sort_out(&room.view(), places.into_iter().filter_map(read))
             };
-            let (verifier, search) = (self.verifier.clone(), search.clone());
-            joined(tokio::spawn(
-                async move { verifier.verify_in_bulk(read, &search, awaited).await },
-            ))
+            let (verifier, way) = (self.verifier.clone(), way.clone());
+            joined(tokio::spawn(async move { verifier.verify_in_bulk(&way, read, awaited).await }))
         };
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);

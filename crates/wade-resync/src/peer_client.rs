@@ -13,12 +13,13 @@ mod snapshot;
 mod stages;
 mod state;
 mod state_ids;
+mod unproven;
 mod window;
 
 use std::path::Path;
 
 use ruma::OwnedServerName;
-use wade_keys::{KeyRing, verify::Verifier};
+use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_net::Transport;
 use wade_rooms::Room;
 use wade_store::Store;
@@ -73,7 +74,12 @@ impl PeerClients {
     }
 
     pub fn source(&self, room: &Room, server: OwnedServerName) -> PeerClient {
-        PeerClient { clients: self.clone(), room: room.clone(), server }
+        PeerClient {
+            clients: self.clone(),
+            room: room.clone(),
+            server,
+            route: Route::MissingEvents,
+        }
     }
 }
 
@@ -81,4 +87,18 @@ pub struct PeerClient {
     clients: PeerClients,
     room: Room,
     server: OwnedServerName,
+    /// By which the events in its answers come in.
+    route: Route,
+}
+
+impl PeerClient {
+    /// The same client, for events that are wanted for something else than a gap in the graph.
+    pub fn by(&self, route: Route) -> Self {
+        Self { route, ..self.clients.source(&self.room, self.server.clone()) }
+    }
+
+    /// For the events of an answer that has just come.
+    fn way_in(&self) -> WayIn {
+        WayIn::new(self.route, &self.room, &self.server)
+    }
 }

@@ -5,6 +5,8 @@
 //!
 //! The lab's scenarios change the state once in 150 messages. Once in 5 makes it a test of merges.
 
+#![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
+
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};

@@ -89,8 +89,9 @@ impl Import {
         Ok(Self { loader, cache, events: 0 })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the operator has chosen these events")]
     fn add(&mut self, json: &str) -> Result<()> {
-        self.loader.add(parse(self.cache.version, json)?.vouch())?;
+        self.loader.add(parse(self.cache.version, json)?.take_from_operator())?;
         if self.events.is_multiple_of(EVENTS_PER_COMMIT) {
             self.loader.commit()?;
         }

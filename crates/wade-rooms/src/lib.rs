@@ -44,6 +44,7 @@ pub use self::{
     destinations::Destinations,
     engine::{
         Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members, Stop,
+        Unproven,
     },
     error::{Error, Result},
     import::{Import, Imported},

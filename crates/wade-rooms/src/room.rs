@@ -330,6 +330,25 @@ impl Room {
         }
     }
 
+    /// Lets the [unproven](crate::Unproven) events count that `state`, the state at our join, has
+    /// or rests on.
+    pub async fn list_unproven(&self, state: FullState) -> Result<()> {
+        if self.status.borrow().unproven.unlisted().is_empty() {
+            return Ok(());
+        }
+        let listed = self.read(move |view| view.unproven_behind(state)).await?;
+        let list = move |engine: &mut Engine| {
+            engine.list_unproven(&listed);
+            Ok(())
+        };
+        self.writer.call(list).await
+    }
+
+    /// `state` less the events that were found to be forged, and all that rests on them.
+    pub async fn without_forgeries(&self, state: FullState) -> Result<FullState> {
+        self.writer.call(move |engine| engine.without_forgeries(state.0).map(FullState)).await
+    }
+
     /// Takes a finding on a held event whose key was contradicted. A later one may overturn it.
     pub async fn authenticate(&self, event: EventIndex, finding: Authenticity) -> Result<()> {
         self.writer.call(move |engine| engine.authenticate(event, finding)).await

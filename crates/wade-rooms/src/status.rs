@@ -57,6 +57,7 @@ pub struct Status {
     pub needs_backfill: bool,
     /// How many held events have proved to be forged.
     pub forgeries: usize,
+    pub unproven: Arc<crate::Unproven>,
     /// How many events wait for others.
     pub pending: usize,
     /// `Some` exactly while the state is partial.

@@ -6,6 +6,8 @@
 //!
 //! The database goes into `TMPDIR`. It needs Linux, for the counters in `/proc`.
 
+#![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
+
 use std::{
     collections::{HashMap, HashSet},
     fs::{self, File},
@@ -153,7 +155,7 @@ fn lines(file: &Path) -> Result<io::Lines<BufReader<File>>> {
 }
 
 fn parse(line: &str) -> Result<Verified> {
-    Ok(Unverified::parse(RoomVersion::V12, serde_json::from_str(line)?)?.vouch())
+    Ok(Unverified::parse(RoomVersion::V12, serde_json::from_str(line)?)?.take_from_operator())
 }
 
 fn name() -> Result<OwnedServerName> {

@@ -10,7 +10,7 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_graph::{Unverified, Verified};
-use wade_keys::{KeyRing, Unproven};
+use wade_keys::{Refused, Route, WayIn, verify::Verifier};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Arrival, LogIndex, Room};
 
@@ -55,7 +55,7 @@ struct Run {
 struct Checked {
     neighbour: OwnedServerName,
     prints: Vec<Print>,
-    outcomes: Vec<Result<Verified, Unproven>>,
+    outcomes: Vec<Result<Verified, Refused>>,
 }
 
 struct Worker {
@@ -111,12 +111,13 @@ impl Worker {
         let mut runs = Vec::new();
         while queue.recv_many(&mut runs, usize::MAX).await > 0 {
             let (began, runs) = (Instant::now(), std::mem::take(&mut runs));
-            let keys = self.parts.peer_clients.keys.clone();
+            let (verifier, room) = (self.parts.peer_clients.verifier.clone(), self.room.clone());
             let events = runs.iter().flat_map(|run| &run.events);
             let (count, log_end) = (events.clone().count(), self.log_end());
             let bytes = events.map(|(_, event)| event.json().get().len()).sum();
-            let check = move || Vec::from_iter(runs.into_iter().map(|r| check(&keys, r)));
-            let checked = self.parts.peer_clients.verifier.check(bytes, check).await;
+            let check =
+                move || Vec::from_iter(runs.into_iter().map(|r| check(&verifier, &room, r)));
+            let checked = self.parts.peer_clients.verifier.run_unless_small(bytes, check).await;
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
@@ -145,32 +146,30 @@ impl Worker {
     async fn receive(
         &self,
         neighbour: &OwnedServerName,
-        outcomes: Vec<Result<Verified, Unproven>>,
+        outcomes: Vec<Result<Verified, Refused>>,
     ) -> Result<()> {
-        if !self.room.watch().borrow().acl.allows(neighbour) {
-            return Err(Failure::bad_answer(neighbour, "it is banned from the room"));
-        }
-        let (mut verified, mut unproven) = (Vec::new(), Vec::new());
+        let (mut verified, mut refused) = (Vec::new(), Vec::new());
         for outcome in outcomes {
-            outcome.map_or_else(|why| unproven.push(why), |event| verified.push(event));
+            outcome.map_or_else(|why| refused.push(why), |event| verified.push(event));
         }
         if !verified.is_empty() && self.room.watch().borrow().is_live() {
             self.room.receive(verified, neighbour.clone(), Arrival::Pushed).await?;
         }
-        for why in unproven {
+        for why in refused {
             match why {
-                Unproven::KeyUnavailable { event, .. } => {
+                Refused::KeyUnavailable { event, .. } => {
                     let parked = self.parts.inbox.queue_for_key(&event, neighbour).await?;
                     parked.map_err(|full| Failure::bad_answer(neighbour, full))?;
                 }
-                Unproven::BadSignature(_) => return Err(Failure::bad_answer(neighbour, why)),
+                _ => return Err(Failure::bad_answer(neighbour, why)),
             }
         }
         Ok(())
     }
 }
 
-fn check(keys: &KeyRing, Run { neighbour, events, .. }: Run) -> Checked {
+fn check(verifier: &Verifier, room: &Room, Run { neighbour, events, .. }: Run) -> Checked {
     let (prints, events) = events.into_iter().unzip();
-    Checked { neighbour, prints, outcomes: keys.check_all(events) }
+    let outcomes = verifier.check(&WayIn::new(Route::Gossip, room, &neighbour), events);
+    Checked { neighbour, prints, outcomes }
 }

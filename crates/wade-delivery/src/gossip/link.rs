@@ -8,10 +8,7 @@ use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
 use tokio::{sync::mpsc, time::Instant};
 use wade_graph::{Body, Unverified};
-use wade_keys::{
-    KeyNeed,
-    verify::{KeySearch, parse},
-};
+use wade_keys::{KeyNeed, Route, WayIn, verify::parse};
 use wade_protocol::gossip::{Request, Role};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
@@ -28,8 +25,6 @@ use super::{
 /// A cold request that has the other side fetch our key is six round trips.
 const BEGINNING: Duration = Duration::from_secs(10);
 const SILENCE: Duration = HEARTBEAT_EVERY.saturating_mul(2);
-
-const KEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A neighbour can make us ask for keys this often, and for a burst's worth at once.
 const STRANGER_INTERVAL: Duration = Duration::from_millis(100);
@@ -100,7 +95,9 @@ impl Link {
         if !stripped.is_empty() {
             let (inbox, room) = (self.parts.inbox.clone(), self.room.id().to_owned());
             let neighbour = self.neighbour.clone();
-            tokio::spawn(async move { inbox.take(room, stripped, &neighbour).await });
+            tokio::spawn(
+                async move { inbox.take(Route::Gossip, room, stripped, &neighbour).await },
+            );
         }
         self.intake.offer(&self.neighbour, copies).await;
         Ok(())
@@ -115,7 +112,8 @@ impl Link {
 
     async fn find_keys(&self, mut needs: Vec<KeyNeed>) {
         let peer_clients = &self.parts.peer_clients;
-        needs.retain(|need| !peer_clients.keys.meets(need, self.room.id()));
+        let way = WayIn::new(Route::Gossip, &self.room, &self.neighbour);
+        needs.retain(|need| !peer_clients.verifier.has_key(&way, need));
         if !needs.is_empty() {
             for need in &needs {
                 self.meet(need.server().to_owned());
@@ -125,8 +123,8 @@ impl Link {
             if lateness.is_some() {
                 peer_clients.overload.note(&self.room);
             }
-            let timeout = KEY_TIMEOUT + 2 * lateness.unwrap_or_default();
-            peer_clients.verifier.find_keys(needs, &KeySearch::new(&self.room, timeout)).await;
+            let way = way.waiting_longer(2 * lateness.unwrap_or_default());
+            peer_clients.verifier.find_keys(&way, needs).await;
         }
     }
 

@@ -7,17 +7,13 @@ use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::time;
 use wade_graph::Unverified;
-use wade_keys::{
-    Unproven,
-    verify::{KeySearch, usable},
-};
+use wade_keys::{Refused, Route, WayIn, verify::usable};
 use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
 use wade_rooms::{Arrival, Result, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-const KEY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
@@ -103,15 +99,15 @@ impl KeyQueue {
             return Ok(Stay::Over);
         };
 
-        let search = KeySearch::new(&room, KEY_TIMEOUT);
-        match self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0) {
+        let way = WayIn::new(Route::KeyQueue, &room, &ticket.origin);
+        match self.peer_clients.verifier.verify_one(&way, event).await {
             Ok(copy) => {
                 let copy =
                     self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
                 room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
             }
-            Err(Unproven::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),
-            Err(Unproven::BadSignature(_)) => {}
+            Err(Refused::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),
+            Err(_) => {}
         }
         Ok(Stay::Over)
     }

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_keys::Witnesses;
+use wade_keys::{Route, Witnesses};
 use wade_protocol::Extension;
 use wade_resync::{
     failure::{Failure, Result},
@@ -186,7 +186,7 @@ impl Round {
             last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
             let (room, count) = (self.room.id(), page.pdus.len());
             tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
-            self.shared.inbox.take(room.to_owned(), page.pdus, &self.peer).await?;
+            self.shared.inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
             // Live events lengthen the log too, so a few rows prove nothing.
             if self.room.status().log_end.0.saturating_sub(before.0) <= count as u64 / 2 {
                 idle_pages += 1;

@@ -9,6 +9,7 @@ use ruma::{
 use serde_json::value::RawValue;
 use wade_graph::{Membership, RoomVersion};
 use wade_http::MatrixError;
+use wade_keys::{Route, WayIn};
 use wade_limits::{Address, strangers};
 use wade_rooms::Outside;
 use wade_store::Store;
@@ -23,7 +24,7 @@ use super::{
 use crate::preview::stripped_state;
 
 pub(crate) async fn invite(
-    (Resident { identity, keys, rooms }, store, rates): (Resident, Store, EntryRates),
+    (Resident { identity, verifier, rooms, .. }, store, rates): (Resident, Store, EntryRates),
     (Peer(origin), address): (Peer, Address),
     request: invite::Request,
 ) -> wade_http::Result<invite::Response> {
@@ -42,11 +43,15 @@ pub(crate) async fn invite(
     if event.target.server_name() != identity.server_name {
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
+    let way = match rooms.get(room) {
+        Some(room) => WayIn::new(Route::Handshake, &room, &origin),
+        None => WayIn::outside(Route::Handshake, room, &origin),
+    };
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());
     let size = size_of(&request.event, &preview);
     store.read(move |store| check_quota(store, &user, &room, &origin, size)).await?;
-    let event = event.countersign(&identity)?.verify(&keys).await?;
+    let event = event.countersign(&identity)?.verify(&verifier, &way).await?;
     rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
     Ok(invite::Response::new(event.json().to_owned()))
 }

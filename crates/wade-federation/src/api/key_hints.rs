@@ -18,7 +18,7 @@ use tokio::{sync::OnceCell, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 use wade_graph::{Event, Graph, Prefix, ServerAcl, Unverified};
 use wade_http::{Caller, Incoming, MatrixError, Satisfies};
-use wade_keys::{verify::usable, witnesses::MAX_MODERATORS};
+use wade_keys::verify::usable;
 use wade_net::XMatrix;
 use wade_protocol::{
     ExtensionMode, PREFER,
@@ -138,6 +138,5 @@ fn survey(view: &View) -> Result<KeyHints> {
     let mut speakers = Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().into()));
     speakers.sort();
     speakers.dedup();
-    let moderators = view.moderators_servers(MAX_MODERATORS)?;
-    Ok(KeyHints { signers: signers.take(MAX_LISTED).collect(), moderators, speakers })
+    Ok(KeyHints { signers: signers.take(MAX_LISTED).collect(), speakers })
 }

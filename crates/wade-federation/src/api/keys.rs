@@ -9,7 +9,8 @@ use ruma::{
     serde::Raw,
 };
 use wade_http::{Anyone, MatrixError, Result};
-use wade_keys::KeyRing;
+use wade_keys::{KeyQuery, KeyRing};
+use wade_limits::Address;
 
 const MAX_SERVERS_PER_QUERY: usize = 4096;
 
@@ -19,16 +20,19 @@ pub(crate) async fn own_keys(keys: KeyRing, _: Anyone, _: own::Request) -> Resul
 
 pub(crate) async fn query_one(
     keys: KeyRing,
-    _: Anyone,
+    (_, caller): (Anyone, Address),
     request: one::Request,
 ) -> Result<one::Response> {
-    let wanted = vec![(request.server_name, vec![(None, request.minimum_valid_until_ts)])];
-    Ok(one::Response::new(keys.notarize(wanted).await.map_err(MatrixError::internal)?))
+    let wanted = vec![KeyQuery {
+        server: request.server_name,
+        keys: vec![(None, request.minimum_valid_until_ts)],
+    }];
+    Ok(one::Response::new(keys.notarize(wanted, caller).await.map_err(MatrixError::internal)?))
 }
 
 pub(crate) async fn query_many(
     keys: KeyRing,
-    _: Anyone,
+    (_, caller): (Anyone, Address),
     request: many::Request,
 ) -> Result<many::Response> {
     if request.server_keys.len() > MAX_SERVERS_PER_QUERY {
@@ -41,7 +45,9 @@ pub(crate) async fn query_many(
         let named = ids.into_iter().map(|(id, criteria)| {
             (Some(id.to_string()), criteria.minimum_valid_until_ts.unwrap_or(now))
         });
-        (server, named.chain(any).collect())
+        KeyQuery { server, keys: named.chain(any).collect() }
     });
-    Ok(many::Response::new(keys.notarize(wanted.collect()).await.map_err(MatrixError::internal)?))
+    Ok(many::Response::new(
+        keys.notarize(wanted.collect(), caller).await.map_err(MatrixError::internal)?,
+    ))
 }

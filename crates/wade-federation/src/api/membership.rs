@@ -20,7 +20,7 @@ use serde_json::{
 };
 use wade_graph::{Draft, Event, Identity, Membership};
 use wade_http::{Incoming, Json, JsonStream, MatrixError};
-use wade_keys::KeyRing;
+use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::Address;
 use wade_protocol::fast_join;
 use wade_rooms::{Room, Rooms};
@@ -43,6 +43,7 @@ use crate::{
 pub(crate) struct Resident {
     pub(crate) identity: Arc<Identity>,
     pub(crate) keys: KeyRing,
+    pub(crate) verifier: Verifier,
     pub(crate) rooms: Rooms,
 }
 
@@ -192,6 +193,7 @@ impl Resident {
     /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
     async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
         let room = as_resident(&self.rooms, offer.room, offer.origin).await?;
+        let way = WayIn::new(Route::Handshake, &room, offer.origin);
         let is_join = offer.membership == Membership::Join;
         let mut event = offer.parse(room.version(), json)?;
         if event.target != event.sender {
@@ -205,7 +207,8 @@ impl Resident {
             restricted::entitlement(&self.rooms, &room, &event.sender).await?;
             event = event.countersign(&self.identity)?;
         }
-        let event = room.admit(event.verify(&self.keys).await?).await?;
+        let event = room.admit(event.verify(&self.verifier, &way).await?).await?;
+        self.keys.keep(event.sender().server_name());
         Ok((room, event))
     }
 }

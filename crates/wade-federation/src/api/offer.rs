@@ -4,7 +4,7 @@ use ruma::{CanonicalJsonObject, EventId, OwnedUserId, RoomId, ServerName};
 use serde_json::value::RawValue;
 use wade_graph::{Body, Identity, Malformed, Membership, RoomVersion, Unverified, Verified};
 use wade_http::MatrixError;
-use wade_keys::{KeyRing, Unproven, Witnesses};
+use wade_keys::{WayIn, verify::Verifier};
 
 use super::gate::Result;
 
@@ -28,13 +28,12 @@ pub(super) struct Offered {
 impl Offer<'_> {
     pub(super) fn parse(self, version: RoomVersion, json: &RawValue) -> Result<Offered> {
         let event = Unverified::parse(version, json).map_err(malformed)?;
-        // Only to read its fields. It goes no further without `Offered::verify`.
-        let claim = event.clone().vouch();
+        let claim = event.claimed();
         let fault = match claim.target() {
             _ if claim.room_id() != self.room => "is not in the room that the path names",
             _ if claim.membership() != Some(self.membership) => "has the wrong type or membership",
             _ if claim.id() != self.id => "does not have the ID that the path names",
-            _ if claim.body() != Body::Intact => "does not match its content hash",
+            _ if event.body() != Body::Intact => "does not match its content hash",
             _ if claim.sender().server_name() != self.origin => {
                 return Err(MatrixError::forbidden("The sender is not on your server").into());
             }
@@ -52,15 +51,12 @@ impl Offer<'_> {
 impl Offered {
     /// Adds our signature, which nobody sees unless the event is then verified and accepted.
     pub(super) fn countersign(mut self, identity: &Identity) -> Result<Self> {
-        let signed = self.event.vouch().countersigned(self.version, identity);
-        self.event = Unverified::parse(self.version, signed.json()).map_err(malformed)?;
+        self.event = self.event.countersigned(self.version, identity).map_err(malformed)?;
         Ok(self)
     }
 
-    pub(super) async fn verify(self, keys: &KeyRing) -> Result<Verified> {
-        let unproven = |error: Unproven| MatrixError::forbidden(error).into();
-        let witnesses = Witnesses::none(self.event.room_id());
-        keys.verify(self.event, &witnesses).await.map_err(unproven)
+    pub(super) async fn verify(self, verifier: &Verifier, way: &WayIn) -> Result<Verified> {
+        Ok(verifier.verify_one(way, self.event).await.map_err(MatrixError::forbidden)?)
     }
 }
 

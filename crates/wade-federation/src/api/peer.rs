@@ -45,7 +45,10 @@ impl Caller<Api> for Peer {
         let held = api.keys.request_key(&claim.origin, &claim.key_id);
         if !api.callers.signed(&claim, request, us, held).await? {
             // Asked even if we hold the key: a reinstalled server may have reused its ID.
-            let fresh = api.keys.refresh_request_key(&claim.origin, &claim.key_id).await;
+            let fresh = api
+                .keys
+                .refresh_request_key(&claim.origin, &claim.key_id, Some(request.address()))
+                .await;
             if !api.callers.signed(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),

@@ -6,7 +6,10 @@ use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName, UInt};
 use tokio::time::{self, Instant};
-use wade_keys::verify::{KeySearch, joined, parse, usable};
+use wade_keys::{
+    Route, WayIn,
+    verify::{joined, parse, usable},
+};
 use wade_net::Limits;
 use wade_protocol::backfill;
 use wade_resync::{
@@ -20,7 +23,6 @@ use super::Remote;
 
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
-const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
 
@@ -115,9 +117,9 @@ impl Remote {
         let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
         let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
         let mut history = History { events: ids, disowned };
-        let search = KeySearch::new(room, KEY_TIMEOUT);
+        let way = WayIn::new(Route::Backfill, room, server);
         let source = self.peer_clients.source(room, server.clone());
-        source.hold(verifier.sift(room, events, &search).await?).await?;
+        source.by(Route::Backfill).hold(verifier.sift(&way, room, events).await?).await?;
 
         let (mut added, mut asked) = (0, None);
         loop {

@@ -30,7 +30,10 @@ impl Remote {
         let copy = answer.map_err(Failure::at(server))?.event;
         let signed = countersigned(room.version(), &event, &copy, server);
         // No verdict depends on the invitee's signature, and ours is still on it.
-        let signed = signed.map_err(|why| Failure::bad_answer(server, why))?.vouch();
+        let signed = signed.map_err(|why| Failure::bad_answer(server, why))?;
+        let signed = event.with_signatures_of(room.version(), signed);
+        let signed =
+            signed.ok_or_else(|| Failure::bad_answer(server, "it has changed the invite"))?;
         Ok(room.admit(signed).await?.id().to_owned())
     }
 }

@@ -16,11 +16,11 @@ use ruma::{
     api::federation::membership::create_join_event, events::StateEventType,
 };
 use serde::Deserialize;
-use tokio::time;
+use tokio::{task::JoinHandle, time};
 use wade_graph::{AuthEvents, Listed, Membership, RoomVersion, Slot, Verified};
 use wade_keys::{
-    Urgency, Witnesses,
-    verify::{Awaited, KeySearch, joined},
+    Route, WayIn, Witnesses,
+    verify::{Awaited, joined},
 };
 use wade_net::Begun;
 use wade_resync::{
@@ -39,13 +39,8 @@ use super::{
 /// A resident that will not omit the members of a huge room needs minutes to gather them.
 const FIRST_BYTE: Duration = Duration::from_secs(300);
 
-/// Enough for an owner's grace and then a witness. A larger answer has more owners to ask.
-const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
-/// For the few owners that a resident did not foresee.
-const KEY_TIMEOUT_AFTER_PREFETCH: Duration = Duration::from_millis(400);
+/// A larger answer has more owners to ask for their keys.
 const KEY_TIMEOUT_PER_EVENT: Duration = Duration::from_micros(200);
-/// For the keys without which there is no join.
-const LAST_KEY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Without these a room seems more open than it is: a client would send its secrets in the clear.
 const VITAL: [StateEventType; 3] = [
@@ -126,14 +121,14 @@ impl Remote {
         let conclude = |sent| self.enter(sent, &via);
         let send = |join| {
             on_sending();
-            self.send_join(join, &via)
+            self.send_join(join)
         };
         self.handshake(&wish, &servers, make, send, conclude).await
     }
 
-    async fn send_join(&self, mut signed: Signed, via: &[OwnedServerName]) -> Result<Sent> {
+    async fn send_join(&self, mut signed: Signed) -> Result<Sent> {
         tracing::debug!(resident = %signed.server, "sending the join");
-        let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed, via));
+        let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed));
         let (join, bulk) = (&signed.event, &self.peer_clients.bulk);
         let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
         let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
@@ -170,25 +165,14 @@ impl Remote {
         let (room, answer) = tokio::join!(self.rooms.prepare(join.room_id(), version), answer);
         let (answer, room) = (answer?, room.map_err(|error| blame(error.into()))?);
         tracing::debug!(%resident, events = answer.index.count(), "the answer is here");
-        // A second user's `via` has no say in a room that the first is in.
-        let witnesses = match room.status().local_members {
-            // A resident that came after a server died has no key of it to pass on. It gains
-            // nothing by naming false moderators, since its own word would have done.
-            0 => {
-                let chosen = [&resident].into_iter().chain(via).cloned();
-                Witnesses::new(room.id(), chosen, answer.index.moderators())
-            }
-            _ => Witnesses::of(&room).await?,
-        };
-        let search = |timeout| KeySearch::among(witnesses.clone(), timeout);
-        let last_search = || search(LAST_KEY_TIMEOUT).insisting(Urgency::Hasty);
-        let join = self.authorized(version, join, &answer, &resident, last_search()).await?;
-
-        let enter = async |search| {
-            let (listed, members) = self.take_in(&room, &join, &answer, search).await?;
+        let join = self.authorized(version, join, &answer, &resident).await?;
+        let (keys, feed) = prefetch.map(|Prefetch { keys, feed }| (keys, feed)).unzip();
+        let enter = async {
+            let way = way_in(&room, &resident, &answer, keys).await;
+            let (listed, members) = self.take_in(&room, &join, &answer, &way).await?;
             tracing::debug!(%resident, "the answer is held");
             let members = match members {
-                Members::Included if self.can_test(&room, &listed, &resident, via).await? => {
+                Members::Included if self.needs_resync(&room, &listed, &resident, via).await? => {
                     Members::Doubted
                 }
                 members => members,
@@ -197,18 +181,7 @@ impl Remote {
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
             Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
         };
-        let (timeout, feed) = match prefetch {
-            Some(Prefetch { keys, feed }) => {
-                joined(keys).await;
-                (KEY_TIMEOUT_AFTER_PREFETCH, Some(feed))
-            }
-            None => (KEY_TIMEOUT, None),
-        };
-        match enter(search(timeout + KEY_TIMEOUT_PER_EVENT * answer.index.count() as u32)).await {
-            Err(Failure::Room(Error::Lacks(_))) => enter(last_search()).await,
-            entered => entered,
-        }
-        .map_err(blame)?;
+        enter.await.map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
         tokio::spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
         if let Some(feed) = feed {
@@ -229,7 +202,6 @@ impl Remote {
         join: Verified,
         answer: &Spooled,
         resident: &OwnedServerName,
-        search: KeySearch,
     ) -> Result<Verified> {
         #[derive(Deserialize)]
         struct Restricted {
@@ -240,7 +212,8 @@ impl Remote {
         let copy = answer.index.event.as_deref().unwrap_or(join.json());
         let event = countersigned(version, &join, copy, signer);
         let event = event.map_err(|why| Failure::bad_answer(resident, why))?;
-        let verified = self.peer_clients.verifier.verify(vec![event], &search).await.swap_remove(0);
+        let way = WayIn::outside(Route::Handshake, join.room_id(), resident);
+        let verified = self.peer_clients.verifier.verify_one(&way, event).await;
         verified.map_err(|why| Failure::bad_answer(resident, why))
     }
 
@@ -250,10 +223,9 @@ impl Remote {
         room: &Room,
         join: &Verified,
         answer: &Spooled,
-        search: KeySearch,
+        way: &WayIn,
     ) -> Result<(Vec<Listed>, Members)> {
-        let mut listed =
-            self.peer_clients.bulk.load(room, answer, &search, Awaited::ByAUser).await?;
+        let mut listed = self.peer_clients.bulk.load(room, answer, way, Awaited::ByAUser).await?;
         listed.retain(|listed| listed.hash != join.hash());
         let (state, lacking) = room.read(|view| sort_out(view, listed)).await?;
         if let Some(vital) = lacking.iter().find(|it| VITAL.map(Slot::of).contains(&it.slot)) {
@@ -273,14 +245,18 @@ impl Remote {
         Ok((state, members))
     }
 
-    /// Whether some witness could give a [second opinion](wade_resync::cross_check::before_use) on `state`.
-    async fn can_test(
+    /// Whether a `state` that has every member must still be checked before it counts as full:
+    /// because some of it is unproven, or because a witness can confirm it at little cost.
+    async fn needs_resync(
         &self,
         room: &Room,
         state: &[Listed],
         resident: &ServerName,
         via: &[OwnedServerName],
     ) -> Result<bool> {
+        if !room.status().unproven.unlisted().is_empty() {
+            return Ok(true);
+        }
         let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
         let levels = state.iter().filter(|listed| slots.contains(&listed.slot));
         let levels = Vec::from_iter(levels.map(|listed| listed.hash.event_id()));
@@ -291,6 +267,24 @@ impl Remote {
         let moderators = moderators.iter().map(|user| user.server_name().to_owned());
         let witnesses = Witnesses::new(room.id(), via.iter().cloned(), moderators);
         Ok(!witnesses.with_digests(&self.peer_clients.keys, resident).is_empty())
+    }
+}
+
+/// How the events of the resident's `answer` come in. Waits for the search for `keys`, if one began
+/// ahead of the answer.
+async fn way_in(
+    room: &Room,
+    resident: &ServerName,
+    answer: &Spooled,
+    keys: Option<JoinHandle<()>>,
+) -> WayIn {
+    let way = WayIn::new(Route::JoinAnswer, room, resident);
+    match keys {
+        Some(keys) => {
+            joined(keys).await;
+            way.without_waiting()
+        }
+        None => way.waiting_longer(KEY_TIMEOUT_PER_EVENT * answer.index.count() as u32),
     }
 }
 

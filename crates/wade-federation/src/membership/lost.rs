@@ -4,7 +4,7 @@
 //! their removal. A peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. The answer
 //! comes from servers that the peer did not choose, and takes a join that we signed ourselves.
 
-use std::{iter, time::Duration};
+use std::iter;
 
 use futures_util::future::join_all;
 use ruma::{
@@ -15,8 +15,8 @@ use tokio::{sync::mpsc, time};
 use wade_delivery::inbound::Reminder;
 use wade_graph::{Membership, Pdu, RoomVersion, Slot};
 use wade_keys::{
-    Witnesses,
-    verify::{KeySearch, parse, usable},
+    Route, WayIn, Witnesses,
+    verify::{parse, usable},
 };
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
@@ -27,7 +27,6 @@ use wade_rooms::{MembershipRecord, View};
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
 
-const KEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many changes of a user's membership are looked through for their own leave.
 const MAX_CHANGES: usize = 64;
 
@@ -100,8 +99,8 @@ impl Remote {
             return None;
         };
         let join = usable(parse(terms.version, room, join))?;
-        let search = KeySearch::among(Witnesses::none(room), KEY_TIMEOUT);
-        let join = usable(self.peer_clients.verifier.verify(vec![join], &search).await.pop()?)?;
+        let way = WayIn::outside(Route::Handshake, room, origin);
+        let join = usable(self.peer_clients.verifier.verify_one(&way, join).await)?;
         let is_it = join.membership() == Some(Membership::Join)
             && join.sender() == user
             && terms.auth_events.iter().any(|id| id == join.id());
@@ -174,7 +173,7 @@ impl Remote {
         let is_forgotten = record.as_ref().is_some_and(|record| record.is_forgotten);
         let outside = record.and_then(|record| record.outside);
         let outside = outside.and_then(|it| usable(parse(version, join.room_id(), &it.pdu)));
-        if is_forgotten || outside.is_some_and(|it| quits(&it.vouch(), join)) {
+        if is_forgotten || outside.is_some_and(|it| quits(it.claimed(), join)) {
             return Ok(true);
         }
         let (Some(room), join) = (self.rooms.get(join.room_id()), join.clone()) else {

@@ -1,10 +1,10 @@
 //! The keys of all of a large room's servers, from a few witnesses in a few answers.
 //!
-//! Asking thousands of owners costs a handshake each, and a wait for each dead one (journal/290).
-//! Two witnesses who agree establish a key whatever its owner says, so they gain nothing by being
-//! asked first. Only for the rest are the owners asked now. The survey gets round to all of them.
+//! Asking thousands of owners costs a handshake each, and a wait for each dead one. So for the state
+//! at a join, which the witnesses could falsify anyway, they are asked first. These keys verify no
+//! new event of a server that can be reached, and the survey gets round to every owner.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use rand::seq::SliceRandom;
@@ -15,14 +15,17 @@ use tokio::{
 };
 
 use super::{
-    fetch::{Answers, FIRST_WITNESSES, SERVERS_PER_QUERY},
-    testimony::Testimony,
+    Asker, KeyNeed, KeyRing, KeyUse,
+    queries::{SERVERS_PER_QUERY, Wanted},
+    search::Accounts,
 };
-use crate::{KeyNeed, KeyRing, Urgency, Witnesses};
+use crate::Witnesses;
 
-/// The others are asked for what is left once two have answered, or after this long.
+/// The witnesses that are asked about every server. The others are asked about what is left.
+const FIRST_WITNESSES: usize = 3;
+/// The others are asked once two have answered, or after this long.
 const FIRST_TURN: Duration = Duration::from_secs(2);
-/// Then owners are asked after all, and one witness may have to do.
+/// After this long the owners are asked about what is left.
 const LAST_TURN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -40,7 +43,7 @@ impl BulkQuery {
     pub async fn meet(mut self, mut needs: Vec<KeyNeed>) -> Vec<KeyNeed> {
         let mut is_over = false;
         loop {
-            needs.retain(|need| !self.keys.meets(need, &self.room));
+            needs.retain(|need| !self.keys.meets(need, &self.room, KeyUse::OldEvents));
             if needs.is_empty() || is_over {
                 return needs;
             }
@@ -57,57 +60,68 @@ impl KeyRing {
         witnesses: Witnesses,
     ) -> BulkQuery {
         let (keys, room) = (self.clone(), witnesses.room.clone());
-        let needs = servers.map(KeyNeed::for_any_key_of).filter(|need| !self.meets(need, &room));
-        let (needs, (tell, news)) = (Vec::from_iter(needs), watch::channel(()));
+        let needs = servers.map(KeyNeed::for_any_key_of);
+        let needs =
+            Vec::from_iter(needs.filter(|need| !self.meets(need, &room, KeyUse::OldEvents)));
+        let (progress, news) = watch::channel(());
         tokio::spawn(async move {
-            let shares = needs.chunks(SERVERS_PER_QUERY);
             let search = async {
                 let began = Instant::now();
                 let canvass = |share: &[KeyNeed]| keys.canvass(share.to_vec(), &witnesses);
-                let rest = join_all(shares.map(canvass)).await.concat();
+                let rest = join_all(needs.chunks(SERVERS_PER_QUERY).map(canvass)).await.concat();
                 let (room, servers, left, took) =
                     (&witnesses.room, needs.len(), rest.len(), began.elapsed());
                 tracing::info!(%room, servers, left, ?took, "asked the witnesses for keys");
-                keys.fetch(rest, &witnesses).await;
+                keys.search(rest, &witnesses, KeyUse::OldEvents, Asker::Rooms).await;
             };
             // Keys also come from owners, and by other searches.
-            let keep_telling = async {
-                while time::timeout(LOOK_EVERY, tell.closed()).await.is_err() {
-                    tell.send_replace(());
+            let keep_reporting = async {
+                while time::timeout(LOOK_EVERY, progress.closed()).await.is_err() {
+                    progress.send_replace(());
                 }
             };
             tokio::select! {
                 () = search => {}
-                () = keep_telling => {}
+                () = keep_reporting => {}
             }
         });
         BulkQuery { keys: self.clone(), room, news }
     }
 
-    /// Takes the keys on which two witnesses agree, and gives the needs that are left.
+    /// Takes in what is said of the servers that more than one witness knows, and gives the needs
+    /// that are left. A lone witness is heard only after the owner has had its chance.
     async fn canvass(&self, mut needs: Vec<KeyNeed>, witnesses: &Witnesses) -> Vec<KeyNeed> {
-        // Any two will do, and those that a room is joined through have enough to send.
-        let mut sources = Vec::from_iter(witnesses.all().cloned());
-        sources.shuffle(&mut rand::rng());
-        sources.retain(|witness| !self.0.notaries.contains(witness));
-        let rest = sources.split_off(FIRST_WITNESSES.min(sources.len()));
-        sources.extend_from_slice(&self.0.notaries);
+        let (keys, for_notaries, room) = (self.clone(), needs.clone(), &witnesses.room);
+        tokio::spawn(async move { keys.ask_notaries(&for_notaries, Asker::Rooms, || {}).await });
+        // They are drawn by lot, since those that a room is joined through have enough to send.
+        let mut first = Vec::from_iter(witnesses.all());
+        first.shuffle(&mut rand::rng());
+        let rest = first.split_off(FIRST_WITNESSES.min(first.len()));
 
-        let (mut answers, mut testimony) = (Answers::new(), Testimony::default());
-        for (sources, turn, enough) in [(sources, FIRST_TURN, 2), (rest, LAST_TURN, usize::MAX)] {
-            self.query_more(&mut answers, &needs, &sources, Urgency::Thrifty);
-            let (until, mut heard) = (Instant::now() + turn, 0);
+        let mut unconfirmed = Accounts::default();
+        let mut open = self.query(&needs, first, Wanted::AllKeys);
+        for (turn, enough, next) in [(FIRST_TURN, 2, rest), (LAST_TURN, usize::MAX, Vec::new())] {
+            let (deadline, mut heard) = (Instant::now() + turn, 0);
             while !needs.is_empty()
                 && heard < enough
-                && let Ok(Some(Ok((source, documents)))) =
-                    time::timeout_at(until, answers.join_next()).await
+                && let Some(documents) = unconfirmed.add_next(&mut open, deadline).await
             {
-                let documents = documents.unwrap_or_default();
-                heard += usize::from(!documents.is_empty());
-                self.note_answer(&mut testimony, &source, documents);
-                self.believe(&testimony, &needs, witnesses, |_| false);
-                needs.retain(|need| !self.meets(need, &witnesses.room));
+                heard += usize::from(documents > 0);
+                let is_unmet = |need: &KeyNeed| !self.meets(need, room, KeyUse::OldEvents);
+                let unmet = BTreeSet::from_iter(
+                    needs.iter().filter(|need| is_unmet(need)).map(|need| &need.server),
+                );
+                let ready = unconfirmed.0.extract_if(.., |server, accounts| {
+                    accounts.len() > 1 || !unmet.contains(server)
+                });
+                self.believe(room, Accounts(ready.collect()));
+                needs.retain(is_unmet);
             }
+            self.query_more(&mut open, &needs, next, Wanted::AllKeys);
+        }
+        if needs.is_empty() {
+            // Otherwise the search that follows asks every witness again.
+            tokio::spawn(self.clone().hear_out(room.clone(), open));
         }
         needs
     }

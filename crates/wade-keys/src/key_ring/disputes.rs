@@ -2,7 +2,7 @@
 
 use ruma::{OwnedRoomId, OwnedServerName};
 
-use crate::KeyRing;
+use super::{Asker, KeyRing, owners::IfAskedLately};
 
 /// A key that may have verified events of `room`, and that we no longer believe.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +43,6 @@ impl KeyRing {
             .0
             .ring
             .gather(|server, held| held.is_only_second_hand().then(|| server.to_owned()));
-        self.ask_owners(absent.into_iter().collect()).await;
+        self.ask_owners(absent.into_iter().collect(), Asker::Rooms, IfAskedLately::BackOff).await;
     }
 }

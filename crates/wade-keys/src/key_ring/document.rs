@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, UInt,
-    serde::Base64, signatures::sign_json,
+    serde::Base64,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{
@@ -14,12 +14,16 @@ use serde_json::{
 use wade_graph::{Identity, VerifyKey, verify_json};
 use wade_protocol::Extensions;
 
-use super::held::{Key, Validity};
+use super::key::{Key, Validity};
 
 /// No key is believed for longer than this without being fetched again.
 const MAX_VALIDITY: Duration = Duration::from_hours(7 * 24);
 
 pub(super) const MAX_DOCUMENT_BYTES: usize = 32 * 1024;
+
+/// How many keys are held for one server. An honest one has had a few.
+pub(super) const MAX_KEYS: usize = 32;
+const MAX_KEY_ID_BYTES: usize = 255;
 
 /// A document that is signed by a key it lists. Whether that is truly the named server's key
 /// depends on who handed it over.
@@ -57,17 +61,25 @@ impl Document {
         let horizon = horizon(now);
         let key = |id: String, listed: &Listed, validity| {
             let key = VerifyKey::from_bytes(listed.key.as_bytes())?;
-            id.starts_with("ed25519:").then_some(Key { id, key, validity })
+            (id.starts_with("ed25519:") && id.len() <= MAX_KEY_ID_BYTES).then_some(Key {
+                id,
+                key,
+                validity,
+            })
         };
 
         let in_use = Validity::InUse { until: fields.valid_until_ts.min(horizon) };
-        let mut keys: Vec<_> =
-            fields.verify_keys.into_iter().filter_map(|(id, k)| key(id, &k, in_use)).collect();
+        let mut keys: Vec<_> = fields
+            .verify_keys
+            .into_iter()
+            .take(MAX_KEYS)
+            .filter_map(|(id, k)| key(id, &k, in_use))
+            .collect();
         let object = serde_json::from_str(text).ok()?;
         let signer = |id: &str| Some(keys.iter().find(|key| key.id == id)?.key);
         verify_json(&object, &fields.server_name, signer).ok()?;
 
-        for (id, listed) in fields.old_verify_keys.into_iter().flatten() {
+        for (id, listed) in fields.old_verify_keys.into_iter().flatten().take(MAX_KEYS) {
             if let Some(at) = listed.expired_ts.filter(|_| keys.iter().all(|key| key.id != id)) {
                 keys.extend(key(id, &listed, Validity::Retired { at: at.min(horizon) }));
             }
@@ -105,7 +117,7 @@ pub(super) fn publish(
 /// `json` with our signature added.
 pub(super) fn countersign(json: &RawValue, identity: &Identity) -> Option<Box<RawValue>> {
     let mut object: CanonicalJsonObject = serde_json::from_str(json.get()).ok()?;
-    sign_json(identity.server_name.as_str(), &identity.key_pair, &mut object).ok()?;
+    identity.sign_json(&mut object);
     to_raw_value(&object).ok()
 }
 

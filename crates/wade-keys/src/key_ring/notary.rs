@@ -1,39 +1,54 @@
-//! Publishing our own keys, and acting as a notary for other servers'.
+//! Publishing our own keys, and acting as a notary for other servers' (Server-Server API, "Querying
+//! Keys Through Another Server").
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use ruma::{
     MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName,
     api::federation::discovery::ServerSigningKeys, serde::Raw,
 };
 use serde_json::value::RawValue;
-use tokio::{
-    task,
-    time::{self, Instant},
-};
+use tokio::{task, time::Instant};
+use wade_limits::{Address, RateLimiter, RateLimits, strangers::NOTARY_FETCHES};
 
 use super::{
+    Asker, KeyRing,
     document::{countersign, publish},
-    owners::Question,
+    owners::IfAskedLately,
+    queries::MAX_ANSWER_BYTES,
 };
-use crate::KeyRing;
-
-/// Anyone may query, so one query must not make us contact the whole federation.
-const MAX_REFRESHED_PER_QUERY: usize = 256;
 
 /// How long a slow owner may delay the keys that we do hold for the rest of the query.
-const TIMEOUT: Duration = Duration::from_secs(1);
+const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Every server in a room comes for a newcomer's keys within a second, so one signature serves all.
 const SIGNED_EVERY: Duration = Duration::from_secs(10);
 
-/// A server, and for each key ID asked for (or for any) the time it should be valid until.
-type Wanted = (OwnedServerName, Vec<(Option<String>, Timestamp)>);
+/// What a query asks about one server.
+pub struct KeyQuery {
+    pub server: OwnedServerName,
+    /// Each key ID that is asked for, or `None` for any, with the time it should be valid until.
+    pub keys: Vec<(Option<String>, Timestamp)>,
+}
+
+pub(super) struct Notary {
+    /// Our own document, with when it was signed.
+    published: Mutex<Option<(Instant, Box<RawValue>)>>,
+    fetches: RateLimiter<Address>,
+}
+
+impl Notary {
+    pub(super) fn new() -> Self {
+        let fetches = RateLimiter::new(NOTARY_FETCHES, RateLimits::Enforced);
+        Self { published: Mutex::default(), fetches }
+    }
+}
 
 impl KeyRing {
-    /// Every server in a room comes for a newcomer's within a second, so it is signed once for all.
     pub fn own_document(&self) -> Box<RawValue> {
-        let mut published = self.0.published.lock();
+        let mut published = self.0.as_notary.published.lock();
         published.take_if(|(signed, _)| signed.elapsed() >= SIGNED_EVERY);
         published.get_or_insert_with(|| (Instant::now(), self.sign_own_document())).1.clone()
     }
@@ -46,28 +61,35 @@ impl KeyRing {
         publish(identity, retired.unwrap_or_default(), &self.0.extensions, Timestamp::now())
     }
 
-    /// Only what we had from the owners themselves: a second-hand key does not gain by our signature.
+    /// The documents that we have from the owners themselves. A second-hand key must not gain by our
+    /// signature. Anybody may ask, so we fetch only as many as the `caller`'s rate allows, and give
+    /// only as many as fit in an answer.
     pub async fn notarize(
         &self,
-        wanted: Vec<Wanted>,
+        queries: Vec<KeyQuery>,
+        caller: Address,
     ) -> Result<Vec<Raw<ServerSigningKeys>>, task::JoinError> {
-        let stale = wanted.iter().filter(|wanted| !self.has_first_hand(wanted));
-        let stale: BTreeSet<_> =
-            stale.take(MAX_REFRESHED_PER_QUERY).map(|(server, _)| server.clone()).collect();
-        let timeout = |q: Question| time::timeout_at(q.asked + TIMEOUT, q.ended());
-        join_all(self.ask_owners(stale).await.into_iter().map(timeout)).await;
+        let stale = queries.iter().filter(|query| !self.has_first_hand(query));
+        let stale = stale.take_while(|_| self.0.as_notary.fetches.admit(&caller).is_ok());
+        let stale = BTreeSet::from_iter(stale.map(|query| query.server.clone()));
+        let slow = self.ask_owners(stale, Asker::NotaryClients, IfAskedLately::BackOff).await;
+        join_all(slow.iter().map(|request| request.ends_within(OWNER_TIMEOUT))).await;
 
         let keys = self.clone();
         let sign = move || {
-            let documents = wanted.iter().flat_map(|(server, _)| keys.signed_documents(server));
-            documents.map(Raw::from_json).collect()
+            let mut room = MAX_ANSWER_BYTES - r#"{"server_keys":[]}"#.len();
+            let mut fits = |json: &RawValue| {
+                room.checked_sub(json.get().len() + 1).map(|left| room = left).is_some()
+            };
+            let documents = queries.iter().flat_map(|query| keys.signed_documents(&query.server));
+            documents.take_while(|json| fits(json)).map(Raw::from_json).collect()
         };
         task::spawn_blocking(sign).await
     }
 
-    fn has_first_hand(&self, (server, ids): &Wanted) -> bool {
-        let complete = self.0.ring.read(server, |held| {
-            Some(ids.iter().all(|(id, until)| {
+    fn has_first_hand(&self, query: &KeyQuery) -> bool {
+        let complete = self.0.ring.read(&query.server, |held| {
+            Some(query.keys.iter().all(|(id, until)| {
                 held.owners_keys().any(|key| match id {
                     Some(id) if key.validity.is_retired() => key.id == *id,
                     Some(id) => key.id == *id && *until <= key.validity.end(),
@@ -82,7 +104,7 @@ impl KeyRing {
         if *server == self.0.identity.server_name {
             return vec![self.own_document()];
         }
-        let held = self.0.ring.read(server, |held| Some(Vec::from_iter(held.documents().cloned())));
-        held.iter().flatten().filter_map(|json| countersign(json, &self.0.identity)).collect()
+        let sign = |json: &RawValue| countersign(json, &self.0.identity);
+        self.0.ring.read(server, |held| Some(held.documents(sign).to_vec())).unwrap_or_default()
     }
 }

@@ -1,4 +1,5 @@
-//! Asking a server for its own keys: one request at a time, and not again too soon.
+//! Our requests to servers for their own keys: one at a time for each, not again too soon, and
+//! within one budget.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -6,51 +7,124 @@ use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use ruma::{OwnedServerName, ServerName};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::watch,
     time::{self, Instant},
 };
+use wade_limits::{Address, Leases, strangers::KEY_REQUESTS};
 
-const MAX_IN_FLIGHT: usize = 2048;
 const MAX_REMEMBERED: usize = 16_384;
 
-pub(super) const MIN_BACKOFF: Duration = Duration::from_secs(1);
-pub(super) const MAX_BACKOFF: Duration = Duration::from_mins(5);
+/// How long an owner has before anybody else is asked: three round trips of 80 ms for a cold HTTPS
+/// request, and a little over.
+pub(super) const GRACE: Duration = Duration::from_millis(300);
+const LONGEST_GRACE: Duration = Duration::from_secs(2);
+
+/// An owner that says nothing for this long counts as unreachable.
+pub(super) const SILENCE: Duration = Duration::from_secs(5);
+/// For this long after a request has failed, its owner counts as unreachable without a new one.
+const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(2);
+
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_mins(5);
+/// After this long without a request, the back-off starts short again.
+const FORGET_AFTER: Duration = Duration::from_hours(1);
 
 /// An owner that takes longer is more likely dead than busy.
 const AWAITED_FOR: Duration = Duration::from_millis(1500);
 
-/// After this long without a question, the rests start short again.
-const FORGET_AFTER: Duration = Duration::from_hours(1);
+/// On whose account a key is fetched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Asker {
+    /// One of our rooms, for an event that a member gave us or that we asked for.
+    Rooms,
+    /// Servers that send events to a room which they are not in. Names are free, so they are one.
+    Outsiders,
+    /// Whoever sends us a request from this address, under a key that we do not have.
+    Caller(Address),
+    /// Whoever uses us as a notary.
+    NotaryClients,
+}
 
-/// The latest question put to each owner.
+/// What to do if the owner has been asked only lately.
+#[derive(Clone, Copy)]
+pub(super) enum IfAskedLately {
+    /// Leave it in peace, for a time that doubles with each request.
+    BackOff,
+    /// Ask again within a second, since somebody is waiting.
+    AskSoon,
+}
+
+/// How a request ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Answered,
+    /// The owner was busy, or we gave up to make room for other requests.
+    Unknown,
+    Failed,
+}
+
+/// The latest request to each owner.
 pub(super) struct Owners {
-    questions: Mutex<Cache<OwnedServerName, Question>>,
-    in_flight: Arc<Semaphore>,
-    /// Each question holds a clone for as long as it is awaited.
+    requests: Mutex<Cache<OwnedServerName, KeyRequest>>,
+    in_flight: Leases<Asker>,
+    /// Each request holds a clone for as long as it is awaited.
     awaited: Arc<()>,
+    /// How long owners have lately taken to answer.
+    usual_wait: Arc<Mutex<Duration>>,
 }
 
 /// A request to an owner, which any number of callers may wait for.
 #[derive(Clone)]
-pub(super) struct Question {
-    pub(super) asked: Instant,
-    ended: watch::Receiver<Option<Instant>>,
+pub(super) struct KeyRequest {
+    /// When it was sent, or is about to be.
+    pub(super) sent: Instant,
+    ended: watch::Receiver<Option<(Instant, Reach)>>,
     /// Being asked again means that the last answer did not help, whether or not it came.
     repeats: u32,
+    /// When the request before this one failed, if it did.
+    previous_failure: Option<Instant>,
 }
 
-impl Question {
+impl KeyRequest {
     pub(super) async fn ended(mut self) {
         self.ended.wait_for(Option::is_some).await.ok();
+    }
+
+    /// Waits for its end, or until it has been under way for `time`. Says whether it has ended.
+    pub(super) async fn ends_within(&self, time: Duration) -> bool {
+        time::timeout_at(self.sent + time, self.clone().ended()).await.is_ok()
+    }
+
+    /// Waits until it is clear whether the owner can be reached.
+    pub(super) async fn settled(&self) {
+        if !self.shows_owner_unreachable() {
+            self.ends_within(self.longest_silence()).await;
+        }
+    }
+
+    fn shows_owner_unreachable(&self) -> bool {
+        let is_recent = |at: Instant| at.elapsed() < FAILURE_COUNTS_FOR;
+        match *self.ended.borrow() {
+            Some((at, reach)) => reach == Reach::Failed && is_recent(at),
+            None => {
+                self.previous_failure.is_some_and(is_recent)
+                    || self.sent.elapsed() >= self.longest_silence()
+            }
+        }
+    }
+
+    fn longest_silence(&self) -> Duration {
+        if self.previous_failure.is_some() { 2 * GRACE } else { SILENCE }
     }
 }
 
 impl Owners {
     pub(super) fn new() -> Self {
         Self {
-            questions: Cache::new(MAX_REMEMBERED).into(),
-            in_flight: Semaphore::new(MAX_IN_FLIGHT).into(),
+            requests: Cache::new(MAX_REMEMBERED).into(),
+            in_flight: Leases::new(KEY_REQUESTS),
             awaited: Arc::default(),
+            usual_wait: Arc::default(),
         }
     }
 
@@ -58,44 +132,66 @@ impl Owners {
         Arc::strong_count(&self.awaited) - 1
     }
 
-    pub(super) fn open_question(&self, owner: &ServerName) -> Option<Question> {
-        self.questions.lock().peek(owner).filter(|last| last.ended.borrow().is_none()).cloned()
+    /// How long an owner may take, if they have lately been taking longer than their grace.
+    pub(super) fn lateness(&self) -> Option<Duration> {
+        let usual = *self.usual_wait.lock();
+        (usual > GRACE).then(|| LONGEST_GRACE.min(3 * usual))
     }
 
-    /// Runs `request` to its end, unless one is under way or ended within the owner's rest.
-    /// Returns whichever is under way.
+    pub(super) fn open_request(&self, owner: &ServerName) -> Option<KeyRequest> {
+        self.requests.lock().peek(owner).filter(|last| last.ended.borrow().is_none()).cloned()
+    }
+
+    /// Whether we have just tried to reach `owner`, and failed.
+    pub(super) fn is_unreachable(&self, owner: &ServerName) -> bool {
+        self.requests.lock().peek(owner).is_some_and(KeyRequest::shows_owner_unreachable)
+    }
+
+    /// Runs `request` in the background, unless another is under way or the owner is to be left in
+    /// peace. Returns whichever is under way.
     pub(super) fn ask(
         &self,
         owner: &ServerName,
-        max_backoff: Duration,
-        request: impl Future<Output = ()> + Send + 'static,
-    ) -> Option<Question> {
-        let mut questions = self.questions.lock();
-        let mut repeats = 0;
-        if let Some(last) = questions.get(owner) {
-            let Some(ended) = *last.ended.borrow() else { return Some(last.clone()) };
-            let rest = MIN_BACKOFF * 2u32.pow(last.repeats.min(16));
-            if ended.elapsed() < rest.min(max_backoff) {
-                return None;
+        asker: Asker,
+        if_asked_lately: IfAskedLately,
+        request: impl Future<Output = Reach> + Send + 'static,
+    ) -> Option<KeyRequest> {
+        let mut requests = self.requests.lock();
+        let (mut sent, mut repeats, mut previous_failure) = (Instant::now(), 0, None);
+        if let Some(last) = requests.get(owner) {
+            let Some((ended, reach)) = *last.ended.borrow() else { return Some(last.clone()) };
+            let backoff = MAX_BACKOFF.min(MIN_BACKOFF * 2u32.pow(last.repeats.min(16)));
+            match if_asked_lately {
+                IfAskedLately::BackOff if ended.elapsed() < backoff => return None,
+                _ => sent = sent.max(ended + MIN_BACKOFF),
             }
             repeats = if ended.elapsed() < FORGET_AFTER { last.repeats + 1 } else { 0 };
+            previous_failure = (reach == Reach::Failed).then_some(ended);
         }
 
-        let permit = self.in_flight.clone().try_acquire_owned().ok()?;
         let (end, ended) = watch::channel(None);
-        let awaited = self.awaited.clone();
+        let (in_flight, awaited, usual_wait) =
+            (self.in_flight.clone(), self.awaited.clone(), self.usual_wait.clone());
         tokio::spawn(async move {
-            let mut request = pin!(request);
-            let is_overdue = time::timeout(AWAITED_FOR, &mut request).await.is_err();
-            drop(awaited);
-            if is_overdue {
-                request.await;
+            let request = async move {
+                if sent > Instant::now() {
+                    time::sleep_until(sent).await;
+                }
+                let mut request = pin!(request);
+                let early = time::timeout(AWAITED_FOR, &mut request).await;
+                drop(awaited);
+                if let Ok(reach) = early { reach } else { request.await }
+            };
+            let reach = in_flight.run(asker, 1, request).await.unwrap_or(Reach::Unknown);
+            // Strangers choose whom we ask for them, and must not make us think that all are slow.
+            if (reach, asker) == (Reach::Answered, Asker::Rooms) {
+                let mut usual = usual_wait.lock();
+                *usual = (7 * *usual + sent.elapsed().min(LONGEST_GRACE)) / 8;
             }
-            end.send_replace(Some(Instant::now()));
-            drop(permit);
+            end.send_replace(Some((Instant::now(), reach)));
         });
-        let question = Question { asked: Instant::now(), ended, repeats };
-        questions.insert(owner.to_owned(), question.clone());
-        Some(question)
+        let request = KeyRequest { sent, ended, repeats, previous_failure };
+        requests.insert(owner.to_owned(), request.clone());
+        Some(request)
     }
 }

@@ -1,33 +1,117 @@
-//! Asking notaries and witnesses about others' keys, a few queries at a time.
+//! Asking notaries and witnesses about other servers' keys, a few queries at a time.
 //!
 //! A room's servers all have the same witnesses, and turn to them when owners are slow, which is
-//! when everybody is busy. A connection for each search would bring them down (journal/260).
+//! when everybody is busy. A connection for each search would bring the witnesses down.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::{
-    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName,
-    api::federation::discovery::get_remote_server_keys_batch::v2::Request,
+    MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, ServerName,
+    api::federation::discovery::get_remote_server_keys_batch::v2::{QueryCriteria, Request},
 };
-use tokio::{sync::Semaphore, task, time};
-use wade_net::{Error, Limits, Transport};
+use tokio::{
+    sync::Semaphore,
+    task::{self, JoinSet},
+    time,
+};
+use wade_graph::Unverified;
+use wade_net::{Limits, Transport};
 
-use super::document::Document;
+use super::{KeyNeed, KeyRing, document::Document, key::Key};
 
-/// To one source.
+/// Queries that are open at one source.
 pub(super) const AT_ONCE: usize = 2;
 
-const LIMITS: Limits = Limits { timeout: Duration::from_secs(20), max_bytes: 4 << 20 };
+/// The answer to so many takes about a megabyte.
+pub(super) const SERVERS_PER_QUERY: usize = 1280;
 
-/// A source did not answer in time, or said to come back. It may have what we asked for.
-#[derive(Debug)]
-pub(super) struct Busy;
+pub(super) const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+const LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(20), max_bytes: MAX_ANSWER_BYTES as u64 };
+
+/// Each source that was asked, with the documents that it gave. One that failed gave none.
+pub(super) type Answers = JoinSet<(OwnedServerName, Vec<Document>)>;
+
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    /// The keys that are needed, which a notary then fetches afresh if it must.
+    TheseKeys,
+    /// All that the source has for each server, so that we also learn which keys it does not know.
+    AllKeys,
+}
+
+/// The keys that one witness has given.
+pub(crate) struct WitnessedKeys(HashMap<OwnedServerName, Vec<Key>>);
+
+impl WitnessedKeys {
+    pub(crate) fn verify(&self, event: &Unverified) -> bool {
+        event.is_signed(|server, id| Some(self.0.get(server)?.iter().find(|key| key.id == id)?.key))
+    }
+}
+
+impl KeyRing {
+    /// Starts asking `sources`. Dropping the answers withdraws the queries that are not yet sent.
+    pub(super) fn query<'a>(
+        &self,
+        needs: &[KeyNeed],
+        sources: impl IntoIterator<Item = &'a OwnedServerName>,
+        wanted: Wanted,
+    ) -> Answers {
+        let mut answers = Answers::new();
+        self.query_more(&mut answers, needs, sources, wanted);
+        answers
+    }
+
+    pub(super) fn query_more<'a>(
+        &self,
+        answers: &mut Answers,
+        needs: &[KeyNeed],
+        sources: impl IntoIterator<Item = &'a OwnedServerName>,
+        wanted: Wanted,
+    ) {
+        let us = &self.0.identity.server_name;
+        let mut servers = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
+        for need in needs.iter().filter(|need| need.server != *us) {
+            let keys = servers.entry(need.server.clone()).or_default();
+            let ids = need.key_ids.iter().filter(|_| matches!(wanted, Wanted::TheseKeys));
+            for id in ids.filter_map(|id| id.as_str().try_into().ok()) {
+                let minimum = &mut keys.entry(id).or_default().minimum_valid_until_ts;
+                *minimum = need.at.max(*minimum);
+            }
+        }
+
+        for source in sources.into_iter().filter(|source| *source != us) {
+            // A server's word on its own keys is taken as an owner's, or not at all.
+            let others = Vec::from_iter(servers.iter().filter(|(server, _)| *server != source));
+            for batch in others.chunks(SERVERS_PER_QUERY) {
+                let batch = batch.iter().map(|&(server, keys)| (server.clone(), keys.clone()));
+                let (queries, source) = (self.0.queries.clone(), source.clone());
+                let answer = queries.put_in_turn(source.clone(), Request::new(batch.collect()));
+                answers.spawn(async move { (source, answer.await.unwrap_or_default()) });
+            }
+        }
+    }
+
+    /// What `witness` alone says of the servers in `needs`. Nothing is remembered of it.
+    pub(crate) async fn keys_known_to(
+        &self,
+        witness: &ServerName,
+        needs: Vec<KeyNeed>,
+    ) -> WitnessedKeys {
+        let mut keys = HashMap::<_, Vec<_>>::new();
+        let answers = self.query(&needs, [&witness.to_owned()], Wanted::AllKeys).join_all().await;
+        for document in answers.into_iter().flat_map(|(_, documents)| documents) {
+            keys.entry(document.server).or_default().extend(document.keys);
+        }
+        WitnessedKeys(keys)
+    }
+}
 
 /// Clones share their turns.
 #[derive(Clone)]
@@ -41,47 +125,32 @@ impl Queries {
         Self { transport, turns: Arc::default() }
     }
 
-    /// As [`Self::put`], once it is its turn. To drop this withdraws a query that is still waiting.
-    /// One that has been sent is heard out, since hanging up would cost the next a handshake.
-    pub(super) async fn put_in_turn(
-        self,
-        source: OwnedServerName,
-        query: Request,
-    ) -> Result<Vec<Document>, Busy> {
+    /// A query that has been sent is heard out even if this is dropped, since hanging up would cost
+    /// the next one a handshake.
+    async fn put_in_turn(self, source: OwnedServerName, query: Request) -> Option<Vec<Document>> {
         let turn = time::timeout(LIMITS.timeout, self.turns_at(&source).acquire_owned());
-        let turn = turn.await.or(Err(Busy))?;
+        let turn = turn.await.ok()?;
         let asking = tokio::spawn(async move {
             let _turn = turn;
             self.put(source, query).await
         });
-        asking.await.unwrap_or(Err(Busy))
+        asking.await.ok()?
     }
 
     /// The documents that `source` has of the servers asked about. Its own signature on them is not
     /// checked, since that would only repeat what TLS has shown.
-    pub(super) async fn put(
-        self,
-        source: OwnedServerName,
-        query: Request,
-    ) -> Result<Vec<Document>, Busy> {
+    async fn put(self, source: OwnedServerName, query: Request) -> Option<Vec<Document>> {
         let asked: BTreeSet<_> = query.server_keys.keys().cloned().collect();
-        let documents = match self.transport.send_within(&source, query, LIMITS).await {
-            Ok(answer) => answer.server_keys,
-            Err(error) if is_busy(&error) => {
-                tracing::info!(%source, servers = asked.len(), %error, "a key query is unanswered");
-                return Err(Busy);
-            }
-            Err(error) => {
-                tracing::debug!(%source, %error, "no answer to a key query");
-                return Ok(Vec::new());
-            }
-        };
+        let answer = self.transport.send_within(&source, query, LIMITS).await;
+        let answer = answer
+            .inspect_err(|error| tracing::debug!(%source, %error, "no answer to a key query"));
+        let documents = answer.ok()?.server_keys;
         let check = move || {
             let now = Timestamp::now();
             let checked = documents.iter().filter_map(|it| Document::check(it.json(), now));
             checked.filter(|document| asked.contains(&document.server)).collect()
         };
-        task::spawn_blocking(check).await.or(Err(Busy))
+        task::spawn_blocking(check).await.ok()
     }
 
     fn turns_at(&self, source: &OwnedServerName) -> Arc<Semaphore> {
@@ -92,13 +161,5 @@ impl Queries {
             all.insert(source.clone(), Arc::downgrade(&turns));
             turns
         })
-    }
-}
-
-fn is_busy(error: &Error) -> bool {
-    match error {
-        Error::Refused(refusal) => [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE]
-            .contains(&refusal.status),
-        error => matches!(error, Error::TimedOut),
     }
 }

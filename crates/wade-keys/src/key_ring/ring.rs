@@ -1,47 +1,69 @@
-//! Every server's keys, in memory, and copied to the store as they change.
+//! Every server's keys, in memory.
+//!
+//! Those that our rooms have use for are *kept*, and copied to the store as they change. Anybody
+//! can make us fetch the keys of any name, so the rest are only cached, in a fixed amount of memory.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     mem,
     sync::Arc,
 };
 
 use parking_lot::{Mutex, RwLock};
 use ruma::{OwnedServerName, ServerName};
-use tokio::sync::{Notify, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, watch},
+};
+use wade_limits::strangers::CACHED_KEY_BYTES;
 use wade_store::{Batch, Error, Result, Store};
 
-use super::held::HeldKeys;
-use crate::Announced;
+use super::{Announced, held::HeldKeys};
 
 pub(super) struct Ring {
-    servers: RwLock<HashMap<OwnedServerName, HeldKeys>>,
+    servers: RwLock<Servers>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
     pub(super) contradicted: Notify,
     pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
     store: tokio::sync::Mutex<Store>,
+    /// Keys also change on the threads that check signatures, which belong to no runtime.
+    runtime: Handle,
+}
+
+#[derive(Default)]
+struct Servers {
+    keys: HashMap<OwnedServerName, HeldKeys>,
+    /// Each time that a stranger's keys grew, and by how much, the oldest first.
+    cached: VecDeque<(OwnedServerName, usize)>,
+    cached_bytes: usize,
 }
 
 impl Ring {
     pub(super) async fn load(store: Store) -> Result<Arc<Self>> {
         let parse = |(server, json): (_, String)| {
             let mut held: HeldKeys = serde_json::from_str(&json).map_err(Error::damaged)?;
-            // Nobody is listening any more for the witnesses that were to bear them out.
-            held.withdraw_unapproved();
+            held.is_kept = true;
             Ok((server, held))
         };
         let load = move |store: &Store| -> Result<HashMap<_, _>> {
             store.server_keys()?.into_iter().map(parse).collect()
         };
-        let servers = store.read(load).await?;
-        let announced =
-            servers.iter().filter_map(|(server, held): (&OwnedServerName, &HeldKeys)| {
-                Some((server.clone(), held.announced()?.clone()))
-            });
-        let (announced, servers) = (watch::Sender::new(announced.collect()), servers.into());
+        let keys = store.read(load).await?;
+        let announced = keys.iter().filter_map(|(server, held): (&OwnedServerName, &HeldKeys)| {
+            Some((server.clone(), held.announced()?.clone()))
+        });
+        let announced = watch::Sender::new(announced.collect());
+        let servers = Servers { keys, ..Servers::default() }.into();
         let (unsaved, contradicted) = Default::default();
-        Ok(Arc::new(Self { servers, unsaved, contradicted, announced, store: store.into() }))
+        Ok(Arc::new(Self {
+            servers,
+            unsaved,
+            contradicted,
+            announced,
+            store: store.into(),
+            runtime: Handle::current(),
+        }))
     }
 
     pub(super) fn read<T>(
@@ -49,24 +71,38 @@ impl Ring {
         server: &ServerName,
         read: impl FnOnce(&HeldKeys) -> Option<T>,
     ) -> Option<T> {
-        self.servers.read().get(server).and_then(read)
+        self.servers.read().keys.get(server).and_then(read)
     }
 
     pub(super) fn gather<I: IntoIterator>(
         &self,
         pick: impl Fn(&ServerName, &HeldKeys) -> I,
     ) -> Vec<I::Item> {
-        self.servers.read().iter().flat_map(|(server, held)| pick(server, held)).collect()
+        self.servers.read().keys.iter().flat_map(|(server, held)| pick(server, held)).collect()
     }
 
-    /// The change counts at once. It is saved soon after, and a crash between costs only a fetch.
+    /// Changes a server's keys, and keeps them from now on.
     pub(super) fn update(
         self: &Arc<Self>,
         server: &ServerName,
         change: impl FnOnce(&mut HeldKeys),
     ) {
+        self.update_or_cache(server, |held| {
+            held.is_kept = true;
+            change(held);
+        });
+    }
+
+    /// Changes a server's keys. The change counts at once. If they are kept it is saved soon
+    /// after, and a crash in between costs only another fetch.
+    pub(super) fn update_or_cache(
+        self: &Arc<Self>,
+        server: &ServerName,
+        change: impl FnOnce(&mut HeldKeys),
+    ) {
         let mut servers = self.servers.write();
-        let held = servers.entry(server.to_owned()).or_default();
+        let weight_before = servers.keys.get(server).map_or(0, HeldKeys::weight);
+        let held = servers.keys.entry(server.to_owned()).or_default();
         change(held);
         if !held.disputed.is_empty() {
             self.contradicted.notify_one();
@@ -76,11 +112,33 @@ impl Ring {
         {
             self.announced.send_modify(|all| drop(all.insert(server.to_owned(), new.clone())));
         }
-        drop(servers);
+        if held.is_kept {
+            drop(servers);
+            self.save_soon(server);
+        } else if let growth @ 1.. = held.weight().saturating_sub(weight_before) {
+            servers.cached.push_back((server.to_owned(), growth));
+            servers.cached_bytes += growth;
+            self.evict(&mut servers);
+        }
+    }
+
+    fn evict(&self, servers: &mut Servers) {
+        while servers.cached_bytes > CACHED_KEY_BYTES
+            && let Some((oldest, bytes)) = servers.cached.pop_front()
+        {
+            servers.cached_bytes -= bytes;
+            if servers.keys.get(&oldest).is_some_and(|held| !held.is_kept) {
+                servers.keys.remove(&oldest);
+                self.announced.send_modify(|all| drop(all.remove(&oldest)));
+            }
+        }
+    }
+
+    fn save_soon(self: &Arc<Self>, server: &ServerName) {
         let mut unsaved = self.unsaved.lock();
         if unsaved.is_empty() {
             let ring = self.clone();
-            tokio::spawn(async move {
+            self.runtime.spawn(async move {
                 if let Err(error) = ring.save().await {
                     tracing::warn!(%error, "some keys will be fetched again after a restart");
                 }

@@ -1,175 +1,241 @@
-//! How long a search listens to its sources, and when it believes them.
+//! Finding keys without letting dead servers hold anyone up.
+//!
+//! Owners are asked first, and each has a moment of grace in which nobody else is asked. After that
+//! its request runs on, while notaries and witnesses are asked about all that is still missing.
+//! A whole room's keys are found [the other way round](super::bulk_query).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
 
-use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
-use ruma::{OwnedServerName, ServerName};
-use tokio::time::{self, Instant};
+use futures_util::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
 
 use super::{
+    Asker, KeyNeed, KeyRing, KeyUse,
     document::Document,
-    fetch::{Answers, GRACE},
-    held::{HeldKeys, ON_APPROVAL, Provenance},
-    owners::Question,
-    queries::Busy,
-    testimony::Testimony,
+    owners::{GRACE, IfAskedLately, KeyRequest, SILENCE},
+    queries::{Answers, Wanted},
+    testimony::Account,
 };
-use crate::{KeyNeed, KeyRing, Urgency, Witnesses};
+use crate::Witnesses;
 
-/// After this long the rest are asked too.
-const FIRST_WITNESSES_TURN: Duration = Duration::from_secs(1);
+/// Among this many servers one is likely to be dead, and not just late.
+const LIKELY_TO_NEED_OTHERS: usize = 16;
 
-/// A join waits no longer, after the owners' grace, for a second witness (journal/291).
-const HASTY_HEARING: Duration = Duration::from_secs(1);
+const MAX_FRUITLESS_SEARCHES: usize = 8192;
+
+/// What witnesses have said, by the server that they said it of.
+#[derive(Default)]
+pub(super) struct Accounts(pub(super) BTreeMap<OwnedServerName, Vec<Account>>);
+
+impl Accounts {
+    pub(super) fn add(&mut self, witness: &OwnedServerName, documents: Vec<Document>) {
+        for Document { server, keys, .. } in documents {
+            let accounts = self.0.entry(server).or_default();
+            match accounts.iter_mut().find(|account| account.witness == *witness) {
+                Some(account) => account.keys.extend(keys),
+                None => accounts.push(Account { witness: witness.clone(), keys }),
+            }
+        }
+    }
+
+    /// Adds the next answer, if one comes by `deadline`. Says how many documents it had.
+    pub(super) async fn add_next(
+        &mut self,
+        from: &mut Answers,
+        deadline: Instant,
+    ) -> Option<usize> {
+        let (witness, documents) =
+            time::timeout_at(deadline, from.join_next()).await.ok()??.ok()?;
+        let count = documents.len();
+        self.add(&witness, documents);
+        Some(count)
+    }
+}
+
+/// The searches that have lately found nothing, and are not worth repeating yet.
+pub(super) struct Fruitless {
+    hasher: RandomState,
+    until: Mutex<Cache<u64, Instant>>,
+}
+
+impl Fruitless {
+    pub(super) fn new() -> Self {
+        Self { hasher: RandomState::new(), until: Cache::new(MAX_FRUITLESS_SEARCHES).into() }
+    }
+
+    fn note(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) {
+        let backoff = match key_use {
+            // A large state needs the same key in batch after batch.
+            KeyUse::OldEvents => Duration::from_secs(30),
+            KeyUse::FirstHandOnly | KeyUse::NewEvents => Duration::from_secs(2),
+        };
+        self.until.lock().insert(self.name(need, witnesses, key_use), Instant::now() + backoff);
+    }
+
+    fn includes(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) -> bool {
+        let name = self.name(need, witnesses, key_use);
+        self.until.lock().get(&name).is_some_and(|&until| Instant::now() < until)
+    }
+
+    fn name(&self, need: &KeyNeed, witnesses: &Witnesses, key_use: KeyUse) -> u64 {
+        self.hasher.hash_one((&need.server, &need.key_ids, witnesses, key_use))
+    }
+}
+
+/// The part of a search that follows the owners' grace. It runs on when its caller has what it
+/// needs, since a slower witness may still contradict a key.
+struct Search {
+    keys: KeyRing,
+    needs: Vec<KeyNeed>,
+    witnesses: Witnesses,
+    key_use: KeyUse,
+    asker: Asker,
+    /// Changes when keys may have come, and closes when the search is over.
+    progress: watch::Sender<()>,
+}
 
 impl KeyRing {
-    /// Takes in answers until no need is left, or no answer is still to come.
-    pub(super) async fn weigh(
+    /// Looks for keys until every need is met, or every source has answered or had its time. A need
+    /// that is still unmet afterwards may be met by a later search.
+    pub(crate) async fn search(
         &self,
-        needs: &mut Vec<KeyNeed>,
+        mut needs: Vec<KeyNeed>,
         witnesses: &Witnesses,
-        rest: Vec<OwnedServerName>,
-        questions: Vec<Question>,
-        mut answers: Answers,
-        pace: Urgency,
-    ) -> Result<(), Busy> {
-        let mut owners: FuturesUnordered<_> = questions.into_iter().map(Question::ended).collect();
-        let (mut testimony, mut if_unmet) = (Testimony::default(), Ok(()));
-        let mut rest_due = (!rest.is_empty()).then(|| Instant::now() + FIRST_WITNESSES_TURN);
-        // The first witness to speak is not believed until the others have had time to differ.
-        let mut verdict_due = None;
-        let hearing_ends = matches!(pace, Urgency::Hasty).then(|| Instant::now() + HASTY_HEARING);
-        let mut on_approval = Vec::new();
-        while !needs.is_empty() {
-            if answers.is_empty() {
-                let next = if verdict_due.is_some() { &mut verdict_due } else { &mut rest_due };
-                *next = next.map(|_| Instant::now());
-            }
-            tokio::select! {
-                // Hundreds of silent owners time out together, and deserve one look at the needs.
-                Some(()) = owners.next() => while let Some(Some(())) = owners.next().now_or_never() {},
-                Some(answer) = answers.join_next() => {
-                    match answer {
-                        Ok((_, Err(busy))) => if_unmet = Err(busy),
-                        Ok((source, Ok(documents))) if self.0.notaries.contains(&source) => {
-                            self.learn_from_notary(documents);
-                        }
-                        Ok((witness, Ok(documents))) => for document in documents {
-                            testimony.hear(&witness, document);
-                            let soon = Instant::now() + GRACE;
-                            verdict_due = Some(verdict_due.map_or(soon, |due| soon.min(due)));
-                        },
-                        Err(error) => tracing::error!(%error, "a key query was lost"),
-                    }
-                    // Waiting would not stop two who lie together: they could invent a key's ID.
-                    self.believe(&testimony, needs, witnesses, |_| false);
-                    if answers.is_empty() {
-                        verdict_due = Some(Instant::now());
-                    }
-                }
-                Some(()) = OptionFuture::from(rest_due.map(time::sleep_until)) => {
-                    rest_due = None;
-                    let needs = self.worth_asking(needs, witnesses);
-                    self.query_more(&mut answers, &needs, &rest, Urgency::Thrifty);
-                    verdict_due = verdict_due.or(answers.is_empty().then(Instant::now));
-                }
-                Some(()) = OptionFuture::from(verdict_due.map(time::sleep_until)) => {
-                    verdict_due = None;
-                    // Nobody chose a moderator's server, so it does not win by being the quickest.
-                    let all_are_heard = answers.is_empty() && rest_due.is_none();
-                    let suffices = |lone: &ServerName| all_are_heard || witnesses.has_chosen(lone);
-                    self.believe(&testimony, needs, witnesses, suffices);
-                    if hearing_ends.is_some_and(|end| end <= Instant::now()) {
-                        on_approval.extend(self.take_on_approval(&testimony, needs, witnesses));
-                    } else if !answers.is_empty() {
-                        verdict_due = hearing_ends;
-                    }
-                }
-                else => break,
-            }
-            needs.retain(|need| !self.meets(need, &witnesses.room));
-        }
-        if !on_approval.is_empty() {
-            tokio::spawn(self.clone().hear_out(on_approval, witnesses.clone(), testimony, answers));
-        }
-        if needs.is_empty() { Ok(()) } else { if_unmet }
-    }
-
-    /// Takes the keys that several witnesses stand for, or a lone one that `suffices`.
-    pub(super) fn believe(
-        &self,
-        testimony: &Testimony,
-        needs: &[KeyNeed],
-        witnesses: &Witnesses,
-        suffices: impl Fn(&ServerName) -> bool,
+        key_use: KeyUse,
+        asker: Asker,
     ) {
-        for server in BTreeSet::from_iter(needs.iter().map(|need| &*need.server)) {
-            for (word, key) in testimony.findings(server, &suffices) {
-                self.0.ring.update(server, |held| held.hear(&witnesses.room, word, key));
+        let is_unmet = |need: &KeyNeed| !self.meets(need, &witnesses.room, key_use);
+        let is_fruitless = |need: &KeyNeed| self.0.fruitless.includes(need, witnesses, key_use);
+        needs.retain(|need| need.server != self.0.identity.server_name && is_unmet(need));
+        let if_asked_lately = match key_use {
+            KeyUse::OldEvents => {
+                needs.retain(|need| !is_fruitless(need));
+                IfAskedLately::BackOff
+            }
+            KeyUse::FirstHandOnly | KeyUse::NewEvents => IfAskedLately::AskSoon,
+        };
+
+        let owners = BTreeSet::from_iter(needs.iter().map(|need| need.server.clone()));
+        let are_few = owners.len() < LIKELY_TO_NEED_OTHERS;
+        let slow = self.ask_owners(owners, asker, if_asked_lately).await;
+        // While all owners answer late, somebody is busy. Asking others too would only add to that.
+        if let Some(lateness) = self.lateness().filter(|_| are_few) {
+            join_all(slow.iter().map(|request| request.ends_within(lateness))).await;
+        }
+
+        needs.retain(is_unmet);
+        if needs.is_empty() {
+            return;
+        }
+        let (progress, mut news) = watch::channel(());
+        let for_others = needs.iter().filter(|need| !is_fruitless(need)).cloned().collect();
+        let (keys, witnesses) = (self.clone(), witnesses.clone());
+        let search = Search { keys, needs: for_others, witnesses, key_use, asker, progress };
+        tokio::spawn(search.run(slow));
+        while !needs.is_empty() && news.changed().await.is_ok() {
+            needs.retain(is_unmet);
+        }
+    }
+
+    pub(super) fn believe(&self, room: &RoomId, accounts: Accounts) {
+        for (server, accounts) in accounts.0 {
+            self.0.ring.update(&server, |held| held.hear(room, accounts));
+        }
+    }
+
+    /// Takes in the answers that are still to come, any of which may contradict a key.
+    pub(super) async fn hear_out(self, room: OwnedRoomId, mut answers: Answers) {
+        while let Some(Ok((witness, documents))) = answers.join_next().await {
+            let mut accounts = Accounts::default();
+            accounts.add(&witness, documents);
+            self.believe(&room, accounts);
+        }
+    }
+}
+
+impl Search {
+    async fn run(self, slow: Vec<KeyRequest>) {
+        let owners = join_all(slow.iter().map(async |request| {
+            request.ends_within(SILENCE).await;
+            self.report();
+        }));
+        // A slow notary's answer is still worth having for the next time.
+        let (keys, needs, asker) = (self.keys.clone(), self.needs.clone(), self.asker);
+        let (answered, mut answers) = watch::channel(());
+        tokio::spawn(async move {
+            keys.ask_notaries(&needs, asker, || answered.send_replace(())).await
+        });
+        let notaries = time::timeout(SILENCE, async {
+            while answers.changed().await.is_ok() {
+                self.report();
+            }
+        });
+        tokio::join!(owners, notaries.map(drop), self.ask_witnesses(&slow));
+
+        for need in self.unmet() {
+            self.keys.0.fruitless.note(&need, &self.witnesses, self.key_use);
+        }
+    }
+
+    async fn ask_witnesses(&self, slow: &[KeyRequest]) {
+        let needs = match self.key_use {
+            KeyUse::FirstHandOnly => return,
+            // A room's witnesses are not to be troubled, nor our store filled, for any outsider.
+            _ if self.asker != Asker::Rooms => return,
+            KeyUse::OldEvents => self.unmet(),
+            KeyUse::NewEvents => {
+                join_all(slow.iter().map(KeyRequest::settled)).await;
+                self.report();
+                let mut needs = self.unmet();
+                needs.retain(|need| self.keys.0.owners.is_unreachable(&need.server));
+                needs
+            }
+        };
+        let mut answers = self.keys.query(&needs, self.witnesses.all(), Wanted::AllKeys);
+        let (room, end) = (&self.witnesses.room, Instant::now() + SILENCE);
+        while !answers.is_empty() && Instant::now() < end {
+            // The first witness to speak is not believed until the others have had time to differ.
+            let (mut accounts, mut deadline) = (Accounts::default(), end);
+            while let Some(documents) = accounts.add_next(&mut answers, deadline).await {
+                if documents > 0 {
+                    deadline = deadline.min(Instant::now() + GRACE);
+                }
+            }
+            self.keys.believe(room, accounts);
+            self.report();
+        }
+
+        for need in &needs {
+            if self.keys.0.ring.read(&need.server, |held| Some(held.is_kept)) == Some(true) {
+                self.keys.0.ring.update(&need.server, |held| held.close_hearing(room));
             }
         }
+        if self.key_use == KeyUse::NewEvents {
+            // The owners may have come back meanwhile.
+            let owners = needs.into_iter().map(|need| need.server).collect();
+            let slow = self.keys.ask_owners(owners, self.asker, IfAskedLately::AskSoon).await;
+            join_all(slow.iter().map(KeyRequest::settled)).await;
+        }
+        self.report();
+        tokio::spawn(self.keys.clone().hear_out(room.clone(), answers));
     }
 
-    /// Takes any lone witness's word for now, but for no key whose ID it has chosen itself. Gives the
-    /// needs for which it did, which are then to be [heard out](Self::hear_out).
-    fn take_on_approval(
-        &self,
-        testimony: &Testimony,
-        needs: &[KeyNeed],
-        witnesses: &Witnesses,
-    ) -> Vec<KeyNeed> {
-        let mut taken = Vec::new();
-        for need in needs {
-            let findings = testimony.findings(&need.server, |_| true).into_iter();
-            for (_, key) in findings.filter(|(_, key)| need.key_ids.contains(&key.id)) {
-                self.0
-                    .ring
-                    .update(&need.server, |held| held.hear(&witnesses.room, ON_APPROVAL, key));
-                taken.push(need.clone());
-            }
-        }
-        taken
+    fn unmet(&self) -> Vec<KeyNeed> {
+        let is_unmet = |need: &&KeyNeed| !self.keys.meets(need, &self.witnesses.room, self.key_use);
+        self.needs.iter().filter(is_unmet).cloned().collect()
     }
 
-    /// Leaves the keys as they would be if we had waited for all `answers`. One that does not stand
-    /// is disputed, so that the [audit](wade_resync::key_revocation) withdraws what it has let in.
-    async fn hear_out(
-        self,
-        needs: Vec<KeyNeed>,
-        witnesses: Witnesses,
-        mut testimony: Testimony,
-        mut answers: Answers,
-    ) {
-        while let Some(answer) = answers.join_next().await {
-            if let Ok((source, Ok(documents))) = answer {
-                self.note_answer(&mut testimony, &source, documents);
-            }
-        }
-        self.believe(&testimony, &needs, &witnesses, |_| true);
-        for need in needs {
-            self.0.ring.update(&need.server, HeldKeys::withdraw_unapproved);
-        }
-    }
-
-    /// A notary's word counts at once, and a witness's is kept for weighing.
-    pub(super) fn note_answer(
-        &self,
-        testimony: &mut Testimony,
-        source: &OwnedServerName,
-        documents: Vec<Document>,
-    ) {
-        if self.0.notaries.contains(source) {
-            self.learn_from_notary(documents);
-        } else {
-            documents.into_iter().for_each(|document| testimony.hear(source, document));
-        }
-    }
-
-    pub(super) fn learn_from_notary(&self, documents: Vec<Document>) {
-        for Document { server, keys, .. } in documents {
-            self.0.ring.update(&server, |held| {
-                keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));
-            });
-        }
+    fn report(&self) {
+        self.progress.send_replace(());
     }
 }

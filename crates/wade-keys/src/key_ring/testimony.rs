@@ -1,67 +1,60 @@
-//! Weighing what several witnesses say of a server's keys.
+//! What a room's witnesses say of one server's keys.
+//!
+//! A key counts if every witness that knows the server lists it. Witnesses are asked for all of a
+//! server's keys, so an honest one contradicts an invented key ID as well as a false key. Since
+//! nothing is counted, a liar gains nothing by having more names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::OwnedServerName;
+use serde::{Deserialize, Serialize};
 
-use super::{
-    document::Document,
-    held::{Key, Provenance},
-};
+use super::{document::MAX_KEYS, key::Key};
 
-#[derive(Default)]
+/// A room has sixteen witnesses at a time, but its moderators can change without end.
+const MAX_WITNESSES: usize = 64;
+
+/// All the keys that one witness has for the server.
+pub(super) struct Account {
+    pub(super) witness: OwnedServerName,
+    pub(super) keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Testimony {
-    servers: BTreeMap<OwnedServerName, Accounts>,
-}
-
-/// All that has been said of one server.
-#[derive(Default)]
-struct Accounts {
-    /// The witnesses that know any key of it.
+    /// The witnesses that know any key of the server.
     acquainted: BTreeSet<OwnedServerName>,
-    by_key_id: BTreeMap<String, Vec<Claim>>,
-}
-
-/// One version of a key, and who stands for it.
-struct Claim {
-    key: Key,
-    witnesses: BTreeSet<OwnedServerName>,
+    /// Each key, with the witnesses that list it.
+    keys: Vec<(Key, BTreeSet<OwnedServerName>)>,
+    /// Whether every witness has had its say.
+    pub(super) is_complete: bool,
 }
 
 impl Testimony {
-    pub(super) fn hear(&mut self, witness: &ServerName, document: Document) {
-        let accounts = self.servers.entry(document.server).or_default();
-        accounts.acquainted.insert(witness.to_owned());
-        for key in document.keys {
-            let claims = accounts.by_key_id.entry(key.id.clone()).or_default();
-            if let Some(claim) = claims.iter_mut().find(|claim| claim.key.key == key.key) {
-                claim.key.validity = claim.key.validity.merged(key.validity);
-                claim.witnesses.insert(witness.to_owned());
-            } else {
-                claims.push(Claim { key, witnesses: [witness.to_owned()].into() });
+    /// A witness's new account replaces its last.
+    pub(super) fn hear(&mut self, Account { witness, keys }: Account) {
+        if self.acquainted.len() == MAX_WITNESSES && !self.acquainted.contains(&witness) {
+            return;
+        }
+        self.keys.retain_mut(|(_, listed_by)| {
+            listed_by.remove(&witness);
+            !listed_by.is_empty()
+        });
+        for key in keys.into_iter().take(MAX_KEYS) {
+            match self.keys.iter_mut().find(|(known, _)| known.is(&key)) {
+                Some((known, listed_by)) => {
+                    known.validity = known.validity.merged(key.validity);
+                    listed_by.insert(witness.clone());
+                }
+                None => self.keys.push((key, [witness.clone()].into())),
             }
         }
+        self.acquainted.insert(witness);
     }
 
-    /// The keys of `server` that have more witnesses than any rival. One witness is enough only if
-    /// it `suffices` and nobody else knows the server, since whoever does would know that key too.
-    pub(super) fn findings(
-        &self,
-        server: &ServerName,
-        suffices: impl Fn(&ServerName) -> bool,
-    ) -> Vec<(Provenance, Key)> {
-        let Some(Accounts { acquainted, by_key_id }) = self.servers.get(server) else {
-            return Vec::new();
-        };
-        let one_will_do = acquainted.len() == 1 && acquainted.iter().all(|lone| suffices(lone));
-        let finding = |claims: &Vec<Claim>| {
-            let most = claims.iter().map(|claim| claim.witnesses.len()).max()?;
-            let mut leaders = claims.iter().filter(|claim| claim.witnesses.len() == most);
-            let leader = leaders.next().filter(|_| leaders.next().is_none())?;
-            let witnesses = most.try_into().unwrap_or(u8::MAX);
-            (most > 1 || one_will_do)
-                .then(|| (Provenance::SecondHand { witnesses }, leader.key.clone()))
-        };
-        by_key_id.values().filter_map(finding).collect()
+    /// The keys that no witness contradicts.
+    pub(super) fn agreed(&self) -> impl Iterator<Item = &Key> + Clone {
+        let is_unanimous = |listed_by: &BTreeSet<_>| listed_by.len() == self.acquainted.len();
+        self.keys.iter().filter(move |(_, listed_by)| is_unanimous(listed_by)).map(|(key, _)| key)
     }
 }

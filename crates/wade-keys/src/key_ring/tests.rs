@@ -1,10 +1,12 @@
 //! The key ring against owners, witnesses and notaries on real sockets.
 
 mod attacks;
+mod limits;
 mod storms;
 
 use std::{
     future::pending,
+    net::IpAddr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -17,17 +19,19 @@ use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, OwnedServerName, RoomId, UIn
 use serde_json::{Value, json, value::RawValue};
 use tempfile::TempDir;
 use wade_graph::{Citations, Draft, Identity, RoomVersion, Unverified};
+use wade_limits::Address;
 use wade_net::{Settings, Transport, testing::Authority};
 use wade_protocol::ExtensionMode;
 use wade_store::Store;
 
 use super::{
+    Asker, KeyNeed, KeyQuery, KeyRing, KeyUse,
     document::{Document, countersign, publish},
-    fetch::GRACE,
-    held::{Key, Validity},
+    key::{Key, Validity},
+    owners::{GRACE, IfAskedLately},
     queries,
 };
-use crate::{KeyNeed, KeyRing, Unproven, Witnesses};
+use crate::Witnesses;
 
 const DAY: u32 = 86_400_000;
 
@@ -70,8 +74,33 @@ fn witnesses(via: &[&str], moderators: &[&str]) -> Witnesses {
     Witnesses::new(room_id!("!room:a"), names(via), names(moderators))
 }
 
-fn is_unavailable<T>(outcome: Result<T, Unproven>) -> bool {
-    matches!(outcome, Err(Unproven::KeyUnavailable { .. }))
+impl KeyRing {
+    /// Whether `event` verifies after a search for its keys.
+    async fn proves(&self, key_use: KeyUse, event: Unverified, witnesses: &Witnesses) -> bool {
+        self.search(KeyNeed::of(&event).collect(), witnesses, key_use, Asker::Rooms).await;
+        self.verifies(&witnesses.room, &event, key_use)
+    }
+
+    async fn proves_new(&self, signer: &Identity, witnesses: &Witnesses) -> bool {
+        self.proves(KeyUse::NewEvents, event(signer), witnesses).await
+    }
+
+    async fn proves_old(&self, signer: &Identity, witnesses: &Witnesses) -> bool {
+        self.proves(KeyUse::OldEvents, event(signer), witnesses).await
+    }
+
+    /// Whether the keys at hand verify an old event.
+    fn knows(&self, signer: &Identity) -> bool {
+        self.verifies(room_id!("!room:a"), &event(signer), KeyUse::OldEvents)
+    }
+
+    fn disputed(&self) -> Vec<OwnedServerName> {
+        self.disputes().into_iter().map(|dispute| dispute.server).collect()
+    }
+}
+
+fn caller() -> Address {
+    IpAddr::from([192, 0, 2, 1]).into()
 }
 
 struct World {
@@ -138,17 +167,13 @@ async fn an_owner_is_asked_once_and_its_key_outlives_a_restart() {
     let (mut world, alice) = (World::new(), identity("alice", "1", 1));
     let asked = world.owner(&alice).await;
 
-    let ring = world.ring().await;
-    let nobody = via(&[]);
-    let verdicts = join_all((0..20).map(|_| ring.verify(event(&alice), &nobody))).await;
-    assert!(verdicts.iter().all(Result::is_ok));
+    let (ring, nobody) = (world.ring().await, via(&[]));
+    assert_eq!(join_all([0; 20].map(|_| ring.proves_new(&alice, &nobody))).await, [true; 20]);
     assert_eq!(asked.load(SeqCst), 1);
 
     ring.0.ring.save().await.unwrap();
     let restarted = world.ring().await;
-    assert!(restarted.check(event(&alice)).is_ok());
-    let forged = restarted.check(event(&identity("alice", "1", 9)));
-    assert!(matches!(forged, Err(Unproven::BadSignature(_))));
+    assert!(restarted.knows(&alice) && !restarted.knows(&identity("alice", "1", 9)));
 }
 
 #[tokio::test]
@@ -165,8 +190,9 @@ async fn a_witness_has_only_a_few_queries_at_once_however_many_searches_need_it(
     world.host("witness", Router::new().fallback(ponder)).await;
 
     let (ring, witnesses) = (world.ring().await, via(&["witness"]));
-    let search = |id: usize| ring.verify(event(&identity("dead", &id.to_string(), 1)), &witnesses);
-    assert!(join_all((0..20).map(search)).await.into_iter().all(is_unavailable));
+    let signers = Vec::from_iter((0..20).map(|id| identity("dead", &id.to_string(), 1)));
+    let searches = signers.iter().map(|signer| ring.proves_old(signer, &witnesses));
+    assert_eq!(join_all(searches).await, [false; 20]);
     assert!((1..=queries::AT_ONCE).contains(&most_seen.load(SeqCst)));
 }
 
@@ -180,8 +206,9 @@ async fn silent_owners_do_not_keep_a_witness_from_being_heard() {
     let asked = world.witness("resident", &Vec::from_iter(&silent)).await;
 
     let (ring, events) = (world.ring().await, Vec::from_iter(silent.iter().map(event)));
-    ring.fetch(Vec::from_iter(events.iter().flat_map(KeyNeed::of)), &via(&["resident"])).await;
-    assert!(events.into_iter().all(|event| ring.check(event).is_ok()));
+    let needs = events.iter().flat_map(KeyNeed::of).collect();
+    ring.search(needs, &via(&["resident"]), KeyUse::OldEvents, Asker::Rooms).await;
+    assert!(silent.iter().all(|signer| ring.knows(signer)));
     assert_eq!(asked.load(SeqCst), 1, "one query covers them all");
 }
 
@@ -191,12 +218,30 @@ async fn only_a_notarys_word_authenticates_a_request() {
     world.witness("peer", &[&dead]).await;
 
     let ring = world.ring().await;
-    assert!(ring.verify(event(&dead), &via(&["peer"])).await.is_ok());
-    assert_eq!(ring.refresh_request_key(&name("dead"), "ed25519:1").await, None);
+    assert!(ring.proves_new(&dead, &via(&["peer"])).await);
+    assert_eq!(ring.refresh_request_key(&name("dead"), "ed25519:1", Some(caller())).await, None);
 
     world.notaries.push(name("peer"));
-    let key = world.ring().await.refresh_request_key(&name("dead"), "ed25519:1").await;
+    let ring = world.ring().await;
+    let key = ring.refresh_request_key(&name("dead"), "ed25519:1", Some(caller())).await;
     assert_eq!(key, Some(dead.verify_key()));
+}
+
+#[tokio::test]
+async fn a_server_that_has_just_changed_its_key_is_not_refused_because_we_asked_a_moment_ago() {
+    for version in ["1", "2"] {
+        let (mut world, old, new) =
+            (World::new(), identity("alice", "1", 1), identity("alice", version, 2));
+        let answers = Arc::new(parking_lot::Mutex::new(vec![document(&new), document(&old)]));
+        let handler = move |_: Bytes| async move { Json(answers.lock().pop()) };
+        world.host("alice", Router::new().fallback(handler)).await;
+        let ring = world.ring().await;
+        assert!(ring.proves_new(&old, &via(&[])).await);
+
+        let key = ring.refresh_request_key(&name("alice"), &new.key_id(), Some(caller())).await;
+
+        assert_eq!(key, Some(new.verify_key()));
+    }
 }
 
 #[tokio::test]
@@ -214,9 +259,12 @@ async fn a_stranger_is_asked_again_if_the_question_that_its_request_found_open_f
     };
     world.host("alice", Router::new().fallback(handler)).await;
     let (ring, server) = (world.ring().await, name("alice"));
-    assert_eq!(ring.ask_owners([server.clone()].into()).await.len(), 1);
+    assert_eq!(
+        ring.ask_owners([server.clone()].into(), Asker::Rooms, IfAskedLately::BackOff).await.len(),
+        1
+    );
 
-    let refresh = ring.refresh_request_key(&server, "ed25519:1");
+    let refresh = ring.refresh_request_key(&server, "ed25519:1", Some(caller()));
     let (key, ()) = tokio::join!(biased; refresh, async { end_first.notify_one() });
 
     assert_eq!(key, Some(alice.verify_key()));
@@ -229,52 +277,20 @@ async fn an_unavailable_key_can_still_be_found_later() {
     world.witness("informed", &[&dead]).await;
 
     let ring = world.ring().await;
-    assert!(is_unavailable(ring.verify(event(&dead), &via(&["ignorant"])).await));
-    assert!(ring.verify(event(&dead), &via(&["informed"])).await.is_ok());
+    assert!(!ring.proves_new(&dead, &via(&["ignorant"])).await);
+    assert!(ring.proves_new(&dead, &via(&["informed"])).await);
 }
 
 #[tokio::test]
-async fn a_failure_under_a_second_hand_key_sends_us_to_its_owner() {
-    let (mut world, alice, forged) =
-        (World::new(), identity("alice", "1", 1), identity("alice", "1", 9));
-    world.settings.hosts.insert(name("alice"), world.settings.hosts[&name("dead")]);
-    world.witness("liar", &[&forged]).await;
-    let while_alice_is_down = world.ring().await;
-    assert!(while_alice_is_down.verify(event(&forged), &via(&["liar"])).await.is_ok());
-    assert!(is_unavailable(while_alice_is_down.check(event(&alice))));
-    while_alice_is_down.0.ring.save().await.unwrap();
-
+async fn a_key_that_its_owner_has_lost_verifies_old_events_only() {
+    let (mut world, alice, lost) =
+        (World::new(), identity("alice", "2", 2), identity("alice", "1", 1));
     world.owner(&alice).await;
-    let ring = world.ring().await;
-    assert!(ring.verify(event(&alice), &via(&[])).await.is_ok());
-    assert!(matches!(ring.check(event(&forged)), Err(Unproven::BadSignature(_))));
-}
-
-#[tokio::test]
-async fn one_witness_cannot_invent_a_key_for_a_live_server() {
-    let (mut world, alice, invented) =
-        (World::new(), identity("alice", "1", 1), identity("alice", "other", 9));
-    world.owner(&alice).await;
-    world.witness("liar", &[&invented]).await;
+    world.witness("resident", &[&alice, &lost]).await;
 
     let ring = world.ring().await;
-    ring.verify(event(&alice), &via(&[])).await.unwrap();
-    assert!(is_unavailable(ring.verify(event(&invented), &via(&["liar"])).await));
-}
-
-#[tokio::test]
-async fn two_witnesses_outweigh_one_and_a_latecomer_does_not() {
-    let (mut world, dead, forged) =
-        (World::new(), identity("dead", "1", 1), identity("dead", "1", 9));
-    world.witness("liar", &[&forged]).await;
-    world.witness("first", &[&dead]).await;
-    world.witness("second", &[&dead]).await;
-
-    let ring = world.ring().await;
-    ring.verify(event(&forged), &via(&["liar"])).await.unwrap();
-    assert!(is_unavailable(ring.verify(event(&dead), &via(&["first"])).await));
-    assert!(ring.verify(event(&dead), &via(&["first", "second"])).await.is_ok());
-    assert!(is_unavailable(ring.verify(event(&forged), &via(&["liar"])).await));
+    assert!(ring.proves_old(&lost, &via(&["resident"])).await);
+    assert!(!ring.proves_new(&lost, &via(&["resident"])).await);
 }
 
 #[tokio::test]
@@ -289,8 +305,8 @@ async fn a_retired_key_verifies_only_earlier_events() {
     world.witness("stale", &[&old]).await;
 
     let ring = world.ring().await;
-    assert!(ring.verify(event_at(&old, at), &via(&[])).await.is_ok());
-    assert!(is_unavailable(ring.verify(event(&old), &via(&["stale"])).await));
+    assert!(ring.proves(KeyUse::NewEvents, event_at(&old, at), &via(&[])).await);
+    assert!(!ring.proves_old(&old, &via(&["stale"])).await);
     assert_eq!(ring.request_key(&name("alice"), "ed25519:old"), None);
 }
 
@@ -313,10 +329,13 @@ async fn as_a_notary_we_pass_on_only_what_owners_told_us() {
     world.witness("peer", &[&dead]).await;
     let ring = world.ring().await;
     for signer in [&alice, &dead] {
-        ring.verify(event(signer), &via(&["peer"])).await.unwrap();
+        assert!(ring.proves_old(signer, &via(&["peer"])).await);
     }
 
-    let query = |server| ring.notarize(vec![(name(server), vec![(None, Timestamp::now())])]);
+    let query = |server| {
+        let query = KeyQuery { server: name(server), keys: vec![(None, Timestamp::now())] };
+        ring.notarize(vec![query], caller())
+    };
     assert!(query("dead").await.unwrap().is_empty());
     let documents = query("alice").await.unwrap();
     let object = serde_json::from_str(documents[0].json().get()).unwrap();

@@ -2,7 +2,6 @@
 
 use std::{
     borrow::Cow,
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     hash::{BuildHasher, RandomState},
     io::Read,
@@ -25,8 +24,6 @@ const MAX_SERVERS: usize = MAX_KEYS;
 /// More than the largest answer has room for, unless they are no events.
 pub const MAX_EVENTS: usize = 2_000_000;
 
-const POWER_EVENTS: [&str; 3] = ["m.room.create", "m.room.power_levels", "m.room.join_rules"];
-
 #[derive(Default)]
 pub struct Index {
     /// Auth events come first. An event that is listed twice, byte for byte, is here once.
@@ -34,8 +31,6 @@ pub struct Index {
     /// The latest moment for which each server's each key is needed.
     keys: HashMap<OwnedServerName, HashMap<Box<str>, Timestamp>>,
     key_count: usize,
-    /// Each server that has sent one of the [`POWER_EVENTS`], with the depth at which it last did.
-    officers: HashMap<OwnedServerName, u64>,
     /// The users whose memberships may be cited by something else than their own next one.
     cited: HashSet<Fingerprint>,
     fingerprints: RandomState,
@@ -124,13 +119,6 @@ impl Index {
         keys.map(|(server, (id, &at))| KeyNeed::new(server, [&**id], at)).collect()
     }
 
-    /// The servers that the answer shows to have had power in the room, the most recent first.
-    pub fn moderators(&self) -> Vec<OwnedServerName> {
-        let mut servers = Vec::from_iter(&self.officers);
-        servers.sort_by_key(|&(server, &depth)| (Reverse(depth), server));
-        servers.into_iter().map(|(server, _)| server.clone()).collect()
-    }
-
     fn add_member(&mut self, json: &mut Scanner<impl Read>, name: &str) -> serde_json::Result<()> {
         match name {
             "state" | "pdus" => json.array(|json| self.add(json, Listing::State))?,
@@ -184,13 +172,8 @@ impl Index {
         }
         self.cited.extend(authoriser.map(|user| self.fingerprint(&user.0)));
 
-        let has_room =
-            self.key_count < MAX_KEYS && self.servers.len().max(self.officers.len()) < MAX_SERVERS;
+        let has_room = self.key_count < MAX_KEYS && self.servers.len() < MAX_SERVERS;
         let Some(server) = event.sender.server().filter(|_| has_room) else { return };
-        if POWER_EVENTS.contains(&&*event.kind.0) {
-            let latest = self.officers.entry(server.to_owned()).or_default();
-            *latest = event.depth.max(*latest);
-        }
         let is_joined = member.as_ref().is_some_and(|member| member.membership.0 == "join");
         if is_joined && listing == Listing::State && !self.servers.contains(server) {
             self.servers.insert(server.to_owned());

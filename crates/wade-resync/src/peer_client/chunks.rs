@@ -46,9 +46,9 @@ impl<'a> Download<'a> {
         manifest: &Manifest,
         timeout: Duration,
     ) -> Result<Self> {
-        let PeerClient { clients, room, server } = teller;
+        let PeerClient { clients, room, server, .. } = teller;
         let key = match clients.keys.request_key(server, &manifest.key_id) {
-            None => clients.keys.refresh_request_key(server, &manifest.key_id).await,
+            None => clients.keys.refresh_request_key(server, &manifest.key_id, None).await,
             held => held,
         };
         let key = key.ok_or_else(|| Failure::bad_answer(server, "its key is unavailable"))?;

@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use ruma::{OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
-use wade_keys::verify::usable;
+use wade_keys::{Route, verify::usable};
 use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 
@@ -87,7 +87,7 @@ impl PeerClient {
     fn better_source(&self, copy: &Verified) -> Option<Self> {
         let author = copy.sender().server_name();
         (copy.body() == Body::Redacted && self.is_third_party_to(author))
-            .then(|| self.clients.source(&self.room, author.into()))
+            .then(|| self.clients.source(&self.room, author.into()).by(Route::BetterCopy))
     }
 
     fn is_third_party_to(&self, author: &ServerName) -> bool {
@@ -168,8 +168,13 @@ impl PeerClient {
             Ok(event) => event.sender().server_name().to_owned(),
             Err(is_done) => return Ok(is_done),
         };
-        let ask =
-            async |server| self.clients.source(&self.room, server).ask_only(question.clone()).await;
+        let ask = async |server| {
+            self.clients
+                .source(&self.room, server)
+                .by(Route::BetterCopy)
+                .ask_only(question.clone())
+                .await
+        };
         if let Ok(answer) = ask(author.clone()).await {
             self.room.store_outliers(answer.events).await?;
             return Ok(true);

@@ -39,7 +39,7 @@ impl PeerClient {
     }
 
     /// The events that cite one which is neither held nor among `early`, and those they cite.
-    async fn missing_links(
+    pub(super) async fn missing_links(
         &self,
         early: &[Verified],
     ) -> Result<(Vec<OwnedEventId>, Vec<OwnedEventId>)> {

@@ -11,7 +11,6 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{Body, Verified};
-use wade_keys::verify::KeySearch;
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
 use wade_rooms::View;
@@ -23,7 +22,6 @@ use crate::failure::{Failure, Result};
 pub(crate) const STEPS_BEFORE_ASKING_FOR_ALL: u32 = 3;
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
-const KEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The edges of a join lie a little below its depth, and we want nothing from further back.
 const BELOW_HORIZON: u64 = 5;
@@ -82,8 +80,8 @@ impl PeerClient {
                 (self.ask_for_gap(before, limit).await?, Copies::Intact)
             }
         };
-        let (size, search) = (pdus.len(), KeySearch::new(&self.room, KEY_TIMEOUT));
-        let mut events = self.clients.verifier.sift(&self.room, pdus, &search).await?;
+        let size = pdus.len();
+        let mut events = self.clients.verifier.sift(&self.way_in(), &self.room, pdus).await?;
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
         events.retain(|event| asked_for.as_ref().is_none_or(|id| id == event.id()));
         Ok(Answer { size, events })

@@ -1,16 +1,18 @@
 //! Asking whether a server has an event that we hold, and under whose signature.
 
 use http::StatusCode;
-use ruma::{EventId, api::federation::event::get_event};
+use ruma::{EventId, OwnedServerName, api::federation::event::get_event};
 use wade_graph::Verified;
-use wade_keys::verify::parse;
+use wade_keys::{Refused, Route, verify::parse};
 
 use super::PeerClient;
 
 pub enum Sighting {
     Proven(Box<Verified>),
-    /// It has the event, in a copy that our keys do not verify.
+    /// It has the event, in a copy for which we have no key.
     Unproven,
+    /// It has the event, in a copy on which this server's signature is wrong.
+    BadSignature(OwnedServerName),
     Denied,
     Silent,
 }
@@ -23,10 +25,13 @@ impl PeerClient {
             Err(_) => return Sighting::Silent,
         };
         let copy = parse(self.room.version(), self.room.id(), &pdu).ok();
-        match copy.filter(|copy| copy.id() == id).map(|copy| self.clients.keys.check(copy)) {
-            Some(Ok(copy)) => Sighting::Proven(copy.into()),
-            Some(Err(_)) => Sighting::Unproven,
-            None => Sighting::Silent,
+        let Some(copy) = copy.filter(|copy| copy.id() == id) else { return Sighting::Silent };
+        let way = self.by(Route::BetterCopy).way_in().without_waiting();
+        match self.clients.verifier.verify_one(&way, copy).await {
+            Ok(copy) => Sighting::Proven(copy.into()),
+            Err(Refused::BadSignature(signer)) => Sighting::BadSignature(signer),
+            Err(Refused::KeyUnavailable { .. }) => Sighting::Unproven,
+            Err(Refused::Banned | Refused::WrongRoom) => Sighting::Silent,
         }
     }
 }

@@ -12,11 +12,8 @@ use tokio::{
     task::JoinSet,
     time,
 };
-use wade_graph::{Body, EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
-use wade_keys::{
-    BulkQuery, Urgency, Witnesses,
-    verify::{Awaited, KeySearch},
-};
+use wade_graph::{EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
+use wade_keys::{BulkQuery, WayIn, Witnesses, verify::Awaited};
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{MemberBatch, StateIds, View};
 
@@ -24,7 +21,6 @@ use super::{
     PeerClient,
     chunks::Download,
     stages::{Stage, Stages},
-    state::KEY_TIMEOUT,
     window::{self, Window},
 };
 use crate::{
@@ -60,13 +56,13 @@ impl PeerClient {
             time::sleep(FIRST_WORDS).await;
         }
         let witnesses = Witnesses::of(&self.room).await?;
-        let search = KeySearch::among(witnesses.clone(), KEY_TIMEOUT).insisting(Urgency::Thrifty);
+        let way = self.way_in();
         let servers = self.room.status().destinations;
         let bulk_query = self.clients.keys.fetch_bulk_query(servers.servers().cloned(), witnesses);
         let download = Download::new(self, &manifest, timeout).await?;
         let mut added =
-            self.load_all(&download, wanted, &manifest.redacted, bulk_query, &search).await?;
-        self.hold(self.clients.verifier.sift(&self.room, manifest.pdus, &search).await?).await?;
+            self.load_all(&download, wanted, &manifest.redacted, bulk_query, &way).await?;
+        self.hold(self.clients.verifier.sift(&way, &self.room, manifest.pdus).await?).await?;
         tracing::info!(%room, %teller, "stored the state");
 
         let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
@@ -83,7 +79,7 @@ impl PeerClient {
         wanted: Vec<Subtree>,
         redacted: &BTreeSet<OwnedEventId>,
         bulk_query: BulkQuery,
-        search: &KeySearch,
+        way: &WayIn,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
         let stages = &Stages::new(self.room.id(), wanted.len());
@@ -109,11 +105,11 @@ impl PeerClient {
                     end => break (searches, end.map(drop)),
                 };
                 stages.reach(Stage::Fetched);
-                let (verifier, search, ready) =
-                    (self.clients.verifier.clone(), search.clone(), ready.clone());
+                let (verifier, way, ready) =
+                    (self.clients.verifier.clone(), way.clone(), ready.clone());
                 let (bulk_query, stages) = (bulk_query.clone(), stages.clone());
                 searches.spawn(async move {
-                    verifier.find_keys(bulk_query.meet(needs).await, &search).await;
+                    verifier.find_keys(&way, bulk_query.meet(needs).await).await;
                     drop(place);
                     stages.reach(Stage::Keyed);
                     ready.send(chunk).await.ok();
@@ -121,7 +117,7 @@ impl PeerClient {
             }
         };
         let loading = stream::poll_fn(|context| readied.poll_recv(context))
-            .map(|chunk| self.load(download.chunk_file.clone(), chunk, redacted, search))
+            .map(|chunk| self.load(download.chunk_file.clone(), chunk, redacted, way))
             .buffer_unordered(LOADED_AT_ONCE)
             .inspect(|_| stages.reach(Stage::Stored))
             .try_concat();
@@ -138,16 +134,15 @@ impl PeerClient {
         chunk_file: Arc<ChunkFile>,
         Subtree { prefix, digest }: Subtree,
         redacted: &BTreeSet<OwnedEventId>,
-        search: &KeySearch,
+        way: &WayIn,
     ) -> Result<Vec<EventHash>> {
         let open = move || chunk_file.get(digest).map(|sealed| chunk::open(&sealed?));
         let reader = self.clients.verifier.run_in_background(open).await?;
         let reader = reader.ok_or_else(|| malformed(&self.server))?;
-        let (mut haul, mut next) =
-            (MemberBatch::default(), self.check_batch(reader, search).await?);
+        let (mut haul, mut next) = (MemberBatch::default(), self.check_batch(reader, way).await?);
         while let Some(Batch { new, members, rest }) = next {
             let as_shown = |event: Verified| match redacted.contains(event.id()) {
-                true => Verified::from_storage(event.redacted(self.room.version()), Body::Redacted),
+                true => event.to_redacted(self.room.version()),
                 false => event,
             };
             let holding = async {
@@ -158,7 +153,7 @@ impl PeerClient {
                 }
                 Ok(haul)
             };
-            (haul, next) = future::try_join(holding, self.check_batch(rest, search)).await?;
+            (haul, next) = future::try_join(holding, self.check_batch(rest, way)).await?;
         }
         let lacking = self.room.gather(prefix, haul).await?;
         tracing::debug!(room = %self.room.id(), lacking = lacking.len(), "gathered a chunk");
@@ -166,7 +161,7 @@ impl PeerClient {
     }
 
     /// `None` at the chunk's end.
-    async fn check_batch(&self, mut reader: Reader, search: &KeySearch) -> Result<Option<Batch>> {
+    async fn check_batch(&self, mut reader: Reader, way: &WayIn) -> Result<Option<Batch>> {
         if !reader.has_more() {
             return Ok(None);
         }
@@ -178,7 +173,7 @@ impl PeerClient {
             Ok::<_, Failure>((new, (members, reader)))
         };
         let (new, (members, rest)) =
-            self.clients.verifier.verify_in_bulk(read, search, Awaited::ByAResync).await?;
+            self.clients.verifier.verify_in_bulk(way, read, Awaited::ByAResync).await?;
         Ok(Some(Batch { new, members, rest }))
     }
 }

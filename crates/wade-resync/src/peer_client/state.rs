@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use ruma::{EventId, api::federation::event::get_room_state};
 use wade_graph::{Event, EventHash, FullState, Trust};
-use wade_keys::verify::{Awaited, KeySearch};
+use wade_keys::{Route, verify::Awaited};
 use wade_rooms::{Arrival, Comparison, Error, Lacking, Room, StateIds};
 
 use super::PeerClient;
@@ -13,9 +13,6 @@ use crate::{
     failure::{Failure, Result},
     large_answer::Spooled,
 };
-
-/// What has no key by then is left for the next attempt.
-pub(super) const KEY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
 const WORTH_THE_WHOLE: usize = 10;
@@ -72,9 +69,25 @@ impl PeerClient {
         precedent: &Precedent,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let ids = self.state_ids(event, timeout).await?;
+        let is_at_join = self.room.status().resync.is_some_and(|resync| {
+            resync.join == event || resync.join_parents.iter().any(|parent| parent == event)
+        });
+        let source = self.by(if is_at_join { Route::StateAtJoin } else { Route::State });
+        let ids = source.state_ids(event, timeout).await?;
+        if is_at_join {
+            source.check_unproven_again().await?;
+        }
         let short = precedent.shorten(&self.room, ids.clone()).await?;
-        let state = self.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
+        let mut state =
+            source.supply(event, &ids, timeout, || self.room.assemble(short.clone())).await?;
+        if let Err(Lacking::Few(lacking)) = &state
+            && source.has_spoiled_all(lacking).await?
+        {
+            state = self.room.assemble(short.without(lacking).into()).await?;
+        }
+        if let (Ok(state), true) = (&state, is_at_join) {
+            self.room.list_unproven(*state).await?;
+        }
         Ok(state.inspect(|&state| *precedent.0.lock() = Some((ids, state))))
     }
 
@@ -85,7 +98,9 @@ impl PeerClient {
         state: &Arc<StateIds>,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        self.supply(event, state, timeout, || self.room.assemble(state.clone())).await
+        self.by(Route::State)
+            .supply(event, state, timeout, || self.room.assemble(state.clone()))
+            .await
     }
 
     /// `second_hand` on the state before `event`, with what this server's word proves it to lack. The
@@ -98,7 +113,12 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<FullState> {
         let improve = |state| self.room.improve(event, second_hand, state);
-        let (improved, _) = self.supply_some(event, state, timeout, improve).await?;
+        let (mut improved, _) = self.supply_some(event, state.clone(), timeout, improve).await?;
+        if self.reject_unproven_outside(second_hand, state.clone()).await? {
+            let purged = self.room.without_forgeries(second_hand).await?;
+            let improve = |state| self.room.improve(event, purged, state);
+            (improved, _) = self.supply_some(event, state, timeout, improve).await?;
+        }
         if improved != second_hand {
             let (room, witness) = (self.room.id(), &self.server);
             tracing::warn!(%room, %witness, %event, "a witness has corrected the state that we were told");
@@ -115,7 +135,15 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<(Comparison, Heard)> {
         let compare = |state| self.room.compare(anchor.index, state, trust);
-        self.supply_some(anchor.id(), state, timeout, compare).await
+        let outcome = self.supply_some(anchor.id(), state.clone(), timeout, compare).await?;
+        let index = anchor.index;
+        let ours = self.room.read(move |view| view.meta(index)).await?.supplied_state;
+        match ours.filter(|_| trust == Trust::Vouched) {
+            Some(ours) if self.reject_unproven_outside(FullState(ours), state.clone()).await? => {
+                self.supply_some(anchor.id(), state, timeout, compare).await
+            }
+            _ => Ok(outcome),
+        }
     }
 
     /// A witness can only add to our state, so what it proves counts though the rest is unusable.
@@ -126,7 +154,9 @@ impl PeerClient {
         timeout: Duration,
         attempt: impl Fn(Arc<StateIds>) -> F,
     ) -> Result<(T, Heard)> {
-        let outcome = match self.supply(event, &state, timeout, || attempt(state.clone())).await? {
+        let source = self.by(Route::State);
+        let outcome = match source.supply(event, &state, timeout, || attempt(state.clone())).await?
+        {
             Ok(outcome) => return Ok((outcome, Heard::InFull)),
             Err(Lacking::Few(unusable)) => attempt(state.without(&unusable).into()).await?,
             Err(many) => Err(many),
@@ -173,8 +203,7 @@ impl PeerClient {
         let answer = bulk.spool(source, request, timeout, Spooled::read).await?;
 
         tracing::info!(%room, %source, total = answer.index.count(), "finding the state's keys");
-        let search = KeySearch::new(&self.room, KEY_TIMEOUT);
-        bulk.load(&self.room, &answer, &search, Awaited::ByAResync).await?;
+        bulk.load(&self.room, &answer, &self.way_in(), Awaited::ByAResync).await?;
         tracing::info!(%room, %source, total = answer.index.count(), "stored the state");
         Ok(())
     }

@@ -13,6 +13,7 @@ use serde::{
     de::{Error as _, IgnoredAny},
 };
 use wade_graph::{Event, EventHash, FullState, Graph};
+use wade_keys::Route;
 use wade_net::{Error::BadAnswer, Limits};
 use wade_protocol::{
     Extended, Extension,
@@ -80,8 +81,10 @@ impl PeerClient {
     async fn first_state_ids(&self, event: &EventId, timeout: Duration) -> Result<StateIds> {
         let _turn = self.clients.whole_states.take(self.room.id()).await;
         let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
+        let snapshot_route =
+            if self.route == Route::StateAtJoin { Route::Snapshot } else { Route::State };
         match answer.manifest.take() {
-            Some(manifest) => self.gather(manifest, timeout).await,
+            Some(manifest) => self.by(snapshot_route).gather(manifest, timeout).await,
             None => self.ids_in(answer, None),
         }
     }

@@ -63,7 +63,9 @@ pub use self::{
         history::{Backfilled, Gap, History, Stop},
         join_boundary::JoinBoundary,
     },
-    partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
+    partial_state::{
+        forgery::Authenticity, gather::MemberBatch, join::Members, unproven::Unproven,
+    },
     receive::intake::Arrival,
 };
 use crate::{Destinations, Result, Resync, Status, Unchecked, cache::ReadCache};
@@ -84,6 +86,7 @@ pub(crate) struct Engine {
     supplied: Saved<SuppliedAt>,
     unchecked: Saved<Unchecked>,
     forgeries: Saved<BTreeSet<EventIndex>>,
+    unproven: Saved<Arc<Unproven>>,
     unconfirmed_auth: Saved<UnconfirmedAuth>,
     confirmation: Saved<JoinConfirmation>,
     via: Saved<Arc<[OwnedServerName]>>,
@@ -155,6 +158,7 @@ impl Engine {
             supplied: Saved::load(&cache, SUPPLIED_FIELD)?,
             unchecked: Saved::load(&cache, "unchecked anchors")?,
             forgeries: Saved::load(&cache, "forgeries")?,
+            unproven: Saved::load(&cache, "unproven")?,
             unconfirmed_auth: Saved::load(&cache, "suspects")?,
             confirmation: Saved::load(&cache, "reception")?,
             via: Saved::load(&cache, "via")?,
@@ -243,6 +247,7 @@ impl Engine {
         self.supplied.save(cache, batch);
         self.unchecked.save(cache, batch);
         self.forgeries.save(cache, batch);
+        self.unproven.save(cache, batch);
         self.unconfirmed_auth.save(cache, batch);
         self.confirmation.save(cache, batch);
         self.via.save(cache, batch);
@@ -284,6 +289,7 @@ impl Engine {
             unchecked: self.unchecked.clone(),
             needs_backfill: self.needs_backfill(),
             forgeries: self.forgeries.len(),
+            unproven: Arc::clone(&self.unproven),
             pending: self.pending.len(),
             resync: self.resync.clone(),
             is_steady: self.progress.reauth_start.is_none() && !self.progress.is_interim,

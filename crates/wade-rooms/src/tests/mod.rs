@@ -1,6 +1,8 @@
 //! The engine against a model of the room that keeps whole states and resolves them with ruma,
 //! or with Synapse.
 
+#![allow(clippy::disallowed_methods, reason = "these events come from no peer")]
+
 mod arrival;
 mod backfill_auth;
 mod cases;

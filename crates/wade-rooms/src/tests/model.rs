@@ -38,7 +38,7 @@ pub(super) fn topic(sender: &str, topic: &str) -> Draft {
 }
 
 pub(super) fn redacted_copy(version: RoomVersion, event: &Verified) -> Verified {
-    Unverified::parse(version, event.redacted(version).json()).unwrap().vouch()
+    Unverified::parse(version, event.redacted(version).json()).unwrap().take_from_operator()
 }
 
 /// Another event, which differs in a `field` that a draft cannot choose freely.
@@ -52,7 +52,7 @@ pub(super) fn reissued(
     object.insert(field.to_owned(), value.try_into().unwrap());
     let rules = &version.rules().redaction;
     hash_and_sign_event(server.as_str(), &identity(server).key_pair, &mut object, rules).unwrap();
-    Unverified::from_object(version, object).unwrap().vouch()
+    Unverified::from_object(version, object).unwrap().take_from_operator()
 }
 
 pub(super) struct Model {

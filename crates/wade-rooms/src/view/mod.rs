@@ -176,9 +176,10 @@ impl View {
         Ok(self.cache.store.index_of(self.cache.number, event)?.is_some())
     }
 
-    /// Whether an intact copy is held, so that another need not be verified.
+    /// Whether an intact and proven copy is held, so that another need not be verified.
     pub fn has_intact(&self, id: &EventId) -> Result<bool> {
-        self.cache.find(id)?.map_or(Ok(false), |index| Ok(self.cache.body(index)? == Body::Intact))
+        let proven = self.cache.find(id)?.filter(|&index| !self.status.unproven.contains(index));
+        proven.map_or(Ok(false), |index| Ok(self.cache.body(index)? == Body::Intact))
     }
 
     pub fn meta(&self, event: EventIndex) -> Result<EventMeta> {

@@ -23,7 +23,9 @@ impl Store {
             let origin = origin.try_into().map_err(Error::damaged)?;
             let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
             let body = if intact { Body::Intact } else { Body::Redacted };
-            Ok(PendingRecord { event: Verified::from_storage(pdu, body), origin })
+            #[expect(clippy::disallowed_methods, reason = "it was verified before it was stored")]
+            let event = Verified::from_storage(pdu, body);
+            Ok(PendingRecord { event, origin })
         };
         self.all_named(NamedTable::Pending, room)?.map(record).collect()
     }

@@ -16,6 +16,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::watch, time};
 use wade_graph::HistoryVisibility;
 use wade_http::MatrixError;
+use wade_keys::Route;
 use wade_protocol::delegation::Report;
 use wade_rooms::{Room, View};
 
@@ -133,7 +134,8 @@ impl DelegateService {
         async move {
             let taking = async {
                 let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
-                let report = self.inbox.take(room.id().to_owned(), pdus, origin).await?;
+                let report =
+                    self.inbox.take(Route::Delegation, room.id().to_owned(), pdus, origin).await?;
                 if report.values().any(Result::is_err) {
                     return Ok(Reception::Bad);
                 }

@@ -1,12 +1,9 @@
-//! The joiner's side of an [express](wade_protocol::fast_join) `make_join`.
+//! The joiner's side of a [fast](wade_protocol::fast_join) `make_join`.
 
-use std::time::Duration;
-
-use futures_util::FutureExt;
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
-use tokio::{task::JoinHandle, time};
+use tokio::task::JoinHandle;
 use wade_graph::RoomVersion;
-use wade_keys::{KeyNeed, Witnesses};
+use wade_keys::{KeyNeed, Route, WayIn};
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_protocol::{
@@ -23,12 +20,9 @@ use crate::membership::{
 /// The resident, and those that are first asked for keys or may have to take its place.
 const GREETED: usize = 3;
 
-/// After this long, the join's own search for keys takes over.
-const KEY_TIMEOUT: Duration = Duration::from_millis(1200);
-
 /// What has been started on a Wade resident's word, before it has taken the join.
 pub(super) struct Prefetch {
-    /// Ends when the keys for the answer are here.
+    /// Ends when the keys for the answer are here, or their owners have had their time.
     pub(super) keys: JoinHandle<()>,
     pub(super) feed: Feed,
 }
@@ -60,32 +54,23 @@ impl Remote {
         Ok(Offer { key_hints: offer.key_hints.filter(|_| is_fast_join), ..offer })
     }
 
-    pub(super) fn look_ahead(
-        &self,
-        join: &mut Signed,
-        via: &[OwnedServerName],
-    ) -> Option<Prefetch> {
-        let KeyHints { signers, moderators, speakers } = join.key_hints.take()?;
+    /// Starts fetching the keys that the resident says we will need, and opens its feed.
+    pub(super) fn look_ahead(&self, join: &mut Signed) -> Option<Prefetch> {
+        let KeyHints { signers, speakers } = join.key_hints.take()?;
         let room = join.event.room_id();
-        // Then the room has its own witnesses, and everybody pushes to us already.
+        // If we are in the room already, everybody pushes to us.
         if self.rooms.get(room).is_some_and(|room| room.status().local_members > 0) {
             return None;
         }
-        let chosen = [&join.server].into_iter().chain(via).cloned();
-        let witnesses = Witnesses::new(room, chosen, moderators);
         let needs = signers.iter().take(MAX_LISTED);
         let needs =
             needs.map(|(server, ids, at)| KeyNeed::new(server, ids.iter().map(|id| &**id), *at));
-        let (keys, needs, among) =
-            (self.peer_clients.keys.clone(), needs.collect(), witnesses.clone());
-        let search = tokio::spawn(async move {
-            let speakers = async { keys.meet(speakers.iter().take(MAX_LISTED)) };
-            tokio::join!(biased; keys.fetch_in_haste(needs, &among), speakers)
+        let (needs, clients) = (needs.collect(), self.peer_clients.clone());
+        let way = WayIn::outside(Route::JoinAnswer, room, &join.server);
+        let keys = tokio::spawn(async move {
+            let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
+            tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });
-        let keys = tokio::spawn(time::timeout(KEY_TIMEOUT, search).map(drop));
-        Some(Prefetch {
-            keys,
-            feed: Feed::open(self.peer_clients.clone(), join.clone(), witnesses),
-        })
+        Some(Prefetch { keys, feed: Feed::open(self.peer_clients.clone(), join.clone()) })
     }
 }

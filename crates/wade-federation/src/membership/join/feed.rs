@@ -13,8 +13,8 @@ use tokio::{
 };
 use wade_graph::Verified;
 use wade_keys::{
-    Witnesses,
-    verify::{KeySearch, joined, parse, usable},
+    Route, WayIn,
+    verify::{joined, parse, usable},
 };
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
@@ -33,7 +33,6 @@ const LONGEST: Duration = Duration::from_secs(15);
 
 /// Most pages wait for the key of some server, and those waits must not add up.
 const PAGES_AHEAD: usize = 8;
-const KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Pages that are being fetched and checked while the join is still under way. Dropping it ends that.
 pub(super) struct Feed(oneshot::Sender<Room>);
@@ -45,11 +44,11 @@ struct Checked {
 }
 
 impl Feed {
-    pub(super) fn open(peer_clients: PeerClients, join: Signed, witnesses: Witnesses) -> Self {
+    pub(super) fn open(peer_clients: PeerClients, join: Signed) -> Self {
         let (sender, room) = oneshot::channel();
         tokio::spawn(async move {
             let check = |page| {
-                let work = check(peer_clients.clone(), join.clone(), witnesses.clone(), page);
+                let work = check(peer_clients.clone(), join.clone(), page);
                 joined(tokio::spawn(work))
             };
             let mut pages = Box::pin(pages(&peer_clients, &join).map(check).buffered(PAGES_AHEAD));
@@ -98,17 +97,13 @@ fn pages<'a>(peer_clients: &'a PeerClients, join: &'a Signed) -> impl Stream<Ite
     stream::unfold(0, next)
 }
 
-async fn check(
-    peer_clients: PeerClients,
-    join: Signed,
-    witnesses: Witnesses,
-    page: Page,
-) -> Checked {
-    let (verifier, search) = (peer_clients.verifier, KeySearch::among(witnesses, KEY_TIMEOUT));
+async fn check(peer_clients: PeerClients, join: Signed, page: Page) -> Checked {
+    let verifier = peer_clients.verifier;
+    let way = WayIn::outside(Route::JoinFeed, join.event.room_id(), &join.server);
     let verified = async |events: Vec<Box<RawValue>>| {
         let (version, room) = (join.version, join.event.room_id().to_owned());
         let events = verifier.map(events, move |json| usable(parse(version, &room, &json))).await;
-        let outcomes = verifier.verify(events.into_iter().flatten().collect(), &search).await;
+        let outcomes = verifier.verify(&way, events.into_iter().flatten().collect()).await;
         outcomes.into_iter().filter_map(usable).collect()
     };
     let (news, support) = tokio::join!(verified(page.news), verified(page.support));

@@ -13,7 +13,10 @@ use futures_util::{StreamExt, stream};
 use ruma::{OwnedEventId, OwnedServerName, api::federation::backfill::get_backfill};
 use tokio::time;
 use wade_graph::{Body, Unverified};
-use wade_keys::verify::{KeySearch, joined, parse, usable};
+use wade_keys::{
+    Route, WayIn,
+    verify::{joined, parse, usable},
+};
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_resync::peer_client::PeerClients;
@@ -29,7 +32,6 @@ const EVENTS: u32 = 100;
 /// They go in the URL.
 const MAX_STARTING_POINTS: usize = 20;
 const MAX_PAGES: usize = 16;
-const KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: OwnedServerName) {
     let lacks_parents = room.until(|status| wanted_parents(status).next().is_some());
@@ -45,9 +47,9 @@ pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: Owned
     };
 
     let verify = |events| {
-        let (verifier, search) =
-            (peer_clients.verifier.clone(), KeySearch::new(&room, KEY_TIMEOUT));
-        joined(tokio::spawn(async move { verifier.verify(events, &search).await }))
+        let (verifier, way) =
+            (peer_clients.verifier.clone(), WayIn::new(Route::JoinFeed, &room, &resident));
+        joined(tokio::spawn(async move { verifier.verify(&way, events).await }))
     };
     let pages = stream::unfold(walk, Walk::next_page).take(MAX_PAGES);
     let mut pages = Box::pin(pages.map(verify).buffered(MAX_PAGES));
@@ -104,8 +106,8 @@ impl Walk {
         let new = Vec::from_iter(events.filter(|event| self.seen.insert(event.id().to_owned())));
         for event in &new {
             // Its signature is still to be checked, so this decides only what we ask for.
-            let claim = event.clone().vouch();
-            if !horizon.is_after(&claim) {
+            let claim = event.claimed();
+            if !horizon.is_after(claim) {
                 self.unseen
                     .extend(claim.prev_events().iter().map(|id| (claim.depth(), id.clone())));
             }

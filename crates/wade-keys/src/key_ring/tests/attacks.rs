@@ -1,58 +1,151 @@
-//! What a witness gains by inventing a key for a server that cannot speak for itself.
+//! What witnesses gain by inventing a key.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use axum::{Json, Router, body::Bytes};
 use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, room_id};
 use serde_json::json;
+use tokio::{sync::Notify, time};
+use wade_graph::Identity;
 
-use super::{World, document, event, event_in, identity, is_unavailable, name, via, witnesses};
-use crate::{Witnesses, key_ring::fetch::GRACE};
+use super::{GRACE, KeyUse, World, document, event_in, identity, name, via, witnesses};
+use crate::Witnesses;
 
-#[tokio::test]
-async fn a_key_from_the_witnesses_of_one_room_verifies_nothing_in_another() {
-    let (mut world, dead, forged) =
-        (World::new(), identity("dead", "1", 1), identity("dead", "1", 9));
-    world.witness("liar", &[&forged]).await;
-    world.witness("accomplice", &[&forged]).await;
-    world.witness("resident", &[&dead]).await;
-    let (ring, trap) = (world.ring().await, room_id!("!trap:liar"));
-    let liars = Witnesses::new(trap, [name("liar"), name("accomplice")], Vec::new());
-    ring.verify(event_in(trap, &forged, Timestamp::now()), &liars).await.unwrap();
+const LIARS: [&str; 5] = ["liar0", "liar1", "liar2", "liar3", "liar4"];
 
-    assert!(is_unavailable(ring.verify(event(&forged), &via(&["resident"])).await));
-    assert!(ring.verify(event(&dead), &via(&["resident"])).await.is_ok());
+async fn liars(world: &mut World, claim: &[&Identity]) {
+    for liar in LIARS {
+        world.witness(liar, claim).await;
+    }
 }
 
 #[tokio::test]
-async fn a_new_key_id_fails_if_another_witness_knows_the_server_without_it() {
+async fn no_number_of_witnesses_can_speak_for_a_server_that_answers_however_slowly() {
+    let (mut world, alice, invented) =
+        (World::new(), identity("alice", "1", 1), identity("alice", "other", 9));
+    let answer = json!(document(&alice));
+    let slowly = async move |_: Bytes| {
+        time::sleep(4 * GRACE).await;
+        Json(answer)
+    };
+    world.host("alice", Router::new().fallback(slowly)).await;
+    liars(&mut world, &[&invented]).await;
+
+    let ring = world.ring().await;
+    assert!(ring.proves_old(&invented, &via(&LIARS)).await);
+    assert!(!ring.proves_new(&invented, &via(&LIARS)).await);
+    assert_eq!(ring.disputed(), ["alice"]);
+}
+
+#[tokio::test]
+async fn witnesses_cannot_speak_for_a_server_that_we_have_met_while_it_is_down() {
+    let (mut world, alice, invented) =
+        (World::new(), identity("alice", "1", 1), identity("alice", "other", 9));
+    world.owner(&alice).await;
+    let ring = world.ring().await;
+    assert!(ring.proves_new(&alice, &via(&[])).await);
+    ring.0.ring.save().await.unwrap();
+
+    world.settings.hosts.insert(name("alice"), world.settings.hosts[&name("dead")]);
+    liars(&mut world, &[&alice, &invented]).await;
+    assert!(!world.ring().await.proves_new(&invented, &via(&LIARS)).await);
+}
+
+#[tokio::test]
+async fn a_key_that_was_invented_while_its_owner_was_down_is_useless_once_it_is_back() {
+    let (mut world, alice, invented) =
+        (World::new(), identity("alice", "1", 1), identity("alice", "other", 9));
+    world.settings.hosts.insert(name("alice"), world.settings.hosts[&name("dead")]);
+    liars(&mut world, &[&invented]).await;
+    let while_alice_is_down = world.ring().await;
+    assert!(while_alice_is_down.proves_new(&invented, &via(&LIARS)).await);
+    while_alice_is_down.0.ring.save().await.unwrap();
+
+    world.owner(&alice).await;
+    let ring = world.ring().await;
+    assert!(!ring.proves_new(&invented, &via(&LIARS)).await);
+    assert_eq!(ring.disputed(), ["alice"]);
+}
+
+#[tokio::test]
+async fn nobodys_word_counts_for_our_own_keys() {
+    let (mut world, invented) = (World::new(), identity("us", "other", 9));
+    liars(&mut world, &[&invented, &identity("dead", "1", 1)]).await;
+    world.notaries.push(name(LIARS[0]));
+
+    let ring = world.ring().await;
+    assert!(ring.proves_old(&identity("dead", "1", 1), &via(&LIARS)).await);
+    assert!(!ring.proves_old(&invented, &via(&LIARS)).await);
+    assert!(!ring.proves_new(&invented, &via(&LIARS)).await);
+}
+
+#[tokio::test]
+async fn one_honest_witness_outweighs_any_number_of_liars_even_if_it_is_the_slowest() {
+    for invented in [identity("dead", "1", 9), identity("dead", "new", 9)] {
+        let (mut world, dead) = (World::new(), identity("dead", "1", 1));
+        liars(&mut world, &[&invented]).await;
+        let answer = json!({ "server_keys": [document(&dead)] });
+        let slowly = async move |_: Bytes| {
+            time::sleep(3 * GRACE).await;
+            Json(answer)
+        };
+        world.host("honest", Router::new().fallback(slowly)).await;
+
+        let ring = world.ring().await;
+        assert!(!ring.proves_new(&invented, &witnesses(&LIARS, &["honest"])).await);
+        assert!(!ring.proves_new(&invented, &via(&LIARS)).await, "its word is remembered");
+    }
+}
+
+#[tokio::test]
+async fn a_liar_that_adds_a_key_does_not_spoil_the_true_one() {
     let (mut world, dead, invented) =
         (World::new(), identity("dead", "1", 1), identity("dead", "new", 9));
     world.witness("liar", &[&dead, &invented]).await;
     world.witness("resident", &[&dead]).await;
 
     let (ring, both) = (world.ring().await, witnesses(&["resident"], &["liar"]));
-    assert!(is_unavailable(ring.verify(event(&invented), &both).await));
-    assert!(ring.check(event(&dead)).is_ok());
+    assert!(!ring.proves_new(&invented, &both).await);
+    assert!(ring.proves_new(&dead, &both).await);
 }
 
 #[tokio::test]
-async fn a_moderator_does_not_win_by_answering_first_nor_by_being_asked_first() {
-    let (mut world, dead, invented) =
-        (World::new(), identity("dead", "1", 1), identity("dead", "new", 9));
-    world.witness("liar", &[&invented]).await;
-    for ignorant in ["resident", "second"] {
-        world.witness(ignorant, &[]).await;
-    }
-    let answer = json!({ "server_keys": [document(&dead)] });
+async fn a_witness_that_was_too_slow_for_old_events_still_has_a_false_key_withdrawn() {
+    let (mut world, forged) = (World::new(), identity("dead", "1", 9));
+    world.witness("liar", &[&forged]).await;
+    let answer = json!({ "server_keys": [document(&identity("dead", "1", 1))] });
+    let at_last = Arc::new(Notify::new());
+    let due = at_last.clone();
     let slowly = async move |_: Bytes| {
-        tokio::time::sleep(3 * GRACE).await;
+        due.notified().await;
         Json(answer)
     };
     world.host("honest", Router::new().fallback(slowly)).await;
+    let ring = world.ring().await;
+    assert!(ring.proves_old(&forged, &via(&["liar", "honest"])).await);
 
-    let all = witnesses(&["resident"], &["liar", "second", "honest"]);
-    assert!(is_unavailable(world.ring().await.verify(event(&invented), &all).await));
+    at_last.notify_one();
+    ring.contradicted().await;
+    ring.0.ring.save().await.unwrap();
+    for ring in [ring, world.ring().await] {
+        assert!(!ring.knows(&forged));
+        assert_eq!(ring.disputed(), ["dead"]);
+    }
+}
+
+#[tokio::test]
+async fn a_key_from_the_witnesses_of_one_room_verifies_nothing_in_another() {
+    let (mut world, dead, forged) =
+        (World::new(), identity("dead", "1", 1), identity("dead", "1", 9));
+    world.witness("liar", &[&forged]).await;
+    world.witness("resident", &[&dead]).await;
+    let (ring, trap) = (world.ring().await, room_id!("!trap:liar"));
+    let (event, liar) =
+        (event_in(trap, &forged, Timestamp::now()), Witnesses::new(trap, [name("liar")], []));
+    assert!(ring.proves(KeyUse::NewEvents, event, &liar).await);
+
+    assert!(!ring.proves_new(&forged, &via(&["resident"])).await);
+    assert!(ring.proves_new(&dead, &via(&["resident"])).await);
 }
 
 #[tokio::test]
@@ -65,6 +158,6 @@ async fn the_one_witness_that_knows_a_server_is_believed_when_all_have_been_hear
     world.witness("old", &[&dead]).await;
 
     let all = witnesses(&["resident"], &["second", "third", "old", "last"]);
-    assert!(world.ring().await.verify(event(&dead), &all).await.is_ok());
+    assert!(world.ring().await.proves_new(&dead, &all).await);
     assert!(asked.iter().all(|times| times.load(SeqCst) == 1));
 }

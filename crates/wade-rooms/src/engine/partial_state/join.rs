@@ -149,6 +149,7 @@ impl Engine {
         self.adrift = Adrift::default();
         self.bridges.clear();
         self.unconfirmed_auth.clear();
+        self.unlist_unproven();
         self.signed.clear();
         if !first.prev_events().is_empty() {
             self.record_skip(first);
@@ -236,8 +237,9 @@ impl Engine {
         for &event in without_state {
             if self.buffer.meta(event)?.under_full_state.is_none() {
                 self.keep_as_shown_early_or_withdraw(event)?;
-                let stored = self.stored_as_received(event)?;
-                self.pending.add(stored, &partial.resident, NeededAs::Parent, Arrival::Pushed);
+                if let Some(stored) = self.stored_as_received(event)? {
+                    self.pending.add(stored, &partial.resident, NeededAs::Parent, Arrival::Pushed);
+                }
             }
         }
 

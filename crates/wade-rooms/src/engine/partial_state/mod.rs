@@ -8,3 +8,4 @@ pub(super) mod reauthorize;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
 pub(super) mod unconfirmed_auth;
+pub(crate) mod unproven;

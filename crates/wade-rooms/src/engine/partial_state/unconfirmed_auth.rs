@@ -34,6 +34,7 @@ impl Engine {
             {
                 let origin = citer.sender().server_name();
                 self.unconfirmed_auth.insert(cited, origin.to_owned());
+                self.reject_unlisted_behind(cited)?;
                 self.check_unconfirmed_auth(cited, origin)?;
             }
         }
@@ -100,8 +101,9 @@ impl Engine {
         origin: &ServerName,
     ) -> Result<()> {
         // If it has a row already, the review is coming to it.
-        if self.mode().auth_result(&self.buffer.meta(auth_event)?).is_none() {
-            let stored = self.stored_as_received(auth_event)?;
+        if self.mode().auth_result(&self.buffer.meta(auth_event)?).is_none()
+            && let Some(stored) = self.stored_as_received(auth_event)?
+        {
             self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
         }
         Ok(())

@@ -299,18 +299,23 @@ impl Engine {
                 return Ok(());
             }
             // An outlier needs only to be placed.
-            let stored = self.stored_as_received(index)?;
-            self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
+            if let Some(stored) = self.stored_as_received(index)? {
+                self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
+            }
         }
         self.pending.request(parent, self.request(NeededAs::Parent, child, origin));
         Ok(())
     }
 
-    /// A held event, in the form in which it can be pending.
-    pub(crate) fn stored_as_received(&mut self, index: wade_graph::EventIndex) -> Result<Verified> {
+    /// A held event, in the form in which it can be pending. An unproven one has no such form.
+    #[expect(clippy::disallowed_methods, reason = "it was verified before it was stored")]
+    pub(crate) fn stored_as_received(
+        &mut self,
+        index: wade_graph::EventIndex,
+    ) -> Result<Option<Verified>> {
         let pdu = self.buffer.event(index)?.pdu.clone();
         let body = self.buffer.find_copy(pdu.id())?.map_or(Body::Redacted, |(_, body)| body);
-        Ok(Verified::from_storage(pdu, body))
+        Ok((!self.unproven.contains(index)).then(|| Verified::from_storage(pdu, body)))
     }
 
     pub(crate) fn request(

@@ -53,9 +53,15 @@ impl Engine {
     /// The event's number if it is held. If this copy is the better one, it is kept instead.
     pub(crate) fn stored_copy(&mut self, event: &Verified) -> Result<Option<EventIndex>> {
         let Some((index, body)) = self.buffer.find_copy(event.id())? else { return Ok(None) };
-        if body == Body::Redacted && event.body() == Body::Intact {
+        let is_unproven = self.unproven.contains(index);
+        if (body, event.body()) == (Body::Redacted, Body::Intact)
+            && (event.is_proven() || is_unproven)
+        {
             self.buffer.restore(index, Pdu::clone(event))?;
             self.reconsider_restored(index)?;
+        }
+        if is_unproven && event.is_proven() {
+            self.prove(index, event)?;
         }
         Ok(Some(index))
     }
@@ -86,8 +92,11 @@ impl Engine {
         demand: Demand,
     ) -> Result<Arc<Event>> {
         let by_auth_events = self.check_cited(&event, &auth)?;
-        let body = event.body();
+        let (body, is_proven) = (event.body(), event.is_proven());
         let event = self.buffer.add_event(event.into_pdu(), auth, body, demand)?;
+        if !is_proven {
+            self.note_unproven(event.index);
+        }
         if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = true)?;

@@ -78,8 +78,9 @@ impl Engine {
             Some(_) => {}
             // We can cite it only once we know the state there. The witness will name it again.
             None => {
-                let event = self.stored_as_received(head)?;
-                self.pending.add(event, witness, NeededAs::Parent, Arrival::Fetched);
+                if let Some(event) = self.stored_as_received(head)? {
+                    self.pending.add(event, witness, NeededAs::Parent, Arrival::Fetched);
+                }
             }
         }
         Ok(())

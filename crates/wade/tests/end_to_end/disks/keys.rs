@@ -1,4 +1,7 @@
-use crate::harness::{World, eventually};
+use ruma::serde::Base64;
+use serde_json::json;
+
+use crate::harness::World;
 
 #[tokio::test]
 async fn a_lost_signing_key_is_replaced_and_what_it_signed_still_verifies() {
@@ -21,7 +24,7 @@ async fn a_lost_signing_key_is_replaced_and_what_it_signed_still_verifies() {
 }
 
 #[tokio::test]
-async fn a_server_that_lost_its_key_with_its_disk_takes_a_notarys_word_for_its_own_past() {
+async fn a_server_that_lost_its_key_with_its_disk_takes_its_operators_word_for_it() {
     let world = World::new();
     let (mut home, peer) = tokio::join!(world.wade(), world.wade());
     let (ada, bob) = (home.user("ada").await, peer.user("bob").await);
@@ -31,13 +34,14 @@ async fn a_server_that_lost_its_key_with_its_disk_takes_a_notarys_word_for_its_o
     bob.state(&room).await;
     assert_eq!(bob.history(&room).await, ["Old key"]);
 
+    let old = home.identity();
+    let old_keys = json!({ old.key_id(): <Base64>::new(old.verify_key().as_bytes().to_vec()) });
     home.kill();
     home.lose_everything();
-    home.set("federation.notaries", [peer.name()]).start().await;
+    home.set("federation.old_keys", old_keys).start().await;
     let ada = home.user("ada").await;
-    // The peer has only just fetched the old key, and rests before it asks again.
-    let join = async || (ada.try_join(&room, peer.name()).await.status == 200).then_some(());
-    eventually("the peer knows the new key", join).await;
+    // The peer has only just fetched the old key, and must not refuse the join for that.
+    ada.join(&room, peer.name()).await;
 
     bob.sees(&room, &ada.say(&room, "New key").await).await;
     assert_eq!(ada.state(&room).await, bob.state(&room).await);

@@ -74,7 +74,8 @@ async fn a_forgery_is_withdrawn_when_the_keys_owner_returns_and_its_true_events_
     });
     bob.join(&room, hub.name()).await;
     let name = ("m.room.name".to_owned(), String::new());
-    assert_eq!(bob.state(&room).await[&name], false_name.id().as_str());
+    // The honest witness has no key to contradict the false one, but its state lacks the event.
+    assert_eq!(bob.state(&room).await[&name], ada.state(&room).await[&name]);
 
     let hello = bob.say(&room, "Hello").await;
     let forged = pen.event("m.room.topic", Some(""), json!({ "topic": "Forged" }), &hello);

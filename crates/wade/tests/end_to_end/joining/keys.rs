@@ -1,11 +1,17 @@
 //! Signatures and keys that are wrong, late, or only to be had second-hand.
 
+use std::{
+    future::pending,
+    time::{Duration, Instant},
+};
+
+use axum::{Router, routing::any};
 use futures_util::future::join_all;
 use serde_json::json;
 use wade_graph::Identity;
 
-use super::{Pen, converge, is_partial, pdu, promote, public_room, push, scroll_back, state_ids};
-use crate::harness::{Puppet, Server, World, escape, eventually, key_document};
+use super::{Pen, converge, pdu, promote, public_room, push, scroll_back, state_ids};
+use crate::harness::{Puppet, Server, Speaks, World, escape, eventually, key_document};
 
 #[tokio::test]
 async fn a_copy_with_a_bad_signature_does_not_keep_out_the_good_one() {
@@ -67,24 +73,40 @@ async fn a_member_cannot_speak_for_a_dead_moderator_by_vouching_for_a_key() {
 }
 
 #[tokio::test]
-async fn a_room_stays_partial_until_the_key_of_a_member_turns_up() {
-    let world = World::new();
-    let ((hub, gate), mut absent, newcomer) =
-        tokio::join!(world.gated_wade(), world.wade(), world.wade());
-    let ((ada, room), bob, dan) =
-        tokio::join!(public_room(&hub), newcomer.user("bob"), absent.user("dan"));
-    dan.join(&room, hub.name()).await;
-    ada.say(&room, "Welcome").await;
-    absent.kill();
-    gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+async fn a_dead_server_whose_key_nobody_has_neither_fails_a_join_nor_keeps_the_room_partial() {
+    let silent = Router::new().fallback(any(pending::<()>));
+    for (speaks, has_last_word) in
+        [(Speaks::Wade, false), (Speaks::Wade, true), (Speaks::PlainMatrix, false)]
+    {
+        let world = World::new();
+        let ((hub, gate), (gone, gones_gate), notary) =
+            tokio::join!(world.gated(speaks), world.gated_wade(), world.site(silent.clone()));
+        let ((ada, room), dan, deb) =
+            tokio::join!(public_room(&hub), gone.user("dan"), gone.user("deb"));
+        for user in [&dan, &deb] {
+            user.join(&room, hub.name()).await;
+        }
+        // The join itself is to rest on what the dead server has signed.
+        let levels = json!({ "users": { &dan.id: 100 } });
+        dan.sees(&room, &ada.set_state(&room, "m.room.power_levels", levels).await).await;
+        converge(&dan, &ada, &room).await;
+        let levels = json!({ "users": { &dan.id: 100 }, "ban": 60 });
+        ada.sees(&room, &dan.set_state(&room, "m.room.power_levels", levels).await).await;
+        if !has_last_word {
+            ada.say(&room, "Welcome").await;
+        }
+        gones_gate.hold("/");
+        gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+        let mut newcomer = Server::new(&world);
+        newcomer.set("federation.notaries", [notary]).start().await;
+        let (bob, began) = (newcomer.user("bob").await, Instant::now());
 
-    bob.join(&room, hub.name()).await;
-    newcomer.logs("cannot be had or verified").await;
-    ada.sees(&room, &bob.say(&room, "Hello").await).await;
-    assert!(is_partial(&bob, &room).await);
+        bob.join(&room, hub.name()).await;
 
-    absent.start().await;
-    converge(&bob, &ada, &room).await;
+        assert!(began.elapsed() < Duration::from_secs(3), "the join took {:?}", began.elapsed());
+        ada.sees(&room, &bob.say(&room, "Hello").await).await;
+        converge(&bob, &ada, &room).await;
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,62 @@
+//! What strangers can make the key ring hold.
+
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt};
+use wade_limits::strangers::CACHED_KEY_BYTES;
+
+use super::{
+    Document, Key, KeyQuery, Validity, World, caller, identity, name, publish, queries, via,
+};
+
+/// A document that is nearly as large as one may be and still be passed on.
+fn heavy(server: &str) -> Document {
+    let (owner, now) = (identity(server, "1", 1), Timestamp::now());
+    let old = |n| Key {
+        id: format!("ed25519:{n:0128}"),
+        key: owner.verify_key(),
+        validity: Validity::Retired { at: now },
+    };
+    Document::check(&publish(&owner, (0..30).map(old).collect(), &[].into(), now), now).unwrap()
+}
+
+#[tokio::test]
+async fn a_strangers_keys_are_never_saved_and_make_way_for_others() {
+    let (mut world, alice) = (World::new(), identity("alice", "1", 1));
+    world.owner(&alice).await;
+    world.owner(&identity("stranger", "1", 2)).await;
+    let ring = world.ring().await;
+    assert!(ring.proves_new(&alice, &via(&[])).await);
+    assert!(
+        ring.refresh_request_key(&name("stranger"), "ed25519:1", Some(caller())).await.is_some()
+    );
+    ring.0.ring.save().await.unwrap();
+    assert!(!world.ring().await.has_met(&name("stranger")));
+
+    for n in 0..600 {
+        let document = heavy(&format!("stranger{n}"));
+        ring.0
+            .ring
+            .update_or_cache(&document.server.clone(), |held| held.learn_from_owner(document));
+    }
+
+    let cached = ring.0.ring.gather(|_, held| (!held.is_kept).then(|| held.weight()));
+    assert!(cached.len() < 600 && cached.iter().sum::<usize>() <= CACHED_KEY_BYTES);
+    assert_eq!(ring.announced().borrow().len(), cached.len() + 2);
+    assert!(ring.knows(&alice));
+}
+
+#[tokio::test]
+async fn a_notarys_answer_has_a_bounded_size() {
+    let ring = World::new().ring().await;
+    let mut all = Vec::new();
+    for n in 0..700 {
+        let document = heavy(&format!("member{n}"));
+        let server = document.server.clone();
+        ring.0.ring.update(&server, |held| held.learn_from_owner(document));
+        all.push(KeyQuery { server, keys: vec![(None, Timestamp(UInt::MIN))] });
+    }
+
+    let answer = ring.notarize(all, caller()).await.unwrap();
+
+    let bytes = answer.iter().map(|document| document.json().get().len()).sum::<usize>();
+    assert!((queries::MAX_ANSWER_BYTES * 9 / 10..queries::MAX_ANSWER_BYTES).contains(&bytes));
+}

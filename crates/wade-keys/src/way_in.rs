@@ -1,0 +1,153 @@
+//! The routes by which events reach us, and what each of them demands of an event.
+
+use std::time::Duration;
+
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use tokio::time::Instant;
+use wade_rooms::Room;
+
+use crate::{
+    Witnesses,
+    key_ring::{Asker, KeyUse},
+};
+
+/// Every way in which a peer can give us an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// `PUT /send`.
+    Transaction,
+    /// A neighbour's gossip stream.
+    Gossip,
+    /// Events that we are asked to deliver for another server.
+    Delegation,
+    /// What a repair round shows that we have missed.
+    Repair,
+    /// A pushed event that had to wait for a key.
+    KeyQueue,
+    /// `/event`, `/event_auth` and `/get_missing_events`, for events that a room lacks.
+    MissingEvents,
+    /// Another copy of an event that we hold, for its content or for its signature.
+    BetterCopy,
+    /// The member event of an invite, a join, a knock or a leave.
+    Handshake,
+    /// The state and auth chain in the answer to `send_join`.
+    JoinAnswer,
+    /// The events beside our join, from a Wade resident's feed or a plain one's `/backfill`.
+    JoinFeed,
+    /// The events of the state at our join, from `/state` or one by one.
+    StateAtJoin,
+    /// The same, in the chunks of a state snapshot.
+    Snapshot,
+    /// The events of any other state that a peer supplies.
+    State,
+    /// History from before our join.
+    Backfill,
+}
+
+impl Route {
+    /// How long its events wait for missing keys.
+    fn key_timeout(self) -> Duration {
+        match self {
+            // A join does not wait for dead servers. This is time enough for a cold request.
+            Self::JoinAnswer => Duration::from_millis(400),
+            // Later events are waiting behind these, and the key queue will try again.
+            Self::Transaction | Self::Gossip | Self::Delegation | Self::Repair => {
+                Duration::from_secs(1)
+            }
+            // A user is waiting, and whatever is left out is fetched again.
+            Self::JoinFeed | Self::Backfill => Duration::from_secs(3),
+            // Only these events are waiting, so they can outlast a whole search.
+            Self::KeyQueue | Self::MissingEvents | Self::BetterCopy | Self::Handshake => {
+                Duration::from_secs(20)
+            }
+            // It is for a whole state, whose events need many searches.
+            Self::StateAtJoin | Self::Snapshot | Self::State => Duration::from_secs(120),
+        }
+    }
+
+    /// Whether it brings the state at our join. There an event whose key cannot be had is taken
+    /// without proof, and counts unless a witness's state lacks it (ruling 4).
+    pub(crate) fn brings_state_at_join(self) -> bool {
+        matches!(self, Self::JoinAnswer | Self::StateAtJoin | Self::Snapshot)
+    }
+
+    pub(crate) fn key_use(self) -> KeyUse {
+        match self {
+            // Until we are in the room, its witnesses would be whoever the resident says.
+            Self::JoinAnswer | Self::Handshake => KeyUse::FirstHandOnly,
+            Self::StateAtJoin | Self::Snapshot | Self::Backfill => KeyUse::OldEvents,
+            Self::Transaction
+            | Self::Gossip
+            | Self::Delegation
+            | Self::Repair
+            | Self::KeyQueue
+            | Self::MissingEvents
+            | Self::BetterCopy
+            | Self::JoinFeed
+            | Self::State => KeyUse::NewEvents,
+        }
+    }
+}
+
+/// One delivery of events: by which route, for which room, and from whom.
+#[derive(Clone)]
+pub struct WayIn {
+    pub(crate) route: Route,
+    pub(crate) room_id: OwnedRoomId,
+    /// `None` for a room that we are not in.
+    room: Option<Room>,
+    origin: OwnedServerName,
+    /// When its events stop waiting for keys.
+    pub(crate) deadline: Instant,
+}
+
+impl WayIn {
+    /// For events of `room` that `origin` gives us.
+    pub fn new(route: Route, room: &Room, origin: &ServerName) -> Self {
+        Self { room: Some(room.clone()), ..Self::outside(route, room.id(), origin) }
+    }
+
+    /// For a room that we are not in, which has no ACL and no witnesses that we know of.
+    pub fn outside(route: Route, room: &RoomId, origin: &ServerName) -> Self {
+        let (room_id, origin) = (room.to_owned(), origin.to_owned());
+        Self { route, room_id, room: None, origin, deadline: Instant::now() + route.key_timeout() }
+    }
+
+    /// The same, with more time for keys than its route gives.
+    pub fn waiting_longer(self, extra: Duration) -> Self {
+        Self { deadline: self.deadline + extra, ..self }
+    }
+
+    /// The same, for a caller that has waited for the keys already.
+    pub fn without_waiting(self) -> Self {
+        Self { deadline: Instant::now(), ..self }
+    }
+
+    /// Whether the room's ACL denies the server that gives us the events (Server-Server API,
+    /// "Server Access Control Lists"). An ACL that we saw before we left may long have been lifted.
+    pub(crate) fn is_banned(&self) -> bool {
+        self.room.as_ref().is_some_and(|room| {
+            let status = room.watch();
+            let status = status.borrow();
+            status.is_live() && !status.acl.allows(&self.origin)
+        })
+    }
+
+    pub(crate) fn asker(&self) -> Asker {
+        let is_member = |room: &Room| room.watch().borrow().destinations.contains(&self.origin);
+        let is_our_join = self.route.brings_state_at_join() || self.route == Route::JoinFeed;
+        if is_our_join || self.room.as_ref().is_some_and(is_member) {
+            Asker::Rooms
+        } else {
+            Asker::Outsiders
+        }
+    }
+
+    /// Failing to read them costs only the keys of dead servers, and only this time.
+    pub(crate) async fn witnesses(&self) -> Witnesses {
+        match &self.room {
+            Some(room) if let Ok(witnesses) = Witnesses::of(room).await => witnesses,
+            _ => Witnesses::none(&self.room_id),
+        }
+    }
+}

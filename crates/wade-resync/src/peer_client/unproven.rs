@@ -1,0 +1,113 @@
+//! The events of a supplied state that cannot be verified (ruling 4).
+//!
+//! If nobody has an event's key, it counts when every witness that answers has it in its state or
+//! that state's auth chain. Its ID is a hash, so the witnesses agree on every byte of it, and a
+//! witness that would lie about it could as well invent the key.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use wade_graph::{Event, EventHash, FullState, Graph, Unverified};
+use wade_keys::{Refused, verify::usable};
+use wade_rooms::{Authenticity, StateIds, View};
+
+use super::{PeerClient, Sighting};
+use crate::failure::Result;
+
+/// How many unproven events are checked again at a time.
+const BATCH: usize = 4096;
+
+/// How many of a state's events, and of their auth events, may be left out as spoiled.
+const MAX_SPOILED: usize = 64;
+
+impl PeerClient {
+    /// Checks the events that the join took without proof, now that their owners have had time to
+    /// answer. One with a wrong signature is rejected, unless this server has a better copy.
+    pub async fn check_unproven_again(&self) -> Result<()> {
+        let (way, unproven) = (self.way_in(), self.room.status().unproven);
+        for some in Vec::from_iter(unproven.unlisted().iter().copied()).chunks(BATCH) {
+            let some = some.to_vec();
+            let read = move |view: &View| -> Result<_> {
+                let events = some.into_iter().map(|index| view.event(index));
+                Ok(as_received(view, events.collect::<Result<_, _>>()?))
+            };
+            let (events, copies): (Vec<_>, _) = self.room.read(read).await?.into_iter().unzip();
+            let mut proven = Vec::new();
+            for (event, outcome) in
+                events.iter().zip(self.clients.verifier.verify(&way, copies).await)
+            {
+                match outcome {
+                    Ok(copy) => proven.extend(copy.is_proven().then_some(copy)),
+                    Err(Refused::BadSignature(_)) => match self.sighting(event.id()).await {
+                        Sighting::Proven(copy) => proven.push(*copy),
+                        _ => self.reject(event, "its signature is wrong").await?,
+                    },
+                    Err(_) => {}
+                }
+            }
+            self.room.store_outliers(proven).await?;
+        }
+        Ok(())
+    }
+
+    /// Rejects the events of our state `ours` that this witness's state lacks and that we cannot
+    /// prove to it. Says whether there were any.
+    pub(super) async fn reject_unproven_outside(
+        &self,
+        ours: FullState,
+        theirs: Arc<StateIds>,
+    ) -> Result<bool> {
+        let read =
+            move |view: &View| -> Result<_> { Ok(as_received(view, view.beyond(ours, &theirs)?)) };
+        let (events, copies): (Vec<_>, Vec<_>) = self.room.read(read).await?.into_iter().unzip();
+        if copies.is_empty() {
+            return Ok(false);
+        }
+        let unproven =
+            self.clients.verifier.unproven_to(&self.server, self.room.id(), copies).await;
+        let unproven = BTreeSet::from_iter(unproven.iter().map(Unverified::hash));
+        for event in events.iter().filter(|event| unproven.contains(&event.hash())) {
+            self.reject(event, "nobody can prove it, and this witness does not have it").await?;
+        }
+        Ok(!unproven.is_empty())
+    }
+
+    /// Whether each of the `lacking` events, or an event that it rests on, is one that this server
+    /// has itself signed wrongly. Then nobody has a better copy, and every other server drops it.
+    /// A Synapse user can bring that about, through the key that serde_json reserves.
+    pub(super) async fn has_spoiled_all(&self, lacking: &[EventHash]) -> Result<bool> {
+        let mut unvisited = Vec::from_iter(lacking.iter().map(EventHash::event_id));
+        let mut visited = BTreeSet::new();
+        while let Some(id) = unvisited.pop() {
+            if !visited.insert(id.clone()) {
+                continue;
+            } else if visited.len() > MAX_SPOILED {
+                return Ok(false);
+            }
+            match self.sighting(&id).await {
+                Sighting::BadSignature(signer) if signer == self.server => {}
+                // It is sound itself, so it can only be lacking for want of an auth event.
+                Sighting::Proven(event) => {
+                    let (_, cited) = self.missing_links(&[*event]).await?;
+                    if cited.is_empty() {
+                        return Ok(false);
+                    }
+                    unvisited.extend(cited);
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn reject(&self, event: &Event, why: &str) -> Result<()> {
+        let (room, server) = (self.room.id(), &self.server);
+        tracing::warn!(%room, %server, event = %event.id(), "left out of the state: {why}");
+        Ok(self.room.authenticate(event.index, Authenticity::Forged).await?)
+    }
+}
+
+/// Each of `events` beside the copy that a peer would send of it.
+fn as_received(view: &View, events: Vec<Arc<Event>>) -> Vec<(Arc<Event>, Unverified)> {
+    let copy = |event: &Event| usable(Unverified::parse(view.version(), event.json()));
+    events.into_iter().filter_map(|event| copy(&event).map(|copy| (event, copy))).collect()
+}

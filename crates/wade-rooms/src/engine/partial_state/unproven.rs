@@ -1,0 +1,78 @@
+//! Old events that are held although their signatures could not be checked (ruling 4).
+//!
+//! Such an event counts only as a part of the state at our join, which witnesses check. Anybody
+//! could have written it, so it is never added to the graph. And if that state does not rest on
+//! it, as when it came in the answer to a join that failed, nothing else may rest on it either.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{Body, EventIndex, Graph, Pdu, Verified};
+
+use crate::{Authenticity, Result, engine::Engine};
+
+/// A room's unproven events.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unproven {
+    all: BTreeSet<EventIndex>,
+    /// Those that the state at our latest join has not been seen to rest on.
+    unlisted: BTreeSet<EventIndex>,
+}
+
+impl Unproven {
+    pub fn contains(&self, event: EventIndex) -> bool {
+        self.all.contains(&event)
+    }
+
+    pub fn unlisted(&self) -> &BTreeSet<EventIndex> {
+        &self.unlisted
+    }
+}
+
+impl Engine {
+    pub(crate) fn note_unproven(&mut self, event: EventIndex) {
+        let unproven = Arc::make_mut(&mut self.unproven);
+        unproven.all.insert(event);
+        unproven.unlisted.insert(event);
+    }
+
+    /// Puts a proven `copy` in place of the unproven one that is held.
+    pub(crate) fn prove(&mut self, event: EventIndex, copy: &Verified) -> Result<()> {
+        let unproven = Arc::make_mut(&mut self.unproven);
+        unproven.all.remove(&event);
+        unproven.unlisted.remove(&event);
+        if copy.body() == Body::Intact {
+            self.buffer.restore(event, Pdu::clone(copy))?;
+        }
+        self.authenticate(event, Authenticity::Upheld)
+    }
+
+    /// Notes that the state at our join has `events`, or has them in its auth chain.
+    pub(crate) fn list_unproven(&mut self, events: &[EventIndex]) {
+        let unproven = Arc::make_mut(&mut self.unproven);
+        events.iter().for_each(|event| _ = unproven.unlisted.remove(event));
+    }
+
+    /// An earlier resident's word does not carry over to a new join.
+    pub(crate) fn unlist_unproven(&mut self) {
+        if self.unproven.unlisted.len() < self.unproven.all.len() {
+            let unproven = Arc::make_mut(&mut self.unproven);
+            unproven.unlisted = unproven.all.clone();
+        }
+    }
+
+    /// Rejects the unlisted events that `auth_event` is or rests on. State resolution could
+    /// otherwise raise one of them into the state. A proven copy would still clear it.
+    pub(crate) fn reject_unlisted_behind(&mut self, auth_event: EventIndex) -> Result<()> {
+        let Some(&oldest) = self.unproven.unlisted.first() else { return Ok(()) };
+        let mut unvisited = BTreeSet::from([auth_event]);
+        while let Some(index) = unvisited.pop_last().filter(|&index| index >= oldest) {
+            if self.unproven.unlisted.contains(&index) {
+                self.authenticate(index, Authenticity::Forged)?;
+            } else if self.buffer.meta(index)?.under_full_state.is_none() {
+                unvisited.extend(&self.buffer.event(index)?.auth);
+            }
+        }
+        Ok(())
+    }
+}
