@@ -76,8 +76,11 @@ impl Directory {
     pub async fn published(&self, server: Option<&ServerName>, query: Query) -> Result<Page> {
         match server.filter(|server| *server != self.server_name) {
             Some(server) => self.published_by(server, query).await.map_err(|error| {
-                let why = format!("{server} did not list its rooms: {error}");
-                MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, why)
+                MatrixError::new(
+                    StatusCode::BAD_GATEWAY,
+                    ErrorCode::Unknown,
+                    error.for_caller(server),
+                )
             }),
             None => {
                 let directory = self.clone();

@@ -4,6 +4,7 @@ use std::{fmt, io, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderMap, StatusCode, header::RETRY_AFTER};
+use ruma::ServerName;
 use serde::Deserialize;
 
 /// Why a request brought no usable answer.
@@ -32,6 +33,18 @@ impl Error {
         match self {
             Self::Refused(refusal) => Some(refusal),
             _ => None,
+        }
+    }
+
+    /// As much as may be said to whoever chose `server`. Why a connection failed goes to the log
+    /// alone, since it would tell them what the name resolves to and which ports are open there.
+    pub fn for_caller(&self, server: &ServerName) -> String {
+        match self {
+            Self::Refused(_) | Self::BadAnswer(_) => format!("{server}: {self}"),
+            Self::Unreachable(_) | Self::TimedOut | Self::Local(_) => {
+                tracing::debug!("{server} could not be reached: {self}");
+                format!("{server} could not be reached")
+            }
         }
     }
 

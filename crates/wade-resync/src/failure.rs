@@ -86,7 +86,13 @@ impl From<Failure> for RemoteError {
             Failure::Room(error) => return Self::Room(error),
             Failure::Peer(ref server, ref error) => {
                 let passed_on = error.refusal().and_then(|refusal| pass_on(server, refusal));
-                passed_on.unwrap_or_else(|| bad_gateway(server, error))
+                passed_on.unwrap_or_else(|| {
+                    MatrixError::new(
+                        StatusCode::BAD_GATEWAY,
+                        ErrorCode::Unknown,
+                        error.for_caller(server),
+                    )
+                })
             }
             Failure::UnsupportedVersion(error) => {
                 MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error)
@@ -94,20 +100,6 @@ impl From<Failure> for RemoteError {
             Failure::NoServers => MatrixError::not_found(failure),
         })
     }
-}
-
-/// Why a connection failed goes to the log alone. It would tell whoever chose the name what that
-/// resolves to, and which ports are open there.
-fn bad_gateway(server: &ServerName, error: &wade_net::Error) -> MatrixError {
-    use wade_net::Error::{BadAnswer, Local, Refused, TimedOut, Unreachable};
-    let message = match error {
-        Refused(_) | BadAnswer(_) => format!("{server}: {error}"),
-        Unreachable(_) | TimedOut | Local(_) => {
-            tracing::info!("{server} could not be reached: {error}");
-            format!("{server} could not be reached")
-        }
-    };
-    MatrixError::new(StatusCode::BAD_GATEWAY, ErrorCode::Unknown, message)
 }
 
 /// A peer's refusal, if it is one that a client can act on. A 401 would log the client out.

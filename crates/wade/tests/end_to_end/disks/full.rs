@@ -3,17 +3,18 @@
 use std::{fs, path::Path};
 
 use serde_json::json;
-use wade_lab_faults::{Machine, ServerSpec};
+use wade_lab_faults::{DiskModel, Machine, ServerSpec, Unsynced};
 
 use crate::harness::{Server, World, eventually, texts};
 
-async fn start_under_the_lab(lab: &Path, home: &Server) -> wade_lab_faults::Server {
+pub(super) async fn start_under_the_lab(lab: &Path, home: &Server) -> wade_lab_faults::Server {
     let command = home.command("serve");
     let spec = ServerSpec {
         program: command.get_program().into(),
         args: command.get_args().map(Into::into).collect(),
         data_dir: home.data_dir(),
         log: lab.join("wade.log"),
+        disk: DiskModel { unsynced: Unsynced::Losable, ..DiskModel::default() },
         ..ServerSpec::default()
     };
     let mut process = wade_lab_faults::Server::new(&Machine::new(lab).unwrap(), spec).unwrap();

@@ -6,6 +6,7 @@ mod empty;
 mod full;
 mod keys;
 mod old;
+mod power;
 
 use std::{
     fs,

@@ -3,10 +3,10 @@ use std::sync::{Arc, OnceLock};
 use axum::{
     Json, Router,
     extract::{Path, State},
-    routing::{get, put},
+    routing::{any, get, put},
 };
 use bytes::Bytes;
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, StatusCode, Uri};
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedUserId,
     api::federation::membership::{create_join_event, prepare_join_event},
@@ -44,6 +44,8 @@ struct Inbox {
     shut_out: Option<String>,
     refused: usize,
     stream: String,
+    /// Every request for an event, and every one that it does not serve, with its body.
+    requests: Vec<String>,
 }
 
 impl Puppet {
@@ -56,7 +58,8 @@ impl Puppet {
             .route(STREAM, get(stream).with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
             .route("/_matrix/federation/v1/event/{id}", get(show).with_state(inbox.clone()))
-            .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()));
+            .route("/_matrix/federation/v1/send/{id}", put(receive).with_state(inbox.clone()))
+            .fallback_service(any(record).with_state(inbox.clone()));
         let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
         let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
         let name = Site::open(certificate, key, router).await.address.to_string();
@@ -69,6 +72,12 @@ impl Puppet {
     /// One that has this one's name and key ID, and another key.
     pub(crate) fn impostor(&self, world: &World) -> Self {
         let identity = Identity::from_seed(self.name().parse().unwrap(), "1".into(), &[0; 32]);
+        Self::with_identity(world, identity, watch::Sender::default())
+    }
+
+    /// One that nobody can reach, so that its key is not to be had.
+    pub(crate) fn unreachable(world: &World) -> Self {
+        let identity = Identity::from_seed("127.0.0.1:1".parse().unwrap(), "1".into(), &[1; 32]);
         Self::with_identity(world, identity, watch::Sender::default())
     }
 
@@ -177,6 +186,11 @@ impl Puppet {
         events.iter().zip(bearers).filter(|(it, _)| wanted(it)).map(|(_, by)| by.clone()).collect()
     }
 
+    /// What it has been asked, other than for its key, for its stream and to take a transaction.
+    pub(crate) fn requests(&self) -> Vec<String> {
+        self.inbox.borrow().requests.clone()
+    }
+
     pub(crate) fn come_back(&self) {
         self.inbox.send_modify(|inbox| inbox.is_down = false);
     }
@@ -219,12 +233,18 @@ async fn show(
     State(inbox): State<watch::Sender<Inbox>>,
     Path(id): Path<String>,
 ) -> Result<Json<Value>, StatusCode> {
+    inbox.send_modify(|inbox| inbox.requests.push(format!("/event/{id}")));
     let is_it = |event: &&Value| {
         Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap())
             .is_ok_and(|it| *it.id() == *id)
     };
     let event = inbox.borrow().events.iter().find(is_it).cloned().ok_or(StatusCode::NOT_FOUND)?;
     Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
+}
+
+async fn record(State(inbox): State<watch::Sender<Inbox>>, uri: Uri, body: String) -> StatusCode {
+    inbox.send_modify(|inbox| inbox.requests.push(format!("{uri} {body}")));
+    StatusCode::NOT_FOUND
 }
 
 async fn receive(

@@ -7,23 +7,23 @@ use ruma::{
 };
 use serde_json::{Value, json, value::RawValue};
 
-use crate::harness::{Answer, Puppet, Victim, World};
+use crate::harness::{Answer, Puppet, Server, User, Victim, World};
 
 /// An event's ID and its JSON.
-pub(super) type Signed = (String, Box<RawValue>);
+pub(crate) type Signed = (String, Box<RawValue>);
 
 /// Names are free, so an attacker has as many as it likes.
-pub(super) async fn names(world: &World, count: usize) -> Vec<Puppet> {
+pub(crate) async fn names(world: &World, count: usize) -> Vec<Puppet> {
     join_all((0..count).map(|_| Puppet::new(world))).await
 }
 
 /// The ID of an event that does not exist.
-pub(super) fn invented_id() -> String {
+pub(crate) fn invented_id() -> String {
     format!("${:042}A", rand::random::<u128>())
 }
 
 /// A message from the puppet's user that cites nothing, with `fields` in place of its own.
-pub(super) fn event(by: &Puppet, room: &str, fields: Value) -> Signed {
+pub(crate) fn event(by: &Puppet, room: &str, fields: Value) -> Signed {
     let mut event = json!({
         "type": "m.room.message",
         "room_id": room,
@@ -39,7 +39,7 @@ pub(super) fn event(by: &Puppet, room: &str, fields: Value) -> Signed {
     (id.into(), json)
 }
 
-pub(super) async fn push(
+pub(crate) async fn push(
     by: &Puppet,
     to: &str,
     events: impl IntoIterator<Item = Signed>,
@@ -50,18 +50,28 @@ pub(super) async fn push(
     by.ask(to, request).await
 }
 
-/// A server that has joined the victim's room, and knows what its events must cite.
-pub(super) struct Member {
-    pub(super) server: Puppet,
-    pub(super) join: String,
+/// A server that has joined a room, and knows what its events must cite.
+pub(crate) struct Member {
+    pub(crate) server: Puppet,
+    pub(crate) join: String,
     /// The power levels and the join rules.
-    pub(super) rules: [String; 2],
+    pub(crate) rules: [String; 2],
 }
 
 impl Member {
-    pub(super) async fn join(victim: &Victim) -> Self {
-        let (server, Victim { ada, room, .. }) = (Puppet::new(&victim.world).await, victim);
-        let via = victim.server.name();
+    pub(crate) async fn join(victim: &Victim) -> Self {
+        let server = Puppet::new(&victim.world).await;
+        Self::join_through(server, &victim.server, &victim.ada, &victim.room).await
+    }
+
+    /// `ada` is a member on `resident`.
+    pub(crate) async fn join_through(
+        server: Puppet,
+        resident: &Server,
+        ada: &User,
+        room: &str,
+    ) -> Self {
+        let via = resident.name();
         let template = server.make_join(room, via).await.ok();
         let request = server.send_join(room, &template);
         let join = request.event_id.to_string();
@@ -69,5 +79,12 @@ impl Member {
         let state = ada.state(room).await;
         let of = |kind: &str| state[&(kind.to_owned(), String::new())].clone();
         Self { server, join, rules: [of("m.room.power_levels"), of("m.room.join_rules")] }
+    }
+
+    /// A message that passes its auth events.
+    pub(crate) fn message(&self, room: &str, parents: &[String], body: &str) -> Signed {
+        let (auth, content) = ([&self.join, &self.rules[0]], json!({ "body": body }));
+        let fields = json!({ "auth_events": auth, "prev_events": parents, "content": content });
+        event(&self.server, room, fields)
     }
 }

@@ -6,7 +6,7 @@ use axum::{Router, routing::get};
 use futures_util::future::join_all;
 use http::header::CONTENT_ENCODING;
 
-use crate::harness::{Port, Victim, World, escape};
+use crate::harness::{Answer, Port, Victim, World, escape};
 
 #[tokio::test]
 async fn a_small_answer_that_expands_to_a_huge_one_is_not_parsed() {
@@ -51,9 +51,15 @@ async fn a_failed_lookup_says_nothing_about_the_network() {
     let (server, closed) = (world.wade().await, Port::reserve());
     let without_tls = server.client().address();
     let names = [closed.address().to_string(), without_tls.to_string(), "10.1.2.3:80".to_owned()];
+    let ada = server.user("ada").await;
     for name in names {
-        let answer = server.client().get(&format!("/profile/@x:{name}")).await;
-        let error = &answer.refused(502, "M_UNKNOWN")["error"];
-        assert_eq!(*error, format!("{name} could not be reached"));
+        let answers = [
+            server.client().get(&format!("/profile/@x:{name}")).await,
+            ada.get(&format!("/publicRooms?server={name}")).await,
+            ada.try_join("!room:elsewhere.test", &name).await,
+        ];
+        for Answer { body, .. } in answers {
+            assert_eq!(body["error"], format!("{name} could not be reached"), "{body}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Attacks on our own servers, none of which may succeed or disturb the honest users.
 
-mod attacker;
+pub(crate) mod attacker;
 mod credentials;
 mod invites;
 mod lookups;

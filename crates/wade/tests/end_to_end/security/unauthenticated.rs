@@ -1,8 +1,11 @@
 //! What a caller can make us do, or keep, before it has shown who it is.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, future::join_all, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
+use tokio::time::timeout;
 use wade_limits::{sizes, strangers};
 
 use crate::harness::{Dialler, Puppet, Victim, Wire, x_matrix};
@@ -129,4 +132,31 @@ async fn every_server_of_a_large_room_can_fetch_our_key_at_once_from_one_address
         }
     };
     victim.withstands(crowd).await;
+}
+
+#[tokio::test]
+async fn strangers_who_ask_as_fast_as_they_can_hold_up_nobody() {
+    let victim = Victim::new().await;
+    let Victim { world, server, ada, room, .. } = &victim;
+    for _ in 0..30 {
+        ada.create_room(json!({ "visibility": "public" })).await;
+    }
+    let (outsider, dialler) = (Puppet::new(world).await, Dialler::new(world, server));
+    let targets = [
+        format!("/_matrix/federation/v1/make_join/{room}/{}?ver=12", outsider.user()),
+        "/_matrix/federation/v1/publicRooms".to_owned(),
+        format!("/_matrix/federation/v1/hierarchy/{room}"),
+        format!("/_matrix/key/v2/query/{}", victim.bobs_server.name()),
+    ];
+    let ask = async |n: usize| {
+        let target = &targets[n % targets.len()];
+        let header = x_matrix(&outsider.identity, server.name(), "GET", target, None);
+        let mut wire = dialler.dial(n as u32 % 50).await.unwrap();
+        loop {
+            wire.send_head("GET", target, &[&header]).await;
+            assert!([200, 429].contains(&wire.answer().await.unwrap().status));
+        }
+    };
+    let flood = timeout(Duration::from_secs(4), join_all((0..800).map(ask)));
+    victim.withstands(flood).await.unwrap_err();
 }
