@@ -7,7 +7,10 @@ mod hierarchy;
 mod published;
 mod summary;
 
+use std::sync::Arc;
+
 use ruma::{OwnedServerName, RoomId, ServerName, api::federation::space::get_hierarchy};
+use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
 use wade_limits::sizes;
 use wade_net::{Limits, Transport};
@@ -30,6 +33,9 @@ pub struct Directory {
     store: Store,
     rooms: Rooms,
     transport: Transport,
+    /// Listing reads every published room, and anybody may ask for it. So it is done for one
+    /// caller at a time, which leaves the store's other threads to the users.
+    listing: Arc<Mutex<()>>,
 }
 
 impl Directory {
@@ -39,7 +45,7 @@ impl Directory {
         rooms: Rooms,
         transport: Transport,
     ) -> Self {
-        Self { server_name, store, rooms, transport }
+        Self { server_name, store, rooms, transport, listing: Arc::default() }
     }
 
     /// A room's summary, from our own state if we are in the room, and otherwise from one of the

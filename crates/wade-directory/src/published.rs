@@ -83,8 +83,12 @@ impl Directory {
                 )
             }),
             None => {
-                let directory = self.clone();
-                self.store.read(move |store| directory.published_here(store, &query)).await
+                let (directory, turn) = (self.clone(), self.listing.clone().lock_owned().await);
+                let list = move |store: &Store| {
+                    let _turn = turn;
+                    directory.published_here(store, &query)
+                };
+                self.store.read(list).await
             }
         }
     }
