@@ -1,4 +1,4 @@
-//! Passing a large room's events on among its Wade servers (journal/140).
+//! Passing a large room's events on among its Wade servers (journal/gossip.md).
 //!
 //! Each server has a few [`neighbours`], drawn at random, and streams them its log. A log has
 //! parents first, so every stream has too, and the first copy of an event can always be placed.

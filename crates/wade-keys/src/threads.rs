@@ -11,7 +11,7 @@ use tokio::{
 };
 
 /// A tenth of a busy processor. With less, a neighbour that never rests would keep a resync from
-/// its ten minutes, and a lock that such a thread held would be held for too long (journal/281).
+/// its ten minutes, and a lock that such a thread held would be held for too long (journal/the-resync.md).
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 

@@ -1,7 +1,7 @@
 //! Lets a crowd of new connections in some at a time.
 //!
 //! Every server in a room comes for a newcomer's key at once. Tasks run in the order in which they
-//! became ready, so each step of the join itself would wait behind hundreds of handshakes (journal/282).
+//! became ready, so each step of the join itself would wait behind hundreds of handshakes (journal/the-joins-round-trips.md).
 
 use std::sync::Arc;
 

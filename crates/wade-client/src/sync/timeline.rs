@@ -81,7 +81,7 @@ impl Timeline {
 
     /// A client without `state_after` gives the timeline the last word on the state. So it cannot
     /// be shown an event that would keep a slot which resolution gave to another. It is shown the
-    /// rest, or no message would reach it while a contested fork arrives (journal/225).
+    /// rest, or no message would reach it while a contested fork arrives (journal/one-writer-and-sync.md).
     fn leave_out_losers(&mut self, window: &Window) -> Result<()> {
         let mut won_later = HashSet::new();
         for entry in std::mem::take(&mut self.entries).into_iter().rev() {

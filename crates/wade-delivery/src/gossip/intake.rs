@@ -21,11 +21,11 @@ use super::{
 };
 
 /// What comes sooner after the last commit waits, and shares the next. So do the frames and the
-/// syncs that follow from it (journal/142).
+/// syncs that follow from it (journal/gossip.md).
 const SHORTEST_TICK: Duration = Duration::from_millis(100);
 
 /// A server that is slow to take a tick's events, for whatever reason, takes more at a time. That
-/// costs it less for each (journal/261).
+/// costs it less for each (journal/gossip.md).
 const TICK_TO_WORK: u32 = 12;
 const LONGEST_TICK: Duration = Duration::from_millis(200);
 

@@ -1,7 +1,7 @@
 //! How many servers outside the room we ask for keys on our neighbours' word.
 //!
 //! A name is passed on before anything is checked, so one line from one member has every Wade
-//! server in the room connect to it. A true newcomer is in the room a moment later (journal/216).
+//! server in the room connect to it. A true newcomer is in the room a moment later (journal/gossip.md).
 
 use std::time::{Duration, Instant};
 

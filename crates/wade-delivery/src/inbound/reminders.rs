@@ -1,4 +1,4 @@
-//! Signs that a room in which we have nobody counts one of our users in (journal/241).
+//! Signs that a room in which we have nobody counts one of our users in (journal/lost-disks.md).
 
 use std::sync::{Arc, Weak};
 

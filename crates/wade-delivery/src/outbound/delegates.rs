@@ -1,4 +1,4 @@
-//! Having other Wade servers push our events to a large room's plain peers (journal/191).
+//! Having other Wade servers push our events to a large room's plain peers (journal/delivery-to-plain-peers.md).
 //!
 //! The origin shares its peers among a [`assignment`] of delegates, each of which keeps warm connections
 //! to its few. A [`line`] takes delegations to a delegate's [`delegate_service`] and brings back its reports.
@@ -165,7 +165,7 @@ impl Delegates {
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());
             let rest = Vec::from_iter(rest.map(|(peer, _)| peer.clone()));
-            // A delegate could strip it, and a plain peer would keep that in its state (journal/251).
+            // A delegate could strip it, and a plain peer would keep that in its state (journal/delivery-to-plain-peers.md).
             let has_a_setting = run.iter().any(|it| it.slot().is_some_and(|it| !it.is_member()));
             let fates = match coordinator.as_ref().filter(|_| sender == self.us) {
                 _ if has_a_setting => self.push(job.payload, rest).await,

@@ -1,7 +1,7 @@
 //! Finding out, after a start, whether our disk is older than what we once had.
 //!
 //! Only peers can tell. So the first request for a room waits until a few of them have named their
-//! heads, and we hold those (journal/101).
+//! heads, and we hold those (journal/lost-disks.md).
 
 use std::{sync::Arc, time::Duration};
 

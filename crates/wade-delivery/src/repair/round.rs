@@ -90,7 +90,7 @@ impl Round {
         Ok(self.source(&self.peer).heads(&self.shared.us).await?.heads)
     }
 
-    /// A peer that does not know that it is in the room is shown its users' joins (journal/241).
+    /// A peer that does not know that it is in the room is shown its users' joins (journal/lost-disks.md).
     async fn heads_or_remind(&self) -> Result<Vec<OwnedEventId>> {
         let answer = self.source(&self.peer).heads(&self.shared.us).await;
         let is_out = match &answer {

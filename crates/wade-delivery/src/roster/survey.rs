@@ -1,7 +1,7 @@
 //! Fetching the keys of a large room's servers before they are needed.
 //!
 //! A cold key costs three round trips, which every event behind the one that needs it would share.
-//! The answers also say who speaks Wade, and so who must be pushed our events (journal/260).
+//! The answers also say who speaks Wade, and so who must be pushed our events (journal/keys-of-dead-servers.md).
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 

@@ -1,7 +1,7 @@
 //! Our side of another Wade server's [repair](wade_delivery::repair).
 //!
 //! The push of a kick or a ban can be missed like any other. So a server that was in the room can
-//! still catch up as far as the event that took it out (journal/131).
+//! still catch up as far as the event that took it out (journal/lost-disks.md).
 
 use ruma::{OwnedEventId, ServerName};
 use wade_delivery::repair::Repair;

@@ -1,7 +1,7 @@
 //! Reading stretches of a room for servers that are behind, a few at a time.
 //!
 //! In a storm dozens are behind at once. Their reads filled the store's threads, where a join's had
-//! to queue, and left the room's writer one share in seventeen of the processors (journal/283).
+//! to queue, and left the room's writer one share in seventeen of the processors (journal/delivery-to-plain-peers.md).
 
 use std::{num::NonZero, sync::Arc, thread};
 

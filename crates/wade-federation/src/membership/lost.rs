@@ -1,4 +1,4 @@
-//! Users whom a room counts in, while we have nobody there (journal/241).
+//! Users whom a room counts in, while we have nobody there (journal/lost-disks.md).
 //!
 //! Their join was lost with a disk, or went through unbeknown to us, or resolution has undone
 //! their removal. A peer's [reminder](wade_delivery::inbound::Reminder) only raises the question. The answer

@@ -2,7 +2,7 @@
 //!
 //! An edge is an event that *claims* to be older than our join. If a clock is wrong, it and its
 //! ancestors may be newer, and so owed to us. Only the graph can tell, so its branch is followed
-//! until it meets the join's (journal/210).
+//! until it meets the join's (journal/the-join-boundary.md).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Getting the content of an event that a third server gave us without it (journal/202, 215, 250).
+//! Getting the content of an event that a third server gave us without it (journal/redacted-copies.md).
 //!
 //! It may have stripped it to censor it, or because it could not tell whether we may see it. The
 //! event's own server can tell, so its answer is final. While it gives none, any other server's

@@ -1,7 +1,7 @@
 //! Which rooms' streams are bringing all that we can take.
 //!
 //! Whatever such a room lacks is most likely further down a stream. To ask for it as well costs us
-//! and the peer several times as much, and then both are further behind (journal/262).
+//! and the peer several times as much, and then both are further behind (journal/gossip.md).
 
 use std::{
     collections::HashMap,

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Each has one batch with the room's writer while its next is checked. Most chunks have few, and
-/// spend as long in waiting for commits as in being checked (journal/292).
+/// spend as long in waiting for commits as in being checked (journal/the-resync.md).
 const LOADED_AT_ONCE: usize = 6;
 /// Each holds the names of its signers, and a state source may list thousands of chunks.
 const AWAITING_KEYS_AT_ONCE: usize = 256;

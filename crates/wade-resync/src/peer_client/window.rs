@@ -1,7 +1,7 @@
 //! How many chunks to ask for at a time.
 //!
 //! Live events queue behind whatever has been asked for. So the window is as wide as keeps each
-//! chunk quick, which on a slow link is one (journal/273).
+//! chunk quick, which on a slow link is one (journal/the-resync.md).
 
 use std::{cmp::Ordering, mem, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Which of the events that nobody can place a peer is owed (journal/301).
+//! Which of the events that nobody can place a peer is owed (journal/repair.md).
 
 use std::sync::Arc;
 

@@ -21,7 +21,7 @@ use crate::{Error, Result, engine::Engine};
 const QUEUE_LIMIT: usize = 256;
 
 /// A commit, and the syncs that it wakes, cost several times as much as an event. So a busy room
-/// takes small transactions this often, which is nine at a time at 300 a second (journal/181).
+/// takes small transactions this often, which is nine at a time at 300 a second (journal/gossip.md).
 const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 
 /// How soon a job must run.

@@ -2,9 +2,12 @@
 //!
 //! The layer is SQLite's own file system with three methods replaced. It seals a page on its way
 //! into the database file and checks it on the way back. The write-ahead log is left alone, since
-//! SQLite has summed a frame before we see it (journal/125).
+//! SQLite has summed a frame before we see it (journal/the-store.md).
 
-#![expect(unsafe_code, reason = "a file system for SQLite is a C interface; see journal/125")]
+#![expect(
+    unsafe_code,
+    reason = "a file system for SQLite is a C interface; see journal/the-store.md"
+)]
 
 use std::{
     ffi::{CStr, c_int, c_void},

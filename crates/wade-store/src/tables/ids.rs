@@ -2,7 +2,7 @@
 //!
 //! On disk, each new entry would cost a page. So the newest entries are only in memory, and are
 //! worked out again from the hashes at a start. When there are too many, a *sweep* moves them to
-//! the table `event_ids` in order, a few with each flush (journal/172).
+//! the table `event_ids` in order, a few with each flush (journal/the-store.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 

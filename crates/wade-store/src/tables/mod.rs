@@ -2,7 +2,7 @@
 //!
 //! A commit appends its [`Changes`] to the table `recent` as one row, and they are kept in
 //! [`Memory`], where readers look first. Once enough have gathered they are *flushed*: written to
-//! their own tables in order, many to a row where they are small (journal/171).
+//! their own tables in order, many to a row where they are small (journal/the-store.md).
 
 mod block;
 mod cache;

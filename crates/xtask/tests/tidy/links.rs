@@ -57,8 +57,7 @@ fn every_document_that_the_code_points_to_exists() {
         let text = read(&path);
         for word in text.split(|c| !is_in_path(c)).map(|word| word.trim_end_matches('.')) {
             let is_document = matches!(word.split_once('/'), Some(("docs" | "journal", _)));
-            let is_numbered = word.ends_with(|c: char| c.is_ascii_digit());
-            if is_document && !is_numbered && !root().join(word).exists() {
+            if is_document && !root().join(word).exists() {
                 dead.push(format!("{}: {word}", short(&path)));
             }
         }

@@ -30,7 +30,7 @@ type Listeners = RwLock<HashMap<HostId, mpsc::Sender<Channel>>>;
 /// The sockets of this machine's [stand-ins](super::HostKind::StandIn). They cost no files.
 ///
 /// Each relay's stand-ins have a thread to themselves, which ends with the relay. On one runtime,
-/// every packet woke another thread, and all stalled whenever one was kept waiting (journal/280).
+/// every packet woke another thread, and all stalled whenever one was kept waiting (journal/the-lab.md).
 pub struct Switchboard {
     lines: Vec<(Arc<Bundle>, Handle)>,
     plan: Plan,

@@ -129,7 +129,7 @@ impl Picture {
 
         let Some(number) = event["content"]["number"].as_u64() else { return Ok(()) };
         let home = sender.split_once(':').and_then(|(_, name)| host_of(name));
-        // Its later events need not descend from the ones that it lost (journal/101).
+        // Its later events need not descend from the ones that it lost (journal/lost-disks.md).
         let is_excused = home.is_some_and(|home| !world.servers[home].losses.borrow().is_empty());
         let before = self.latest.insert(sender.clone(), number);
         ensure!(

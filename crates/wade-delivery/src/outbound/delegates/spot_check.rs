@@ -100,7 +100,7 @@ fn control(view: &View, plain: &Servers) -> Result<Option<Shown>> {
     events.find(is_pushed).map(|event| view.shown(event)).transpose()
 }
 
-/// A peer that lacks what no delegate had a hand in says nothing about delegates (journal/283).
+/// A peer that lacks what no delegate had a hand in says nothing about delegates (journal/delivery-to-plain-peers.md).
 async fn is_behind(transport: &Transport, peer: &ServerName, control: Option<&Shown>) -> bool {
     let Some(control) = control else { return false };
     let request = Request::new(control.event.id().to_owned());

@@ -1,4 +1,4 @@
-//! Making sure that the room has placed our join, and joining again if it never will (journal/240).
+//! Making sure that the room has placed our join, and joining again if it never will (journal/lost-disks.md).
 //!
 //! Nobody may take our word for the state at our own join (ruling 9). So if the resident loses the
 //! events before it, the join and all that follows it count for nobody but us.

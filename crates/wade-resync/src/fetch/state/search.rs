@@ -61,7 +61,7 @@ impl Inquiry {
 
     /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
     /// word is taken only when nobody else can be asked, and never against a denial (ruling 9).
-    /// A witness is excepted: it may be the only one old enough to know (journal/242).
+    /// A witness is excepted: it may be the only one old enough to know (journal/the-join-boundary.md).
     fn choose(
         &mut self,
         resident: Option<&OwnedServerName>,

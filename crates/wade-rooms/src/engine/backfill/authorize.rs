@@ -1,4 +1,4 @@
-//! Check 5 for history, whose states we do not have (journal/200).
+//! Check 5 for history, whose states we do not have (journal/authorizing-history.md).
 //!
 //! An event is held to what the state at our join says was in force at its depth. The outcome
 //! decides only whether it is shown, as a soft failure does, and so can never change the state.

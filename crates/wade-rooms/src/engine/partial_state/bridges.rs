@@ -26,7 +26,7 @@ impl Engine {
     }
 
     /// The parents of `child` may be owed to us, and a server that only its state names may have
-    /// them (journal/300).
+    /// them (journal/repair.md).
     pub(crate) fn seek_holes(&mut self, child: &Event, origin: &ServerName) -> Result<()> {
         if self.is_boundary_event(child) {
             return Ok(());

@@ -221,7 +221,7 @@ impl Engine {
     /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy
     /// room, each of theirs would fork from the join, and cost every server a merge of all that has
     /// changed since. The resident holds what it builds on, and we rely on it for the join's parents
-    /// in the same way. Only a message counts, since another server may sign an invite (journal/226).
+    /// in the same way. Only a message counts, since another server may sign an invite (journal/the-join-boundary.md).
     pub(crate) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
         self.partial.as_ref().is_some_and(|partial| pdu.sender().server_name() == partial.resident)
             && pdu.state_key().is_none()

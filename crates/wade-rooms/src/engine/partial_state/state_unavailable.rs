@@ -1,4 +1,4 @@
-//! Getting past an edge whose state every peer denies (journal/252).
+//! Getting past an edge whose state every peer denies (journal/the-join-boundary.md).
 //!
 //! That need not mean that the room has passed it by. Synapse tells no state at an event that it has
 //! rejected, and no server does at one whose child it was told the state at.

@@ -1,4 +1,4 @@
-//! Auth events that nothing vouches for (journal/201).
+//! Auth events that nothing vouches for (journal/two-verdicts.md).
 //!
 //! An event that was fetched only because another cites it has passed check 4 and no more. If the
 //! state knows nothing of it, it may be a forgery that everyone else rejects. So it is placed like

@@ -1,4 +1,4 @@
-//! Events that nobody can place, since their ancestors were lost with a disk (journal/301).
+//! Events that nobody can place, since their ancestors were lost with a disk (journal/repair.md).
 //!
 //! They are no heads and have no rows, so nothing else leads a peer to them, and their own server
 //! has most likely lost them too. Anybody can make them, so only so many are listed.
@@ -58,7 +58,7 @@ impl Engine {
                 && let Some((index, meta)) = self.buffer.find_meta(&id)?
                 && let event = self.buffer.event(index)?
                 && !meta.fails_auth_events
-                // Ours may be the only copy even of what came before our stay (journal/311). But
+                // Ours may be the only copy even of what came before our stay (journal/repair.md). But
                 // what we were not allowed to read must not reach its readers without its words.
                 && (!self.is_boundary_event(&event) || waiting.event.body() == Body::Intact)
             {

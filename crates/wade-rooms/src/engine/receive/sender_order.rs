@@ -39,7 +39,7 @@ impl Engine {
     }
 
     /// Whether it was lost with a disk, and its sender has spoken here since. It is then the older,
-    /// whatever its depth (journal/126). A join may instead be new, and come by way of a resident.
+    /// whatever its depth (journal/lost-disks.md). A join may instead be new, and come by way of a resident.
     pub(crate) fn is_lost_and_overtaken(&self, event: &Pdu) -> bool {
         event.sender().server_name() == self.identity.server_name
             && event.membership() != Some(Membership::Join)

@@ -1,4 +1,4 @@
-//! Whether the other servers can place our join, and beginning again if they cannot (journal/240).
+//! Whether the other servers can place our join, and beginning again if they cannot (journal/lost-disks.md).
 //!
 //! A join rests on events that, for a moment, only the resident may have. If they are lost, nobody
 //! else can work out the state at the join, and so nobody places anything that we send after it.

@@ -1,5 +1,5 @@
 //! The last events of a server that has lost its disk, and so has stopped delivering them
-//! (journal/203).
+//! (journal/lost-disks.md).
 
 use std::collections::HashMap;
 

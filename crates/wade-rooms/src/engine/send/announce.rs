@@ -144,7 +144,7 @@ impl Engine {
     }
 
     /// One of our own events that a peer had to give us was lost with a disk, and so was the record
-    /// of who has had it. Everyone gets it again (journal/126). A join that went by way of a
+    /// of who has had it. Everyone gets it again (journal/lost-disks.md). A join that went by way of a
     /// resident looks the same, and does no harm twice.
     pub(crate) fn push_out_if_lost(
         &mut self,

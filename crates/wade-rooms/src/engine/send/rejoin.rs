@@ -1,5 +1,5 @@
 //! Keeping a user's events in order when they come back through a resident that may not have heard
-//! their last words. The join does not descend from those, so their next event must (journal/245).
+//! their last words. The join does not descend from those, so their next event must (journal/lost-disks.md).
 
 use std::collections::BTreeMap;
 
@@ -120,7 +120,7 @@ impl Engine {
     }
 
     /// Whether the sender of `event` has since come in again, by a way that knew nothing of the
-    /// membership under which it was sent. Nothing that they say now descends from it (journal/303).
+    /// membership under which it was sent. Nothing that they say now descends from it (journal/lost-disks.md).
     pub(crate) fn predates_senders_rejoin(&self, event: &Event) -> Result<bool> {
         let (state, slot) = (self.progress.state, Slot::member(event.sender()));
         let entry = state.get(&self.buffer, slot)?;

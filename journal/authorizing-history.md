@@ -1,0 +1,57 @@
+# Backfilled events are authorized by the state at our join
+
+## The problem
+
+A server that joined during a forgery showed 37 rejected events in `/messages`, and in a run of 72 servers several
+showed 175. Backfill checked events only against their own auth events, and a banned user who cites their old membership
+passes that. The next check needs the state before each event, and history comes without states.
+
+## Options
+
+1. *As Synapse does:* ask `/state_ids` at each parent that a batch lacks, and work forwards. Exact, but a
+   batch of 100 from a busy room ends in dozens of such parents, at 19 MB each.
+2. *Ask Wade peers for differences.* Exact too, but they grow as the user scrolls, each is written into the
+   trie, and plain peers would still need 1.
+3. *Read the past out of the present.* A member event or a change of levels cites the one that it replaces.
+   So the state at our join gives each of those slots a line of predecessors, and what was in force at an
+   event is the newest of them with a smaller depth. It costs no request and writes nothing. Built.
+
+Only the third was built (`0ca6d5a`).
+
+## The choice
+
+What the third forbids is hidden, and not rejected. It is an estimate, and a rejection would spread into the state.
+Re-authorization goes over the backfilled rows again when partial state ends.
+
+On 400 random graphs, which are nothing but forks and fights for power, it hid 185 of 11,998 accepted events, and showed
+11 of the 36 that only the state before them rejects. A sender can fool it by claiming a smaller depth, but gains
+nothing, since with old parents the same event is valid everywhere. A Wade peer also lists in its answer the events that
+it rejects. If an auth event is forbidden and is in no line of predecessors, we ask for the state before it. A forged
+chain of any length costs one request.
+
+### Redactions (`095c127`)
+
+A demoted moderator can give a redaction old parents and old auth events ([following synapse](following-synapse.md)).
+Only the current state on its arrival gives that away, and we asked it only of rows written under full state. Of two
+such redactions, a server in partial state applied one, for good, and backfill applied both.
+
+1. *Ask only the state before it.* That is a function of the events, but lets a demoted moderator erase
+   all history, which Synapse does not.
+2. *Ask today's state.* Demoting a moderator would bring back all the spam that they had removed.
+3. *Work out what the current state was.* Built.
+
+A re-authorization knows the heads at each row, so it resolves them at each redaction that claims a moderator's power.
+Backfill has no states. It hands the levels down from child to parent instead, and steps back one change only on passing
+that change. So each event meets the newest levels that do not descend from it, whatever depth it claims.
+
+An honest redaction that crosses its sender's demotion in flight still depends on which came first, as in Synapse.
+Backfill takes it as too late; a server that applied it serves the target stripped anyway.
+
+## What failed
+
+We also gave clients the redactions that we did not apply, and clients apply whatever they are given. Those are now
+withheld.
+
+## Whether it still stands
+
+Yes.

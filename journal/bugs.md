@@ -1,0 +1,36 @@
+# Bugs, and how each was found
+
+One row for each bug that changed no decision. A seed finds its bug only on the build that it ran on, so each is kept as
+a test. The commit is the one that records the mending. Where no test is named, it is in that commit.
+
+| found by | cause | test | commit |
+|---|---|---|---|
+| reading, as an attacker | One event at depth 1,000,000 and one at depth 1 kept everybody between them out of the sync timeline. | `wade-rooms/src/tests/hostile.rs` | `da53d22` |
+| the same | A demoted moderator could redact for ever by citing old power levels. The first fix fell to a redaction that also chose old parents. | the same | `da53d22` |
+| the same | Pending events were counted and not weighed, so one server's 20,000 could be 64 KiB each. | the same | `da53d22` |
+| the same | A conflict was a table of slots by states. 4,000 joins on one parent took 1,179,444 kB and 1.05 s a merge, and now 60,980 kB and 56 ms. | the same | `da53d22` |
+| the same | `send_join` chose what the writer resolved, before any check of the event. | the same | `da53d22` |
+| the same | The index of a large answer took an entry for each `{}` in up to a gibibyte. | | `7aa13b8` |
+| the same | An `/event` answer was not compared with the question. | | `59d236b` |
+| the same | A kilobyte with any old event in it had a delegate push that event to the whole room, again and again. | | `59d236b` |
+| `fanout-gaps`, seed 13 | A message sent while a rejoin was under way got a 403. | | `de7b18c` |
+| `fanout-gaps`, seed 51 | Four plain peers lacked a message whose origin lost its disk. | | `1b751b2` |
+| `fanout-gaps`, first run | 16 events were missing on four stand-ins, which named as heads what only their neighbours had. | | `cca1628` |
+| the first storm | The record of each sender's latest event forgot everything at 16,384 senders, and at a restart. | | `faea346` |
+| the first storm | A peer-supplied state outlived its gap, and an event stayed a head if only a rejected one led on from it. | | `faea346` |
+| a healed partition | The writer took "not admitted to the cache" for "not held", and showed three events twice. | | `54768e4` |
+| simulator, 4 of the first 100 seeds | A commit failed and was on disk all the same, and every waiting sync spun. | | `a6a0189` |
+| simulator | After such a commit a room could not be joined until a restart. | | `bda33f7` |
+| simulator | A server on an old disk never asked an event's own server for its parent. | | `bda33f7` |
+| simulator | An old head, once raised, blocked its own descendants. I first blamed an event that we held and had never added. | | `bda33f7` |
+| simulator, 67 users in 2,000 seeds | The answer to `send_join` was lost, so the room counted in a user whose server dropped everything. | | `0567524` |
+| simulator, seeds 4,000 to 6,000 | A returning user's last message was a head for everybody but us. I took it for a wrong clock. | | `5edd978` |
+| simulator, with clock jumps | A sender's order was forgotten when the server left and came back. | | `5fa77b4` |
+| simulator | A sync repeated two events after a user was put out by resolution, came back and left. | | `92ee450` |
+| simulator | A lazy-loading client kept members from a join that had to be made again. | | `f7b8116` |
+| simulator, seeds 700011249 and 700012033 | The only copy of a message was a boundary event, which nobody passed on. With the mending it arrives within 11 s. | | `70dd79c` |
+| `chaos`, seed 9100 | Each search for a missing event asked a new stranger: 228 requests went to 187 servers, and now to 47. | | `f6c2721` |
+| `chaos` | The join feed ended after three empty pages while a fork was healing. The longest silence went from 3.1 s to 1.8, 1.6 and 0.6 s. | | `f6c2721` |
+| `chaos` | A server gave up catching up because its disk was full, and later signed on the old state. | | `f6c2721` |
+| `storm-resident-dies`, seed 9412 | Every page of history was first asked of the dead resident, for 5 s. I first blamed the cross-checks. | | `262882c` |
+| `long-history` | The generator dated the last events 194 days ahead: it allowed 1.6 s for each event and let 2.4 s pass. | | `705b66a` |

@@ -1,0 +1,174 @@
+# No peer's word for a state is taken alone
+
+## The problem
+
+A resident can leave a ban out of the state, or stop its list half-way, and every event in the answer still verifies.
+Only another server can show that (ruling 9). But a plain peer's `/state_ids` is 19 MB in our room, and a join into a
+wide graph has a peer-supplied state for each boundary event.
+
+## Options
+
+### What to compare (`777012e`)
+
+| | answers from each witness, for N supplied states | misses |
+|---|---|---|
+| every supplied state | N | nothing |
+| the join's parents, and the rest if those differ | 1 or more | a lie about one boundary event, which is where a ban in flight is |
+| one event that descends from them all | 1 | lies that no longer affect the state there |
+
+I began with the second and dropped it on writing the story of the ban in flight. Every state is derived from the
+supplied states, so agreeing on a later one vouches for all that matters in them. We find the first such common
+descendant with one pass over the log and a bit for each supplied state. Only if the witness differs there are the
+supplied states compared, oldest first, and that stops as soon as we agree at the common descendant.
+
+### When to compare (`4372b45`)
+
+Those checks begin once the room has full state. The scenario `every-fault` broke `partial` on that: a
+newcomer whose resident left out three bans turned full, answered `/state` without them, and was corrected 0.6 s later.
+It ended right, and it had still passed off a wrong state as complete.
+
+| | closes the gap | cost |
+|---|---|---|
+| Stay partial until the checks are done | for every witness | 30 s with plain peers (ruling 10), and for ever in a room where nobody else answers |
+| Flag answers as unconfirmed meanwhile | for clients that read the flag | a third kind of state in every mark and token |
+| Show each state to Wade witnesses before the room is told it | for Wade servers in `via` or with a moderator | a round trip for each witness and boundary event |
+
+### What a witness may change (`777012e`)
+
+The design says to settle differences by signed events and resolution. Resolving the two states is the obvious way, and
+it lets a witness do harm. Suppose that Bo set the topic and then left. If a witness omits the topic, resolution sees a
+conflict, replays the topic against a state in which Bo is gone, and drops it. So a witness may only *add*. What a
+server that the user named or that has a moderator adds is taken if it is newer. What a stranger adds must also win a
+resolution, or it could show us a join that it backdated to when the room was public.
+
+A witness cannot remove an entry that only our resident has. I looked for evidence that would allow it, and found none
+that is sound:
+
+- *Resolve the two states.* An event whose sender has since left loses to its own absence, so any witness
+  could delete a topic or a ban by omitting it.
+- *A later event's `auth_events`* show what its sender believed, of a few slots, and a liar can send one.
+- *Judge the entry by the state before it.* That state is again some peer's word, and an event can be valid
+  there and still be an ancestor of nothing.
+- *Follow `prev_events` from the supplied state* until the entry is shown not to be behind it. That is sound, and
+  it is the room's whole history.
+- *Count the servers that lack it.* Servers are free, and only one witness is assumed honest.
+
+## The choice
+
+Wade witnesses are shown each state before it is first used. Afterwards all witnesses, and 32 live senders drawn by lot,
+are compared at one event that descends from the whole join. Wade peers are asked at once, and plain ones after 30 s,
+one every 30 s. Three plain witnesses were heard in 1.6 s on loopback.
+
+Before, `every-fault` broke `partial` in each run that we made. After, it kept all five promises on seeds 1 to 4. On
+seed 1 the median time to full state went from 3.6 to 5.1 s, in one run each.
+
+Between Wade servers a comparison costs 32 bytes (`777012e`):
+
+The extension is one query parameter, `org.riverbendcommons.state=EVENT.DIGEST`: "the full state before this event has
+this digest here". In the query it is covered by the request's signature and needs no second parse of the body.
+
+- **With `/send`** it names one of the events, at most every 5 s for each peer and room, and only if the room is
+  full and no re-authorization is running. The answer has the receiver's digest under the same name, so both sides learn
+  of a difference, though only one of them may ever speak. Each logs it and compares its own supplied states with the
+  other's states. A server that was there all along has no supplied states, and so nothing that can be talked out of it.
+- **With `/state_ids`** it names a state that the asker has. A server that has the same one answers
+  `org.riverbendcommons.difference` with the IDs `removed` and `added`, up to 10,000. A cross-check names the
+  event in question, and the answer is empty. A boundary event names the nearest supplied state, and the answer is the ban
+  that was in flight. One mechanism does both, where I had planned a "same" flag and then a walk down the trie.
+  The price is that a true disagreement costs the whole list.
+
+A false digest costs its sender nothing, so it must cost us little. A peer is heeded once in 10 minutes. A room settles
+one dispute at a time, with a pause that doubles from 2 s to an hour, and strangers share one such pause while witnesses
+have their own. With a new liar every minute that is fewer than 40 disputes in a day.
+
+**What a liar can cost us** as a witness: four long answers that prove nothing, or one for each of 64 supplied states if
+it agrees at every one after differing at the common descendant; and 15 minutes at most.
+
+What cannot be removed is handed to the others (`0ee74f4`).
+
+promise is that honest servers agree, and they can also agree by all having it. So when a witness's state lacks entries
+that we keep, we push those events to it, 50 at most for each supplied state. It judges them as it would any others. One
+that is valid on a branch becomes a head there, and comparing heads carries it to the rest of the room. Its maker gains
+nothing, since it could have pushed the event itself. Only `via` and moderators' servers that are in the room are sent
+any, or a stranger could read our state by claiming to lack it.
+
+I also considered taking the entry out of the supplied state and placing it as a head of our own, which would give us
+exactly the others' graph. But a true old event, such as a ban by a moderator who has left, loses that resolution, so a
+lying witness could delete it. To us an honest resident with a lying witness looks the same as the reverse, and only the
+history between the event and the supplied state tells them apart.
+
+**What a lying resident can still do.** It can leave us, and nobody else, with an entry that is signed and that its own
+auth events allow, if the others will not take it up:
+
+- it loses resolution there, for example a join backdated to when the room was public, or a change by a user who
+  has since lost the power;
+- the state before it rejects it, or nobody serves its parents;
+- every honest witness joined after it, and so takes it for a replay of the past;
+- or it is beyond the first 50.
+
+It lasts until a newer event takes its slot, and is logged as a difference that the witness cannot prove. Closing this
+takes a walk of `prev_events` from the supplied state, which is not built. And where the event is taken up, servers
+agree from the first event that merges it, and still differ about the states between the supplied state and there.
+
+## What failed
+
+Two faults showed only between real servers:
+
+- Each supplied state had its own 30 s, so a boundary event that came 2 s after the join's parent would get a question of
+  its own. Supplied states that are not yet due now come along.
+- A server that the lie had hidden became a recipient from the moment of the correction, and never got
+  what our user had said before it. The end of such a re-authorization now treats the destinations as the end of a resync does.
+
+The same stories found that a boundary event's origin was never asked once anyone had denied the boundary event. For a
+fork from long before the join the origin is typically the resident, and the only server old enough to know, so its
+messages stopped reaching us for good. An origin in `via` is now asked after the first failure.
+
+Because nothing added can be taken back, a stranger's additions need more than winning at the supplied state. Once
+digests let any server start a comparison at any time, I found two things that it could do with that:
+
+- Present a true ban from *after* the supplied state as part of it, so that the banned user's earlier messages are
+  withdrawn. A stranger's events must now be no deeper than the supplied state.
+- Use a right that it had then: backdate a join to when the room was public, and be a member here alone now
+  that it is closed. Its events must now also win against the current state, as a fork that it pushed would.
+
+What remains: a stranger can put into our past what it is still allowed to do, such as its own users' joins to a public
+room, which other servers then lack and which may open history to it. And an omitted event that would lose today, such
+as a ban by a moderator who has left, is restored only by `via` or a moderator's server. Those two are believed for the
+whole participation: either can add to a supplied state any event that its own auth events allow.
+
+The story of it found two ways round, both open to the liar:
+
+- **Claim to have sent every member.** Then there was no resync to ask in. Now such a join is treated as
+  partial whenever there is a witness to ask.
+- **Leave the moderators' servers out of the list of servers.** We had taken as witnesses only those on that
+  list, which is the very thing that ruling 9 says proves nothing. They are now merely asked last.
+
+We heard a panel of three, and I took the worst case to be a late correction. There were four ways in which an honest
+server was never heard at all (`353e2b3`):
+
+| the honest server | now |
+|---|---|
+| came after a panel of accomplices | all of `via` and the moderators are heard, and 32 live senders by lot |
+| failed once, while an accomplice answered | it is asked again, for about an hour |
+| came after twelve dead ones, with which every round began and ended | only strangers count towards that limit |
+| listed one event that we could not verify, which spoiled its whole answer | the rest counts at once, and it is asked again |
+
+Before the room turns full, every Wade witness is now asked, six at a time, where they had been asked one by one.
+Sixteen witnesses take three round trips. The price is that one which has just died holds the resync for its 3 s even
+when two others have answered.
+
+**What is left.** A lie is shown as complete, until the checks correct it, if the only honest servers are plain, mere
+senders, or slow. Waiting for those would cost every honest join 30 s, or as long as a dead server takes. A plain sender
+is missed if it first speaks after the checks have ended, or loses the lot. And a sender is a stranger, so it restores
+only what would still win today.
+
+A state that never verified was retried for ever (`353e2b3`). Now the moderators' servers are asked even if the resident
+did not list them, and an unusable answer counts as a denial.
+
+We once asked the server that had passed an event on for the state before it, when all others had denied it (`0567524`).
+That mended some seeds, and we took it out again: names are free, so one attacker with two could have given each server
+a different state for good.
+
+## Whether it still stands
+
+Yes. Only the state at the join now waits for every witness.

@@ -1,0 +1,118 @@
+# After an old or empty disk, only peers know what was lost
+
+## The problem
+
+A server put back to an old copy looks, to itself, like one that has been switched off. If it signs an event at once,
+that event does not descend from its own users' lost ones, which breaks `order`. If it answers at once, clients see the
+state step back. Comparing heads repairs the room within seconds, but not before the first request.
+
+A token was a stream position. After an old disk the server counts the same positions again, for other commits. The
+lab's `every-fault` showed what follows: a client's token was refused as too high, was accepted once the new stream had
+grown as long, and the client silently missed the events in between and ended with the wrong state.
+
+## Options
+
+### Noticing an old disk (`c744768`)
+
+- **Have `wade restore` leave a mark.** It costs an ordinary restart nothing, and misses every
+  snapshot of a machine or a file system, which is how most disks get old.
+- **Ask peers whether we have lost anything,** by the last event that we sent or acknowledged to each.
+  That tells an old disk from a mere absence, so only an old disk would wait. But a plain peer cannot
+  be asked it, and among plain peers the promise must hold too.
+- **Treat every start alike:** get some peers' heads, and hold them before answering. Chosen. A plain
+  peer shows its heads as the parents in a `make_join` template (ruling 10).
+
+### A sync token from the lost time (`f3f6b02`)
+
+Nothing on the disk says that it is old, so the token has to. Each run of the process draws a random number and records
+it, with its first position, in its first commit. A token carries the number of the run that gave its position. After a
+restore that position belongs to another run, whenever the token is shown and however long the new stream grows. Tokens
+from before the copy, and from before an ordinary crash, match and go on. Pagination tokens carry the same pair, since
+places in the log are given out again too. It costs one row for each start, and no read.
+
+A counter of runs would not do: the restored server would count to the same number.
+
+- **Treat it as the last shared position.** Everything that we then fetch back from peers is shown
+  a second time.
+- **Send each room as `limited`, with its whole state.** That is the tempting one, since every
+  client would carry on. But a lost event may come back from a peer at any later time, and we cannot
+  know whether this client has seen it. And a sync cannot take back what we no longer know of: a
+  topic that never left the server, or a whole room, would stay in the client for good.
+- **Log the device out.** Every client starts afresh, and throws away its encryption keys.
+- **Refuse it,** with the `M_UNKNOWN_POS` that sliding sync has for this case. Chosen: it is the only
+  answer that is never wrong and destroys nothing. The price is that a client which retries its
+  token for ever needs its user to clear the cache.
+
+A snapshot of a running machine's *memory* brings the same run back, and is not noticed.
+
+### A join that nobody else can add to the graph (`f7b8116`)
+
+If the resident loses the events just before our join, nobody can work out the state there, and nothing that we send
+counts. To notice that:
+
+| | |
+|---|---|
+| Compare heads | Only among Wade servers, and a refusal does not say whether we were kicked or never heard of. |
+| `/state_ids` at the join | Exact, but a plain server builds 19 MB for every healthy join. |
+| **`make_join`** | The template cites the user's member event, so it shows which one that server counts. |
+
+### A server that does not know that it is in a room (`f7b8116`)
+
+This happened to 704 users in 600 seeds that often lost disks.
+
+| | |
+|---|---|
+| Fetch the state from whoever pushes to us | 324 MB on a stranger's word, and a silent room pushes nothing. |
+| Ask about each of our accounts | That tells any stranger our users' names. |
+| **The others push it its own users' joins** | They contact it anyway, to compare heads. |
+
+## The choice
+
+Every start is treated alike: we get some peers' heads before we sign. A token from a lost time is refused.
+
+It happens at the first request for a room and not at the start. A server with thousands of rooms does not call everyone
+at once, and a deadline cannot run out on a room that has not had its turn. A sync with a token does not wait: if we
+accept the token, its holder has seen nothing that we lack. Nor does a peer's request for our heads, or two servers that
+start together would wait for each other.
+
+In two runs of the lab with 17 small servers, 20 messages a second, and kills, power cuts and old disks (a debug build
+on a busy machine), 53 rooms caught up after a start. The first request waited 0.09 to 0.79 s, with a median of 0.54 s,
+and a peer confirmed our heads every time. After a long absence from a busy room the wait is as long as the fetching, up
+to 30 s. The full-size room is not measured yet.
+
+Events of our own that come back from peers go into the outbox again (`55d86ef`). When an emptied server joins again,
+its resident passes on that server's events among the last 4,096 (`1b751b2`).
+
+A join is *unconfirmed* until three other servers show that they count it, or one does and an hour has passed. If a
+witness has denied it for four minutes and nobody has confirmed it, we join again.
+
+A user who leaves and returns must not have their earlier messages shown last. So their next event cites their last one,
+unless the resident has seen it (`92ee450`). If that is impossible, receivers keep the earlier messages out of the sync
+timeline (`b0226fc`).
+
+## What failed
+
+**We went on after 1.5 s if no peer answered,** and after 30 s of catching up. The server then signed on old heads. In
+the test a user's sync read "Three One Two". Ruling 13 now forbids signing while we know that we are behind.
+
+**Rejoining could be abused** (`fd69384`). An invite erased the record of a leave, so a room's only witness could replay
+the old join. A server that denied our join could stall until the list of members was stale, and could make itself the
+first witness. Two reminders at once had a user leave and then put them back. At most 256 reminders were open, 32 from
+one server, and eight names could keep them full.
+
+**We polled witnesses about our own membership,** and one that disagreed had a veto. At `7a4a8e4` three seeds
+(700001853, 700006822 and 700012228) ended with a user counted in by the room and out at home, after 18, 20 and 83
+vetoes by a witness that was only behind. A majority would have tied, and we planned to rank the witnesses by power
+(`83dd50e`). That was never built, since it was one more mechanism for a broken rule.
+
+**A removed server did not learn of it.** In 8 of the simulator's first 600 seeds a server believed to the end that its
+banned user was in the room. We let it catch up as far as the event that removed it (`6d22430`). That left the case of a
+ban that crosses a join, in 29 of 2,200 seeds, which the simulator counted and passed.
+
+I expected one cause when a returning user's messages were out of order in one seed of 9,500. Harsher seeds failed 6 of
+2,877, for five causes. Likewise nine of 800 seeds failed after the first version of joining again.
+
+## Whether it still stands
+
+Tokens, catching up and confirming a join stand. For a room that we still know, events now decide who is in it, and no
+poll does. [docs/disks.md](../docs/disks.md) is the operator's guide.

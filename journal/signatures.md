@@ -1,0 +1,53 @@
+# The same signature check, from tables
+
+## The problem
+
+A resync verifies 400,000 events, which is 19 core-seconds with the usual strict check. Every server must accept exactly
+the signatures that libsodium accepts.
+
+## Options
+
+- **Batch verification** accepts another set of signatures, so ruling 2 forbids it.
+- **dalek's own tables for each key** saved little. They hide the scalar, and here every scalar is public.
+- **Tables of our own** (`71b0e6c`), which are the last four rows below.
+
+`cargo bench -p wade-graph --bench receipt`, 400,000 joins, Zipf over 2,400 servers, µs an event with parsing:
+
+| | |
+|---|---|
+| parsing and both hashes | 5.0 |
+| only the tree and both hashes, by ruma | 5.8 |
+| with `verify_strict` | 51 to 58 |
+| with one busy key | 23 to 33 |
+| grouped by server | 29 to 31 |
+| grouped, with one inversion for 128 events | 26 to 28 |
+| in any order, as live traffic is | 45 |
+
+The machine had a load of about 140 on 32 cores, and a run without raised priority gave 58 for both orders.
+
+## The choice
+
+So the equation stays, `[s]B - [k]A` must encode to the bytes of `R`, and only the adding up changes. With a table of
+multiples for `B` and one for `A`, each digit of a scalar is one addition and there are no doublings: 61 additions for
+the busiest keys. All point arithmetic is still dalek's. `R` is no longer decompressed, since if the bytes agree we have
+the point already. The tests hold every width of table against `verify_strict`, on keys and nonces with each of the
+eight components of small order, and on every flipped bit.
+
+A table costs from 512 additions and 80 KiB to 4,096 and 640 KiB, and most of a room's servers have under a hundred
+events. So a key earns a wider one at its 6th, 128th and 1,024th use, and only the last 96 keys and 4 MiB are kept.
+Events that come grouped by server make the most of that; no caller has to say so.
+
+Parsing built a tree and wrote it out four times. But events arrive canonical, and a canonical object less some members
+is canonical. One pass now proves that the text is, and what is hashed and signed is cut from it. Any other spelling
+goes through ruma's tree first. The price is that the list of top-level fields which survive a redaction, and the format
+checks, are now ours. A test compares IDs and hashes with ruma's for every kind of event.
+
+## What failed
+
+I had expected 12 to 15 for a busy key. dalek's public addition takes nine multiplications where a table of affine
+points needs seven, but that would be curve arithmetic of our own. Encoding the point takes an inversion, which a slice
+of events now shares. Each point is still compared alone, so that is no batch in the sense of ruling 2.
+
+## Whether it still stands
+
+Yes. An independent comparison with libsodium has since agreed in 82,858 cases.

@@ -1,0 +1,57 @@
+# The simulator lies beneath the server, and not inside it
+
+## The problem
+
+Fetching, delivery and repair are state machines so that a simulator can drive them. But a simulator of the machines
+alone needs a mock of everything between them, and most of what can go wrong lies between them: a commit beside a sync,
+a restart in the middle of a join. It would also fall behind with each new feature.
+
+## Options
+
+Only the third was built (`a6a0189`).
+
+- **Drive the machines through mocks.** Fast, and blind to the wiring.
+- **One thread, with tokio's paused time.** Every `spawn_blocking`, the commit thread and the writers of long
+  answers would need a seam that runs them inline, and everyone would have to use it for ever. A blocking read
+  would then be atomic, which is exactly what it is not in production.
+- **Keep the threads, and let only one run.** Chosen. The simulator's binary defines the C library's `syscall`,
+  `clock_gettime`, `getrandom`, `pthread_create` and a few more. Every lock, channel and timer in Rust ends in a
+  futex, so a thread that waits hands a baton to another, drawn by the seed. When all wait, the clock jumps to the
+  first deadline. Hash maps and `rand` get their seeds from `getrandom`.
+
+The doubt was the cost of the baton. Two threads on one core passed it 200,000 times in 0.22 s, so each seed is pinned
+to a core. That also makes every machine look alike to a server that counts its cores.
+
+## The choice
+
+The server gained two things: a `Network` that may stand in for the internet, and `Embedded`, which starts the usual
+wiring on a given database. It has no switch for tests.
+
+Replacing a C function cannot be done safely. It is all in `kernel/calls.rs`, in a binary that no server links. If a
+dependency one day waits in some other way, the test that runs seeds twice fails, or the seed hangs.
+
+A log line that is disabled does not evaluate its arguments, and some look at the clock, which draws from the seed. So
+all lines are always enabled, and only their printing is optional.
+
+A crash cannot simply stop a server's threads: they may hold a lock of the process, such as parking_lot's table. Instead
+they are cut off from disk and network in one instant, and then wind down unseen.
+
+What it found is in the [table of bugs](bugs.md), and its sweeps are in
+[docs/performance.md](../docs/performance.md#sweeps-of-the-simulator).
+
+## What failed
+
+I hoped to halve it, and found nothing to cut. Of 32 seeds' CPU time the kernel has 20%, mostly for the baton, `malloc`
+and `memmove` about 13%, and curve arithmetic about 6%. No function has more than 7%. There are no passwords to hash.
+Twelve seeds took 14.6 CPU seconds on a very busy machine, 14.5 with glibc's allocator tuned, and 8.7 without the silent
+hour and the audit, which we will not give up.
+
+Chunks were never used, since no room had 256 members. That threshold is now a setting. Of the 200 usual seeds, 126 use
+chunks, 124 gossip and 45 delegates.
+
+We gave each failing seed a mechanism of its own. Three causes explained 48 of the 50 failures, and no sweep came out
+clean until those were mended by rule.
+
+## Whether it still stands
+
+Yes. [docs/simulator.md](../docs/simulator.md) says how to use it.
