@@ -85,4 +85,4 @@ first.
 ## Whether it still stands
 
 In part. Costly resolutions still run in the background. But messages no longer wait for them, and each is charged to
-the server that caused it. The limits on pending events are now [quotas](../docs/threat-model.md).
+the server that caused it. The limits on pending events are now quotas (ruling 11).
