@@ -112,8 +112,8 @@ async fn follow(rooms: Rooms, gossip: Gossip, delegates: Delegates, inputs: mpsc
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
             let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
-            let Status { outbox_end: end, repeated, destinations, .. } = status;
-            let news = News { end, repeated, destinations, route, carriage };
+            let Status { outbox_end: end, destinations, .. } = status;
+            let news = News { end, destinations, route, carriage };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }

@@ -30,6 +30,9 @@ impl Request {
 #[response]
 pub struct Response {
     pub heads: Vec<OwnedEventId>,
+    /// Some other events that the server has, and that no head leads to.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tips: Vec<OwnedEventId>,
     /// The server believes that it has no member in the room.
     #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
     pub is_out: bool,

@@ -24,6 +24,7 @@ mod cache;
 mod destinations;
 mod engine;
 mod error;
+mod fair_list;
 mod import;
 mod notifier;
 mod room;
@@ -51,7 +52,7 @@ pub use self::{
     room::{Comparison, JoinAnswer, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
-    status::{MissingEvent, NeededAs, Resync, Status, Unchecked},
+    status::{MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
     view::{
         CommonDescendant, Farewell, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown,
         StateIds, View,

@@ -181,6 +181,11 @@ impl Room {
         self.writer.call(move |engine| engine.receive(events, &origin, arrival)).await
     }
 
+    /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
+    pub async fn receive_tips(&self, tips: Vec<Verified>, origin: OwnedServerName) -> Result<()> {
+        self.writer.call(move |engine| engine.receive_tips(tips, &origin)).await
+    }
+
     /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
     /// a moment in order to share a commit with the others.
     pub async fn receive_transaction(
@@ -289,11 +294,8 @@ impl Room {
 
     /// Takes `supplied` off [`Status::unchecked`].
     pub async fn mark_checked(&self, supplied: Vec<EventIndex>) -> Result<()> {
-        let mark = move |engine: &mut Engine| {
-            supplied.into_iter().for_each(|supplied_at| engine.mark_checked(supplied_at));
-            Ok(())
-        };
-        self.writer.call(mark).await
+        self.update(move |engine| supplied.into_iter().for_each(|event| engine.mark_checked(event)))
+            .await
     }
 
     /// Checks the state that we were told before one of [`View::supplied`] against a second
@@ -362,16 +364,12 @@ impl Room {
 
     /// Takes peers' word that they have placed the [unconfirmed](Status::unconfirmed) `event`.
     pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
-        let confirm = move |engine: &mut Engine| {
-            engine.confirm_join(event);
-            Ok(())
-        };
-        self.writer.call(confirm).await
+        self.update(move |engine| engine.confirm_join(event)).await
     }
 
     /// Takes their word that they cannot. The next [join](Self::join) then begins a new stay.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
-        self.writer.call(move |engine| engine.refute_join(event)).await
+        self.update(move |engine| engine.refute_join(event)).await
     }
 
     /// Sends a dummy event that cites the heads, in the name of one of our members who may send.
@@ -393,6 +391,15 @@ impl Room {
     /// Extends a stay's history with those events of `history` that continue it.
     pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
+    }
+
+    /// Makes a change that cannot be refused.
+    async fn update(&self, change: impl FnOnce(&mut Engine) + Send + 'static) -> Result<()> {
+        let change = move |engine: &mut Engine| {
+            change(engine);
+            Ok(())
+        };
+        self.writer.call(change).await
     }
 
     /// The state that consists of `events`, sharing all it can with `reference`.

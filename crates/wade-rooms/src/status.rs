@@ -1,15 +1,15 @@
 //! What a room's last commit left, for everyone who waits on the room.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedServerName};
-use wade_graph::{EventIndex, RoomState, ServerAcl, Slot, State};
+use wade_graph::{EventHash, EventIndex, RoomState, ServerAcl, Slot, State};
 use wade_store::{
     StreamPosition,
     rooms::{LogIndex, Mark, OutboxIndex},
 };
 
-use crate::{Destinations, JoinBoundary};
+use crate::{Destinations, JoinBoundary, fair_list::FairList};
 
 /// Anchors, each with the server that told us its state.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
@@ -37,8 +37,6 @@ pub struct Status {
     pub abandoned: Option<Mark>,
 
     pub outbox_end: OutboxIndex,
-    /// A stretch of the outbox that others cannot place, and so will not pass on.
-    pub repeated: Range<OutboxIndex>,
     pub destinations: Destinations,
     /// That of `state`.
     pub acl: Arc<ServerAcl>,
@@ -48,9 +46,7 @@ pub struct Status {
     /// Events before which a peer must [tell](crate::Room::supply_state) us the state, each with the
     /// server that it came from.
     pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
-    /// Held events that nobody can place, and that go no further unless they are
-    /// [passed on](crate::View::adrift_for).
-    pub adrift: imbl::OrdSet<EventIndex>,
+    pub tips: Tips,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
     /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
@@ -127,4 +123,14 @@ pub struct Resync {
     /// Slots that the resident filled with events which we could not verify in time.
     pub unverified: imbl::OrdSet<Slot>,
     pub resident: OwnedServerName,
+}
+
+/// Events that came as news, are not heads, and have no child that would lead a peer to them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tips(pub(crate) [FairList; 2]);
+
+impl Tips {
+    pub fn iter(&self) -> impl Iterator<Item = EventHash> {
+        self.0.iter().flat_map(FairList::iter)
+    }
 }

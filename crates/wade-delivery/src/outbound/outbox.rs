@@ -20,8 +20,6 @@ const SMALL_ROOM: usize = 32;
 #[derive(Default)]
 pub(super) struct News {
     pub(super) end: OutboxIndex,
-    /// Neither gossip nor a delegate would pass this on.
-    pub(super) repeated: Range<OutboxIndex>,
     pub(super) destinations: Destinations,
     pub(super) route: Route,
     pub(super) carriage: DelegateUse,
@@ -105,22 +103,18 @@ impl Outbox {
     /// Gives the peers that the news concerns.
     pub(super) fn hear(&mut self, news: News) -> Vec<OwnedServerName> {
         let old = mem::replace(&mut self.news, news);
-        let News { end, repeated, destinations, route, .. } = &self.news;
+        let News { end, destinations, route, .. } = &self.news;
         self.is_small = destinations.servers().nth(SMALL_ROOM).is_none();
         let mut concerned = Vec::from_iter(destinations.changed_since(&old.destinations).cloned());
         if *end != old.end {
             concerned.extend(self.caught_up.drain());
         }
         concerned.extend(removed(&old.route.presumed, &route.presumed).cloned());
-        if *repeated != old.repeated {
-            concerned.extend(route.gossiped.iter().cloned());
-        }
         // Those that gossip no longer serves are sent the rest from where it left off.
         let dropped = removed(&old.route.gossiped, &route.gossiped);
         let entries = route.entries.iter().filter(|name| !old.route.entries.contains(name));
         for name in Vec::from_iter(dropped.chain(entries).cloned()) {
-            let unsent = self.repeated_for(&name).map_or(self.news.end, |unsent| unsent.start);
-            self.advance(&name, self.cursor(&self.us).min(unsent));
+            self.advance(&name, self.cursor(&self.us).min(self.news.end));
             concerned.push(name);
         }
         concerned
@@ -168,11 +162,7 @@ impl Outbox {
 
     /// `peer` has told us that it took `range`. That moves nothing if there is a hole before it.
     pub(super) fn was_taken(&mut self, peer: &OwnedServerName, range: Range<OutboxIndex>) {
-        let is_gossiped =
-            self.news.route.gossiped.contains(peer) && self.news.repeated.contains(&range.start);
-        if is_gossiped
-            || self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none()
-        {
+        if self.news.destinations.owed(peer, self.cursor(peer)..range.start).is_none() {
             self.advance(peer, range.end);
         }
         if self.recalled.get(peer).is_some_and(|&until| until <= self.cursor(peer)) {
@@ -243,21 +233,15 @@ impl Outbox {
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
         if self.news.route.gossiped.contains(peer) {
-            return self.repeated_for(peer);
+            return None;
         }
         let is_ours_to_send = !self.news.route.reaches(peer);
         self.news.destinations.owed(peer, start..self.news.end).filter(|_| is_ours_to_send)
     }
 
-    fn repeated_for(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
-        let Range { start, end } = self.news.repeated;
-        self.news.destinations.owed(peer, start.max(self.cursor(peer))..end)
-    }
-
     /// Delegates take only what is new. A backlog, and a farewell, are ours to deliver.
     fn suits_delegates(&self, peer: &OwnedServerName, unsent: &Range<OutboxIndex>) -> bool {
         matches!(&self.news.carriage, DelegateUse::ForAllBut(wade) if !wade.contains(peer))
-            && unsent.start >= self.news.repeated.end
             && unsent.end == self.news.end
             && unsent.end.0 - unsent.start.0 <= MAX_PDUS
             && self.news.destinations.contains(peer)

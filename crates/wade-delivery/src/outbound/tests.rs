@@ -30,7 +30,6 @@ struct Story {
     machine: Machine,
     now: Instant,
     saved: Vec<(OwnedRoomId, Cursors)>,
-    repeated: Range<OutboxIndex>,
     route: Route,
     carriage: DelegateUse,
     /// The effects that have to do with delegates.
@@ -62,7 +61,6 @@ impl Story {
             machine: Machine::new(name("us"), saved.clone(), intervals, now),
             now,
             saved,
-            repeated: Range::default(),
             route: Route::default(),
             carriage: DelegateUse::ForNobody,
             others: Vec::new(),
@@ -77,7 +75,6 @@ impl Story {
         let (room, end) = (room.try_into().unwrap(), OutboxIndex(end));
         let news = News {
             end,
-            repeated: self.repeated.clone(),
             destinations: destinations.collect(),
             route: self.route.clone(),
             carriage: self.carriage.clone(),
@@ -302,23 +299,6 @@ fn when_the_gossip_ends_everybody_is_sent_the_rest_even_after_a_restart() {
     assert_eq!(story.outbox(3, &peers), sent("a", 2..3));
     story.route = Route::default();
     assert_eq!(story.outbox(3, &peers), sent("b", 2..3));
-}
-
-#[test]
-fn what_the_gossip_cannot_place_is_pushed_to_everybody_even_after_a_restart() {
-    let (mut story, peers) = (Story::new(), ["a", "b"]);
-    story.route = route(&["a"], &["b"]);
-    story.outbox(2, &peers);
-    story.answer("a", Taken);
-    story.wait(10 * SECOND);
-
-    let mut story = Story::restarted(story.saved);
-    (story.route, story.repeated) = (route(&["a"], &["b"]), OutboxIndex(2)..OutboxIndex(4));
-    let mut first = story.outbox(5, &peers);
-    first.extend(story.wait(SECOND));
-    first.sort_by_key(|(peer, _)| peer.clone());
-    assert_eq!(first, [sent("a", 2..5), sent("b", 2..4)].concat());
-    assert_eq!(story.answer("b", Taken), []);
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! Connects one room's machine to the room, the clock and the network.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
 
-use imbl::OrdSet;
 use rand::seq::SliceRandom;
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
-use wade_graph::EventIndex;
+use wade_graph::EventHash;
 use wade_protocol::Extension;
-use wade_rooms::{LogIndex, Result, Room, View};
+use wade_rooms::{LogIndex, Result, Room, Tips, View};
 
 use super::{
     Claim, Shared,
@@ -16,14 +19,16 @@ use super::{
     merge,
     round::Round,
 };
+use crate::transaction::MAX_PDUS;
 
 pub(super) struct Driver {
     room: Room,
     shared: Arc<Shared>,
     machine: Machine,
-    /// Each ends with the events adrift that it has passed on, if any.
-    rounds: JoinSet<(OwnedServerName, Outcome, Option<OrdSet<EventIndex>>)>,
-    passed_on: HashMap<OwnedServerName, OrdSet<EventIndex>>,
+    /// Each ends with the tips that it has pushed.
+    rounds: JoinSet<(OwnedServerName, Outcome, Vec<EventHash>)>,
+    /// Those of our present tips that each plain peer has been pushed.
+    pushed_tips: HashMap<OwnedServerName, HashSet<EventHash>>,
 }
 
 impl Driver {
@@ -32,34 +37,33 @@ impl Driver {
         let machine = Machine::new(Instant::now(), rand::random());
         tokio::spawn(merge::merge_lasting_forks(room.clone(), shared.clone()));
         let driver =
-            Self { room, shared, machine, rounds: JoinSet::new(), passed_on: HashMap::new() };
+            Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
         tokio::spawn(driver.run(claims));
         handle
     }
 
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
         let (mut status, mut end) = (self.room.watch(), LogIndex::MIN);
-        let (mut is_partial, mut adrift) = (false, 0);
+        let (mut is_partial, mut tips) = (false, Tips::default());
         status.mark_changed();
         loop {
             let input = tokio::select! {
                 Ok(()) = status.changed() => {
-                    let (before, was_partial, was_adrift) = (end, is_partial, adrift);
-                    let status = status.borrow();
-                    (end, is_partial) = (status.log_end, status.state.is_partial());
-                    adrift = status.adrift.len();
-                    if (end, is_partial, adrift) == (before, was_partial, was_adrift) {
+                    let (before, status) = (end, status.borrow());
+                    let now = (status.log_end, status.state.is_partial(), status.tips.clone());
+                    if (now.0, now.1, &now.2) == (end, is_partial, &tips) {
                         continue;
                     }
-                    // A new stay owes plain peers the same timeout as the first.
+                    (end, is_partial, tips) = now;
+                    // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
                     }
                     Input::Grew(end)
                 }
                 Some((peer, heads)) = claims.recv() => Input::Claimed(peer, heads),
-                Some(Ok((peer, outcome, passed_on))) = self.rounds.join_next() => {
-                    self.passed_on.extend(passed_on.map(|events| (peer.clone(), events)));
+                Some(Ok((peer, outcome, pushed))) = self.rounds.join_next() => {
+                    self.record_pushed_tips(&peer, outcome, pushed);
                     Input::Ended(peer, outcome)
                 }
                 () = time::sleep_until(self.machine.next_due().into()) => {
@@ -87,23 +91,40 @@ impl Driver {
         }
     }
 
-    fn round(&mut self, peer: OwnedServerName, job: RoundKind) {
-        let (room, shared) = (self.room.clone(), self.shared.clone());
-        let (adrift, passed_on) = (room.watch().borrow().adrift.clone(), self.passed_on.get(&peer));
-        let is_due = |event: &EventIndex| {
-            !matches!(job, RoundKind::Follow(_)) && passed_on.is_none_or(|it| !it.contains(event))
-        };
-        let due = Vec::from_iter(adrift.iter().copied().filter(is_due));
+    fn round(&mut self, peer: OwnedServerName, kind: RoundKind) {
+        let mut tips = Vec::new();
+        if matches!(kind, RoundKind::PushToPlain(_)) {
+            let (all, pushed) = (self.room.status().tips, self.pushed_tips.get(&peer));
+            let due = all.iter().filter(|tip| pushed.is_none_or(|pushed| !pushed.contains(tip)));
+            tips.extend(due.take(MAX_PDUS as usize));
+        }
+        let round = Round { room: self.room.clone(), peer, shared: self.shared.clone() };
         self.rounds.spawn(async move {
-            let round = Round { room, peer, shared };
-            let outcome = round.make(job).await.unwrap_or_else(|failure| {
+            let outcome = round.make(kind).await.unwrap_or_else(|failure| {
                 tracing::debug!(room = %round.room.id(), "heads were not compared: {failure}");
                 Outcome::Failed
             });
-            let has_passed_on =
-                outcome != Outcome::Failed && !due.is_empty() && round.pass_on(due).await.is_ok();
-            (round.peer, outcome, has_passed_on.then_some(adrift))
+            if outcome == Outcome::Failed || round.push_tips(tips.clone()).await.is_err() {
+                tips.clear();
+            }
+            (round.peer, outcome, tips)
         });
+    }
+
+    fn record_pushed_tips(
+        &mut self,
+        peer: &OwnedServerName,
+        outcome: Outcome,
+        new: Vec<EventHash>,
+    ) {
+        // A peer that was away or behind may have lost its disk, and the tips with it.
+        let mut pushed =
+            self.pushed_tips.remove(peer).filter(|_| outcome == Outcome::Level).unwrap_or_default();
+        pushed.extend(new);
+        pushed = self.room.status().tips.iter().filter(|tip| pushed.contains(tip)).collect();
+        if !pushed.is_empty() {
+            self.pushed_tips.insert(peer.clone(), pushed);
+        }
     }
 }
 

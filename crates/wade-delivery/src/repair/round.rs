@@ -5,9 +5,10 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_graph::{Event, EventIndex};
+use wade_graph::{Event, EventHash, Graph, Pdu, Verified};
 use wade_keys::{Route, Witnesses};
 use wade_protocol::Extension;
 use wade_resync::{
@@ -57,18 +58,32 @@ struct Difference {
 }
 
 impl Round {
-    pub(super) async fn make(&self, job: RoundKind) -> Result<Outcome> {
-        let heads = match &job {
-            RoundKind::Follow(heads) => heads.clone(),
+    pub(super) async fn make(&self, kind: RoundKind) -> Result<Outcome> {
+        let outcome = self.compare(kind).await;
+        let is_refused =
+            |failure: &Failure| matches!(failure.status().map(u16::from), Some(403 | 404));
+        if outcome.as_ref().is_err_and(is_refused) {
+            self.introduce().await.ok();
+        }
+        outcome
+    }
+
+    async fn compare(&self, kind: RoundKind) -> Result<Outcome> {
+        let (heads, tips) = match &kind {
+            RoundKind::Follow(heads) => (heads.clone(), Vec::new()),
             RoundKind::Compare | RoundKind::PushToPlain(_) => {
                 let _turn = self.shared.asking.acquire().await;
-                self.heads_or_remind().await?
+                let answer = self.source(&self.peer).heads(&self.shared.us).await?;
+                if answer.is_out {
+                    self.introduce().await.ok();
+                }
+                (answer.heads, answer.tips)
             }
         };
         let mut difference = self.difference(&heads).await?;
         if !difference.lacking.is_empty() {
             self.let_streams_deliver().await;
-            if !matches!(job, RoundKind::PushToPlain(_)) {
+            if !matches!(kind, RoundKind::PushToPlain(_)) {
                 self.pull(&heads).await?;
             }
             self.fetch(self.difference(&heads).await?).await?;
@@ -79,7 +94,8 @@ impl Round {
                 self.room.add_uncounted_head(head.index, self.peer.clone()).await?;
             }
         }
-        Ok(match job {
+        self.fetch_tips(tips).await?;
+        Ok(match kind {
             RoundKind::PushToPlain(stretch) => self.push(&heads, stretch).await?,
             _ if difference.lacking.is_empty() => Outcome::Level,
             _ => Outcome::Fruitless,
@@ -90,21 +106,21 @@ impl Round {
         Ok(self.source(&self.peer).heads(&self.shared.us).await?.heads)
     }
 
-    /// A peer that does not know that it is in the room is shown its users' joins (journal/lost-disks.md).
-    async fn heads_or_remind(&self) -> Result<Vec<OwnedEventId>> {
-        let answer = self.source(&self.peer).heads(&self.shared.us).await;
-        let is_out = match &answer {
-            Ok(answer) => answer.is_out,
-            Err(failure) => matches!(failure.status().map(u16::from), Some(403 | 404)),
-        };
-        if is_out {
-            let peer = self.peer.clone();
-            let joins = self.room.read(move |view| view.members_on(&peer, MAX_REMINDED)).await?;
-            if !joins.is_empty() {
-                self.send(&joins).await.ok();
+    /// For a peer that has not heard that we are in the room, or that it is itself. Our heads lead
+    /// to both joins. Its users' joins come too, in case it has lost the room with its disk.
+    async fn introduce(&self) -> Result<()> {
+        let peer = self.peer.clone();
+        let list = move |view: &View| -> Result<_> {
+            if !view.is_open_to(&peer)? {
+                return Ok(Vec::new());
             }
-        }
-        Ok(answer?.heads)
+            let mut events = view.members_on(&peer, MAX_REMINDED)?;
+            for &head in view.status().heads.iter().rev().take(MAX_PDUS as usize - MAX_REMINDED) {
+                events.extend(view.copy_for(&peer, view.event(head)?)?);
+            }
+            Ok(events)
+        };
+        self.send(&pdus(self.room.read(list).await?)).await
     }
 
     /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
@@ -200,23 +216,46 @@ impl Round {
         Ok(())
     }
 
-    /// Gets the heads themselves. The room then wants their parents like those of any event.
+    /// Gets the heads themselves. The room then asks for their parents, as for any event's.
     async fn fetch(&self, difference: Difference) -> Result<()> {
         let wants_old = self.is_to_be_cited(&difference).await?;
-        for head in difference.lacking.into_iter().take(MAX_FETCHED_HEADS) {
-            let question = Question::Event(head, Copies::Any);
-            let mut events = match self.source(&self.peer).ask(question).await {
-                Ok(answer) => answer.events,
-                Err(failure) if failure.refusal().is_some() => continue,
-                Err(failure) => return Err(failure),
-            };
-            let boundary = self.room.status().join_boundary;
-            events.retain(|event| wants_old || !boundary.is_after(event));
-            if !events.is_empty() {
-                self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
-            }
+        let boundary = self.room.status().join_boundary;
+        let mut events = self.fetch_some(difference.lacking).await?;
+        events.retain(|event| wants_old || !boundary.is_after(event));
+        if !events.is_empty() {
+            self.room.receive(events, self.peer.clone(), Arrival::Pushed).await?;
         }
         Ok(())
+    }
+
+    async fn fetch_tips(&self, tips: Vec<OwnedEventId>) -> Result<()> {
+        if self.lacking_tips(tips.clone()).await?.is_empty() {
+            return Ok(());
+        }
+        self.let_streams_deliver().await;
+        let tips = self.fetch_some(self.lacking_tips(tips).await?).await?;
+        Ok(self.room.receive_tips(tips, self.peer.clone()).await?)
+    }
+
+    /// In random order, so that those which the peer withholds do not keep us from the others.
+    async fn lacking_tips(&self, tips: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+        let mut lacking = self.room.read(move |view| view.lacking(tips)).await?;
+        lacking.shuffle(&mut rand::rng());
+        Ok(lacking)
+    }
+
+    async fn fetch_some(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Verified>> {
+        let mut events = Vec::new();
+        for id in ids.into_iter().take(MAX_FETCHED_HEADS) {
+            match self.source(&self.peer).ask(Question::Event(id, Copies::Any)).await {
+                Ok(answer) => events.extend(answer.events),
+                // A 403 is about us, and any other refusal is about the one event.
+                Err(failure) if failure.status().is_some_and(|status| status != 403) => {}
+                Err(failure) if events.is_empty() => return Err(failure),
+                Err(_) => break,
+            }
+        }
+        Ok(events)
     }
 
     /// Whether we are to cite the peer's heads from before our join, since it may never merge them
@@ -228,14 +267,10 @@ impl Round {
             && Witnesses::of(&self.room).await?.all().any(|witness| *witness == self.peer))
     }
 
-    /// Pushes events that nobody can place. No answer to any question shows who has them.
-    pub(super) async fn pass_on(&self, adrift: Vec<EventIndex>) -> Result<()> {
+    /// A plain peer cannot be told our tips, and nothing shows which it has, so it is pushed them.
+    pub(super) async fn push_tips(&self, tips: Vec<EventHash>) -> Result<()> {
         let peer = self.peer.clone();
-        let events = self.room.read(move |view| view.adrift_for(&peer, &adrift)).await?;
-        for some in events.chunks(MAX_PDUS as usize) {
-            self.send(some).await?;
-        }
-        Ok(())
+        self.send(&self.room.read(move |view| view.tips_for(&peer, &tips)).await?).await
     }
 
     /// Pushes what the peer lacks of `stretch`, parents first.
@@ -256,7 +291,7 @@ impl Round {
             };
             let Missed { events, end, has_more } = self.room.read(find).await?;
             if !events.is_empty() {
-                self.send(&events).await?;
+                self.send(&pdus(events)).await?;
                 outcome = Outcome::Assisted(end);
             }
             if !has_more {
@@ -267,7 +302,10 @@ impl Round {
         Ok(outcome)
     }
 
-    async fn send(&self, events: &[Arc<Event>]) -> Result<()> {
+    async fn send(&self, events: &[Pdu]) -> Result<()> {
+        if events.is_empty() {
+            return Ok(());
+        }
         let (room, peer, count) = (self.room.id(), &self.peer, events.len());
         tracing::debug!(%room, %peer, count, "pushing events that a peer has missed");
         let pdus = events.iter().map(|event| event.json());
@@ -287,4 +325,8 @@ impl Round {
     fn source(&self, server: &OwnedServerName) -> PeerClient {
         self.shared.peer_clients.source(&self.room, server.clone())
     }
+}
+
+fn pdus(events: Vec<Arc<Event>>) -> Vec<Pdu> {
+    events.iter().map(|event| event.pdu.clone()).collect()
 }

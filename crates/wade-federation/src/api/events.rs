@@ -15,13 +15,12 @@ use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_keys::KeyRing;
 use wade_protocol::{Extension, backfill};
-use wade_rooms::{Rooms, View};
+use wade_rooms::{Rooms, Status, View};
 
 use super::{
     gate::{Result, read_as_member},
     peer::Peer,
     read_limiter::{ReadKind, ReadLimiter},
-    state::held,
 };
 
 /// The most events in one answer, and the most that a request may start from.
@@ -34,14 +33,25 @@ pub(crate) async fn event(
 ) -> wade_http::Result<event::Response> {
     let unknown = || MatrixError::not_found("No such event is held here");
     let mut denial = unknown();
-    for room in rooms.with_event(&event_id).await.map_err(MatrixError::internal)? {
+    let mut candidates = rooms.with_event(&event_id).await.map_err(MatrixError::internal)?;
+    if candidates.is_empty() {
+        // No index has the events that still wait for their auth events.
+        let has_some =
+            |status: &Status| status.pending > 0 && status.destinations.contains(&origin);
+        candidates.extend(rooms.all().into_iter().filter(|room| has_some(&room.watch().borrow())));
+    }
+    for room in candidates {
         let id = event_id.clone();
-        let read = move |view: &View, server: &_| as_seen_by(view, server, held(view, &id)?);
+        let read = move |view: &View, server: &_| Ok(view.find_copy_for(server, &id)?);
         match read_as_member(&rooms, room.id(), &origin, read).await {
             Ok(None) => denial = unknown(),
             Ok(Some(pdu)) => {
                 let now = MilliSecondsSinceUnixEpoch::now();
-                return Ok(event::Response::new(us.server_name.clone(), now, pdu));
+                return Ok(event::Response::new(
+                    us.server_name.clone(),
+                    now,
+                    pdu.json().to_owned(),
+                ));
             }
             Err(reason) => denial = reason.into(),
         }
@@ -116,18 +126,10 @@ pub(super) fn walk_back(
     Ok(events)
 }
 
-/// What a server may not read it gets redacted, so that its graph still has no hole. Of a message
-/// that has no place here yet we cannot say, and a redacted copy might be kept for good.
 pub(super) fn as_seen_by(
     view: &View,
     server: &ServerName,
     event: Arc<Event>,
 ) -> Result<Option<Box<RawValue>>> {
-    if view.server_may_see(server, &event)? {
-        return Ok(Some(view.shown(event)?.event.json().to_owned()));
-    }
-    let standing = view.meta(event.index)?;
-    let is_judged =
-        standing.log_index.is_some() || standing.supplied_state.is_some() || standing.is_rejected();
-    Ok(is_judged.then(|| event.redacted(view.version()).json().to_owned()))
+    Ok(view.copy_for(server, event)?.map(|copy| copy.json().to_owned()))
 }

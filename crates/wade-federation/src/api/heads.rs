@@ -3,6 +3,7 @@
 //! The push of a kick or a ban can be missed like any other. So a server that was in the room can
 //! still catch up as far as the event that took it out (journal/lost-disks.md).
 
+use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, ServerName};
 use wade_delivery::repair::Repair;
 use wade_protocol::{heads, missed};
@@ -37,10 +38,17 @@ pub(crate) async fn heads(
     };
     let heads = read_up_to_farewell(&rooms, &room_id, &origin, list).await?;
     let is_out = rooms.get(&room_id).is_none_or(|room| room.status().local_members == 0);
-    Ok(heads::Response { heads, is_out })
+    let tips = rooms
+        .get(&room_id)
+        .map(|room| room.status())
+        .filter(|it| it.destinations.contains(&origin));
+    let tips =
+        tips.map_or_else(Vec::new, |status| status.tips.iter().sample(&mut rand::rng(), MAX_HEADS));
+    Ok(heads::Response { heads, tips: tips.iter().map(|tip| tip.event_id()).collect(), is_out })
 }
 
-/// A server's heads, if we lack any. Even an outsider's count, since they may lead to its join.
+/// A member's heads, if we lack any. An outsider must push them, since our questions about them
+/// would tell it about the room.
 fn news(
     view: &View,
     server: &ServerName,
@@ -50,7 +58,7 @@ fn news(
     for head in &heads {
         has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
     }
-    let is_heard = has_news && view.status().acl.allows(server);
+    let is_heard = has_news && view.is_open_to(server)?;
     Ok(is_heard.then_some(heads))
 }
 

@@ -31,9 +31,14 @@ impl PeerClient {
             let request = heads::Request::new(self.room.id().to_owned(), ours);
             self.send_within(request, TEMPLATE_LIMITS).await?
         } else {
-            heads::Response { heads: self.parents_of_a_join(us).await?, is_out: false }
+            heads::Response {
+                heads: self.parents_of_a_join(us).await?,
+                tips: Vec::new(),
+                is_out: false,
+            }
         };
         answer.heads.truncate(MAX_HEADS);
+        answer.tips.truncate(MAX_HEADS);
         Ok(answer)
     }
 

@@ -90,7 +90,10 @@ impl PeerClient {
     async fn ask_for_gap(&self, before: OwnedEventId, limit: usize) -> Result<Vec<Box<RawValue>>> {
         let newest_heads =
             |view: &View| view.hashes(view.status().heads.iter().rev().take(MAX_EARLIEST).copied());
-        let earliest = self.room.read(newest_heads).await?.iter().map(|h| h.event_id()).collect();
+        // The IDs of our heads are not for a server that is outside the room.
+        let is_member = self.room.status().destinations.contains(&self.server);
+        let heads = if is_member { self.room.read(newest_heads).await? } else { Vec::new() };
+        let earliest = heads.iter().map(|head| head.event_id()).collect();
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
         request.limit = UInt::new_saturating(limit as u64);

@@ -34,7 +34,6 @@ use self::{
         unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
-        adrift::Adrift,
         authorize::AuthMode,
         current_state::BackgroundMerge,
         early_messages::EarlyMessages,
@@ -42,8 +41,9 @@ use self::{
         pending::Pending,
         resolve::Merges,
         sender_order::{LastShownBySender, Signed, Skips},
+        tips::TipTracker,
     },
-    recovery::{join_confirmation::JoinConfirmation, orphans::Adopted},
+    recovery::join_confirmation::JoinConfirmation,
     saved::Saved,
     send::{announce::Acl, rejoin::LastSentByUser},
 };
@@ -93,6 +93,7 @@ pub(crate) struct Engine {
     gaps: HashMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>,
     destinations: Destinations,
     pending: Pending,
+    tips: TipTracker,
 
     /// What can be worked out again after a restart.
     reauth: Option<Reauthorization>,
@@ -102,8 +103,6 @@ pub(crate) struct Engine {
     resync: Option<Resync>,
     last_shown: Option<LastShownBySender>,
     signed: Signed,
-    adopted: Adopted,
-    adrift: Adrift,
     early: EarlyMessages,
     merges: Merges,
     background: BackgroundMerge,
@@ -171,9 +170,8 @@ impl Engine {
             resync: None,
             last_shown: None,
             signed: Signed::new(),
-            adopted: Adopted::new(),
-            adrift: Adrift::default(),
             early: EarlyMessages::default(),
+            tips: TipTracker::load(&cache)?,
             merges: Merges::default(),
             background: BackgroundMerge::default(),
             local_members: state.known_on(&cache, &identity.server_name)?.joined,
@@ -251,6 +249,7 @@ impl Engine {
         self.unconfirmed_auth.save(cache, batch);
         self.confirmation.save(cache, batch);
         self.via.save(cache, batch);
+        self.tips.save(cache, batch);
         for (gap, levels) in self.gaps.values_mut() {
             gap.save(cache, batch);
             levels.save(cache, batch);
@@ -277,15 +276,14 @@ impl Engine {
             join_boundary: self.progress.join_boundary,
             via: self.via.clone(),
             outbox_end: self.progress.outbox_end,
-            repeated: self.confirmation.repeated.clone(),
-            abandoned: self.confirmation.abandoned,
-            unconfirmed: self.confirmation.unconfirmed,
+            abandoned: self.confirmation.abandoned(),
+            unconfirmed: self.confirmation.unconfirmed(),
             destinations: self.destinations.clone(),
             acl: self.acl.parsed.clone(),
             mark: self.marked.1,
-            missing: self.pending.all_missing(),
+            missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
-            adrift: self.adrift.events.clone(),
+            tips: self.tips.list(),
             unchecked: self.unchecked.clone(),
             needs_backfill: self.needs_backfill(),
             forgeries: self.forgeries.len(),

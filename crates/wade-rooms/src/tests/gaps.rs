@@ -150,17 +150,10 @@ fn what_nobody_can_place_is_passed_on_to_those_who_were_there_until_its_ancestor
         story.push(&trunk);
     }
     story.push(&limb);
-    let owed_to = |story: &Story, server: &str| {
-        let view = story.server.view();
-        let adrift = Vec::from_iter(view.status().adrift.iter().copied());
-        let owed = view.adrift_for(server.try_into().unwrap(), &adrift).unwrap();
-        Vec::from_iter(owed.iter().map(|event| event.id().to_owned()))
-    };
-    assert!(owed_to(&story, "early").is_empty());
-
-    story.server.engine.set_aside(&limb[0]).unwrap();
-    story.server.run();
-    assert_eq!(owed_to(&story, "early"), limb);
+    let owed_to = |story: &Story, server: &str| story.server.tips_for(server);
+    story.server.restart();
+    assert_eq!(owed_to(&story, "early"), limb[1..]);
+    assert!(story.server.serves("early", &limb[0]));
     assert!(owed_to(&story, "late").is_empty());
 
     story.push(&[lost]);
@@ -186,14 +179,20 @@ fn words_from_before_a_join_that_was_made_again_stay_out_of_sync_if_they_turn_up
 }
 
 #[test]
-fn one_server_cannot_have_much_passed_on_for_it() {
+fn one_server_cannot_have_much_passed_on_for_it_nor_push_out_anothers_tips() {
     let mut story = Story::with_users(1);
-    story.model.add(message(&user(0), "withheld"));
-    let last_event = "x".repeat(60_000);
-    let flood = Vec::from_iter((0..6).map(|_| story.model.add(message(&user(0), &last_event))));
-    story.push(&flood);
-    story.server.engine.set_aside(&flood[0]).unwrap();
-    assert_eq!(story.server.engine.status().adrift.len(), 4);
+    let withheld = [story.model.add(message(&user(0), "withheld"))];
+    let honest = [story.model.add(message(FOUNDER, "honest"))];
+    story.push(&honest);
+    for parents in [&honest, &withheld] {
+        let flood =
+            (0..100).map(|_| story.model.add_after(message(&user(0), "spam"), parents, &[]));
+        let flood = Vec::from_iter(flood);
+        story.push(&flood);
+    }
+
+    let tips = Vec::from_iter(story.server.engine.status().tips.iter().map(|tip| tip.event_id()));
+    assert!(tips.len() <= 33 && tips.contains(&honest[0]), "{}", tips.len());
 }
 
 #[test]

@@ -25,5 +25,6 @@ mod soft_failure;
 mod state_unavailable;
 mod stories;
 mod synapse;
+mod tips;
 mod unconfirmed_auth;
 mod witnesses;

@@ -284,6 +284,20 @@ impl Server {
         View::new(Arc::new(self.engine.cache().clone()), self.engine.status(), Default::default())
     }
 
+    /// The tips that would be pushed to a plain `server`, oldest first.
+    pub(super) fn tips_for(&self, server: &str) -> Vec<OwnedEventId> {
+        let tips = Vec::from_iter(self.engine.status().tips.iter());
+        let mut owed = self.view().tips_for(server.try_into().unwrap(), &tips).unwrap();
+        owed.sort_by_key(|tip| tip.origin_server_ts());
+        owed.iter().map(|tip| tip.id().to_owned()).collect()
+    }
+
+    /// Whether `server` would be given the event with its content.
+    pub(super) fn serves(&self, server: &str, id: &EventId) -> bool {
+        let copy = self.view().find_copy_for(server.try_into().unwrap(), id).unwrap();
+        copy.is_some_and(|copy| copy.content().get() != "{}")
+    }
+
     pub(super) fn shown(&self, display: Display) -> Vec<OwnedEventId> {
         let all =
             self.view().log(LogIndex::MIN..LogIndex::MAX, Direction::Forward, display, 1 << 20);

@@ -1,7 +1,6 @@
 //! An edge whose state every peer denies, as Synapse does for an event that it has rejected.
 
-use ruma::{OwnedEventId, UserId};
-use wade_graph::Body;
+use ruma::OwnedEventId;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room},
@@ -66,34 +65,20 @@ fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_
 }
 
 #[test]
-fn it_is_passed_on_with_its_child_to_those_who_were_there_unless_our_copy_is_stripped() {
-    for body in [Body::Intact, Body::Redacted] {
-        let mut model = room();
-        let boundary_event = model.add(message(MALLORY, "lost with a disk"));
-        let branch = model.order.split_off(model.order.len() - 1);
-        chatter(&mut model);
-        let mut server = ada_joins(&mut model);
-        server.resync(&model);
-        model.order.extend(branch);
-        let child = model.add(message(MALLORY, "lost with it"));
-        match body {
-            Body::Intact => server.push(&model, &boundary_event),
-            Body::Redacted => server.push_redacted(&model, &boundary_event),
-        }
-        server.push(&model, &child);
-        assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
+fn its_child_is_a_tip_and_it_is_served_to_those_who_then_ask_for_it() {
+    let mut model = room();
+    let boundary_event = model.add(message(MALLORY, "lost with a disk"));
+    let branch = model.order.split_off(model.order.len() - 1);
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.order.extend(branch);
+    let child = model.add(message(MALLORY, "lost with it"));
 
-        server.engine.set_aside(&boundary_event).unwrap();
-        server.run();
+    server.push(&model, &boundary_event);
+    server.push(&model, &child);
 
-        let view = server.view();
-        let adrift = Vec::from_iter(view.status().adrift.iter().copied());
-        let founder = <&UserId>::try_from(FOUNDER).unwrap().server_name();
-        let owed = view.adrift_for(founder, &adrift).unwrap();
-        let owed = Vec::from_iter(owed.iter().map(|event| event.id().to_owned()));
-        match body {
-            Body::Intact => assert_eq!(owed, [boundary_event, child]),
-            Body::Redacted => assert_eq!(owed, [child]),
-        }
-    }
+    assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
+    assert_eq!(server.tips_for("hub"), [child]);
+    assert!(server.serves("hub", &boundary_event));
 }

@@ -1,6 +1,5 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
-mod adrift;
 mod chains;
 mod farewell;
 mod heads;
@@ -9,6 +8,7 @@ mod peer_state;
 mod redaction;
 mod signers;
 mod supplied;
+mod tips;
 mod visibility;
 
 use std::{ops::Range, sync::Arc};

@@ -91,7 +91,7 @@ impl View {
         Ok(members)
     }
 
-    fn redacted_copy(&self, event: &Event) -> Arc<Event> {
+    pub(super) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version());
         Arc::new(Event::new(event.index, pdu, event.auth.clone()))
     }

@@ -94,6 +94,19 @@ impl View {
         joined.map(|entry| self.event(entry?.event)).collect()
     }
 
+    /// The event as `server` may have it. What it may not read it gets redacted, so that its graph
+    /// has no hole. A message that we have no state for yet is withheld instead, since the server
+    /// may turn out to be entitled to it, and would keep the redacted copy.
+    pub fn copy_for(&self, server: &ServerName, event: Arc<Event>) -> Result<Option<Arc<Event>>> {
+        if self.server_may_see(server, &event)? {
+            return Ok(Some(self.shown(event)?.event));
+        }
+        let meta = self.meta(event.index)?;
+        let is_decided =
+            meta.log_index.is_some() || meta.supplied_state.is_some() || meta.is_rejected();
+        Ok(is_decided.then(|| self.redacted_copy(&event)))
+    }
+
     /// Whether a server in the room may have the event's content, or only its redacted form.
     pub fn server_may_see(&self, server: &ServerName, event: &Event) -> Result<bool> {
         if event.sender().server_name() == server
@@ -111,7 +124,11 @@ impl View {
                 return Ok(self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared);
             }
             // An outlier is in some state or auth chain, which `/state` gives to every member.
-            (None, None) => return Ok(event.state_key().is_some()),
+            (None, None) => {
+                return Ok(
+                    event.state_key().is_some() || self.may_see_without_state(server, event)?
+                );
+            }
         };
         let (visibility, members) =
             (self.visibility_at(event, state)?, state.known_on(self, server)?);

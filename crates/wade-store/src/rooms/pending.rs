@@ -16,18 +16,29 @@ pub struct PendingRecord {
     pub origin: OwnedServerName,
 }
 
+fn pending_record(bytes: &[u8]) -> Result<PendingRecord> {
+    let (hash, origin, intact, json): (_, &str, _, _) = unpack(bytes)?;
+    let origin = origin.try_into().map_err(Error::damaged)?;
+    let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
+    let body = if intact { Body::Intact } else { Body::Redacted };
+    #[expect(clippy::disallowed_methods, reason = "it was verified before it was stored")]
+    let event = Verified::from_storage(pdu, body);
+    Ok(PendingRecord { event, origin })
+}
+
 impl Store {
     pub fn pending(&self, room: RoomNumber) -> Result<Vec<PendingRecord>> {
-        let record = |bytes: Vec<u8>| {
-            let (hash, origin, intact, json): (_, &str, _, _) = unpack(&bytes)?;
-            let origin = origin.try_into().map_err(Error::damaged)?;
-            let pdu = Pdu::from_storage(hash, json).map_err(Error::damaged)?;
-            let body = if intact { Body::Intact } else { Body::Redacted };
-            #[expect(clippy::disallowed_methods, reason = "it was verified before it was stored")]
-            let event = Verified::from_storage(pdu, body);
-            Ok(PendingRecord { event, origin })
-        };
-        self.all_named(NamedTable::Pending, room)?.map(record).collect()
+        self.all_named(NamedTable::Pending, room)?.map(|bytes| pending_record(&bytes)).collect()
+    }
+
+    pub fn pending_event(
+        &self,
+        room: RoomNumber,
+        hash: EventHash,
+    ) -> Result<Option<PendingRecord>> {
+        self.named(NamedTable::Pending, room, &hash.0)?
+            .map(|bytes| pending_record(&bytes))
+            .transpose()
     }
 }
 

@@ -190,6 +190,7 @@ impl Engine {
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
                 gap.frontier.extend_from_slice(event.prev_events());
             }
+            self.tips.remove(event.hash());
             self.extend_ancestry(&mut gap, &event)?;
             gap.frontier.retain(|id| id != event.id());
         }

@@ -1,4 +1,6 @@
-//! A peer's word for the state across a gap holds only until the gap's own events turn up (ruling 3).
+//! Bridges: events that were added to the graph with a peer's state, because a parent was missing.
+//!
+//! That parent is still sought, and the peer's word holds only until it turns up.
 
 use std::collections::BTreeSet;
 
@@ -8,15 +10,12 @@ use wade_graph::{Event, EventHash, EventIndex, Graph};
 use crate::engine::{Engine, receive::authorize::AuthMode};
 use crate::{NeededAs, Result};
 
-/// How many bridges' parents are sought, the latest first. Some are gone for good.
-const MOST_SOUGHT: usize = 64;
-
-/// Each parent of an event that was placed by a told state, with that event. The edges of a join
-/// are left out: their parents, if we ever place them, rest on a peer's word too.
+/// Each parent of a bridge, with the bridge. Boundary events are left out, since the state at their
+/// parents would rest on a peer's word too.
 pub(crate) type Bridges = BTreeSet<(EventHash, EventIndex)>;
 
 impl Engine {
-    /// `event` is about to be placed without its parents.
+    /// `event` is about to be added to the graph without its parents.
     pub(crate) fn bridge(&mut self, event: &Event) {
         self.record_skip(event);
         if !self.is_boundary_event(event) {
@@ -25,8 +24,8 @@ impl Engine {
         }
     }
 
-    /// The parents of `child` may be owed to us, and a server that only its state names may have
-    /// them (journal/repair.md).
+    /// The parents of `child` may be owed to us, and a server that we know of only from its state
+    /// may have them.
     pub(crate) fn seek_holes(&mut self, child: &Event, origin: &ServerName) -> Result<()> {
         if self.is_boundary_event(child) {
             return Ok(());
@@ -35,7 +34,7 @@ impl Engine {
             if self.buffer.find(parent)?.is_some() {
                 self.request_parent(parent, child, origin)?;
             } else if self.pending.get(parent).is_none() {
-                self.pending.seek(parent, self.request(NeededAs::Hole, child, origin), MOST_SOUGHT);
+                self.pending.seek(parent, self.request(NeededAs::Hole, child, origin));
             }
         }
         Ok(())
@@ -43,9 +42,19 @@ impl Engine {
 
     pub(crate) fn resume_seeking_holes(&mut self) -> Result<()> {
         let children = BTreeSet::from_iter(self.bridges.iter().map(|&(_, child)| child));
-        for &child in children.iter().skip(children.len().saturating_sub(MOST_SOUGHT)) {
+        for child in children {
             let child = self.buffer.event(child)?;
             self.seek_holes(&child, child.sender().server_name())?;
+        }
+        Ok(())
+    }
+
+    /// A new participation leaves the parents that are still missing to backfill.
+    pub(crate) fn leave_holes_to_backfill(&mut self) -> Result<()> {
+        for (parent, child) in std::mem::take(&mut *self.bridges) {
+            if self.buffer.find_hash(parent)?.is_none() {
+                self.widen_gap(&*self.buffer.event(child)?)?;
+            }
         }
         Ok(())
     }
@@ -64,7 +73,7 @@ impl Engine {
         self.check_bridges(self.bridged_children(parent).collect())
     }
 
-    /// For the end of a review, which passes such an event before it passes the parents.
+    /// For the end of a re-authorization, which passes such an event before it passes the parents.
     pub(crate) fn check_all_bridges(&mut self) -> Result<()> {
         self.check_bridges(self.bridges.iter().map(|&(_, child)| child).collect())
     }

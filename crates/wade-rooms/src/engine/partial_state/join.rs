@@ -11,7 +11,6 @@ use crate::engine::{
     Engine,
     backfill::join_boundary::JoinBoundary,
     receive::{
-        adrift::Adrift,
         authorize::{AuthMode, Basis},
         heads::{Author, Heads},
         intake::Arrival,
@@ -62,7 +61,7 @@ impl Engine {
         state: State,
         members: Members,
     ) -> Result<()> {
-        if !self.confirmation.is_refuted
+        if !self.confirmation.is_refuted()
             && (self.local_members > 0 || self.resumes_participation(&join)?)
         {
             return self.receive(vec![join], &resident, Arrival::Pushed);
@@ -78,7 +77,7 @@ impl Engine {
         }
 
         self.record_last_sent()?;
-        let last_participation = self.outcome_of_last_join(state)?;
+        let abandoned = self.confirmation.is_refuted().then(|| self.mark());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
@@ -110,7 +109,11 @@ impl Engine {
         self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| {
             outbox_start
         });
-        self.begin_confirmation(join.index, last_participation)?;
+        self.confirmation.begin(join.index, abandoned);
+        if abandoned.is_some() {
+            // Nobody counted us in, so nobody pushed us anything.
+            self.request_recent_history()?;
+        }
         self.reauthorize_from(self.progress.floor);
         self.resume_resync()?;
         self.assume_state_at_last_events(state, &resident)?;
@@ -130,7 +133,7 @@ impl Engine {
         Ok(self.check_at(mode, join, &auth, basis.state)?.is_ok())
     }
 
-    /// Starts a stretch of the log whose first event is `first`, and forgets the old heads.
+    /// Starts a stretch of the log whose first event is `first`. The old heads become tips.
     pub(crate) fn begin_participation(&mut self, first: &Event, state: State) -> Result<()> {
         let participation = self.progress.log_end.participation() + 1;
         self.carry_sender_order_into(participation)?;
@@ -143,18 +146,20 @@ impl Engine {
         self.set_current(state);
         self.supplied.clear();
         *self.unchecked = Unchecked::default();
-        *self.heads = Heads::default();
+        for head in std::mem::take(&mut *self.heads).indexes() {
+            self.tips.add_lasting(&*self.buffer.event(head)?);
+        }
         self.behind.clear();
-        self.pending.clear();
-        self.adrift = Adrift::default();
-        self.bridges.clear();
+        let boundary = self.progress.join_boundary;
+        self.pending.start_over(|event| boundary.is_after(event));
         self.unconfirmed_auth.clear();
         self.unlist_unproven();
         self.signed.clear();
         if !first.prev_events().is_empty() {
             self.record_skip(first);
         }
-        self.open_gap(participation, previous, first, state)
+        self.open_gap(participation, previous, first, state)?;
+        self.leave_holes_to_backfill()
     }
 
     /// Asks for whatever a resync still needs, at the join and again after each restart.
@@ -293,6 +298,9 @@ impl Engine {
     }
 
     pub(crate) fn precedes_join(&self, event: &Event) -> bool {
-        self.is_join_parent(event) || self.partial.as_ref().is_some_and(|p| event.index < p.join)
+        // A message that was waiting when we joined again may still be news.
+        let may_be_history = event.state_key().is_some() || self.is_boundary_event(event);
+        self.is_join_parent(event)
+            || may_be_history && self.partial.as_ref().is_some_and(|p| event.index < p.join)
     }
 }

@@ -25,7 +25,6 @@ impl Engine {
             // Nothing need descend from a suspect, but the state before it follows from its parents'.
             self.request_parents(&boundary_event, &origin)?;
         }
-        self.cast_adrift(&boundary_event)?;
         for (child, origin) in self.pending.children_of(id) {
             let stored = self.buffer.find_meta(&child)?;
             if stored

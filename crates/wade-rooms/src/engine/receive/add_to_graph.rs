@@ -48,7 +48,9 @@ impl Engine {
             self.weigh_redaction(event, self.levels_in(confirmed.unwrap_or(self.progress.state))?)?;
         }
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
-        if auth_result.verdict == Verdict::Accepted && !below_join {
+        self.tips.remove(event.hash());
+        let is_accepted = auth_result.verdict == Verdict::Accepted;
+        if is_accepted && !below_join {
             self.advance_heads(
                 event,
                 Basis { state: auth_result.after, provenance: basis.provenance },
@@ -59,6 +61,10 @@ impl Engine {
             // It counts for nothing itself, but an accepted event descends from its parents.
             self.supersede_predecessors(event)?;
             self.progress.is_interim = true;
+        } else if self.pending.get(event.id()).is_some_and(|it| it.arrival == Arrival::Pushed)
+            && (is_accepted || self.is_known(event.sender().server_name())?)
+        {
+            self.tips.add_lasting(event);
         }
         if mode == AuthMode::Full {
             self.check_bridges_from(event.hash())?;
@@ -66,7 +72,6 @@ impl Engine {
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");
         self.pending.in_graph(event.id());
-        self.adrift.remove(event);
         Ok(auth_result)
     }
 
@@ -166,6 +171,7 @@ impl Engine {
             self.behind.extend(&predecessors.not_in_graph);
         }
         self.heads.supersede(&predecessors);
+        predecessors.all.iter().for_each(|&cited| self.tips.remove(cited));
         Ok(predecessors)
     }
 

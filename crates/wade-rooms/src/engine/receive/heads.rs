@@ -46,6 +46,7 @@ pub(crate) type Behind = BTreeSet<EventHash>;
 pub(crate) struct Predecessors {
     in_graph: Vec<EventIndex>,
     pub(crate) not_in_graph: Vec<EventHash>,
+    pub(crate) all: Vec<EventHash>,
 }
 
 impl Predecessors {
@@ -62,6 +63,7 @@ impl Predecessors {
         };
         let (mut unvisited, mut seen) = (parents(event), BTreeSet::new());
         while let Some(hash) = unvisited.pop() {
+            found.all.push(hash);
             let stored = buffer.find_meta_of(hash)?;
             match stored.filter(|(_, meta)| {
                 mode.auth_result(meta).is_some()

@@ -10,7 +10,7 @@ use super::{
     merge_queue::{Payer, Waiter},
     pending::Waiting,
 };
-use crate::engine::{Demand, Engine};
+use crate::engine::{Demand, Engine, backfill::history::MOST_UNASKED};
 use crate::{Error, MissingEvent, NeededAs, Result};
 
 /// After a restart or a resync, every pending event is ready at once.
@@ -42,6 +42,18 @@ impl Engine {
             Arrival::Fetched if !self.pending.may_fetch_from(origin) => Err(Error::Busy),
             Arrival::Fetched => self.take_fetched(events, origin),
         }
+    }
+
+    /// See [`crate::Room::receive_tips`].
+    pub(crate) fn receive_tips(&mut self, tips: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        let (old, new): (Vec<_>, _) = tips.into_iter().partition(|tip| self.is_boundary_event(tip));
+        self.receive(new, origin, Arrival::Pushed)?;
+        for tip in old {
+            if self.pending.has_room_for(origin) && self.is_known(tip.sender().server_name())? {
+                self.pending.add(tip, origin, NeededAs::Auth, Arrival::Pushed);
+            }
+        }
+        Ok(())
     }
 
     /// Whether none of `events` will have to wait. Those are welcome however many others do wait,
@@ -115,12 +127,17 @@ impl Engine {
     fn advance(&mut self, id: &EventId) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
-        let needed_as = waiting.needed_as;
+        let (needed_as, is_news) = (waiting.needed_as, waiting.arrival == Arrival::Pushed);
         let arrival = self.arrival_of(id).unwrap_or(waiting.arrival);
 
         let stored = self.store_or_request_auth(&copy, &origin)?;
         match stored {
-            Some(_) if needed_as == NeededAs::Auth => self.pending.remove(id),
+            Some(event) if needed_as == NeededAs::Auth => {
+                self.pending.remove(id);
+                if is_news {
+                    self.keep_as_history(&event)?;
+                }
+            }
             Some(event) => self.add_or_request_parents(&event, &origin, arrival)?,
             // Asking for the parents meanwhile saves a round trip.
             None if needed_as == NeededAs::Parent
@@ -130,6 +147,22 @@ impl Engine {
                 self.request_parents(&copy, &origin)?
             }
             None => {}
+        }
+        if is_news
+            && self.pending.is_childless(&copy)
+            && self.is_known(copy.sender().server_name())?
+        {
+            self.tips.add_waiting(&copy);
+        }
+        Ok(())
+    }
+
+    /// Keeps news that seems older than our join, without asking for the state before it. If it
+    /// matters to the state, a server that was there will merge it.
+    fn keep_as_history(&mut self, event: &Event) -> Result<()> {
+        self.tips.add_lasting(event);
+        if event.depth() + MOST_UNASKED >= self.progress.join_boundary.depth {
+            self.widen_gap(event)?;
         }
         Ok(())
     }
@@ -173,6 +206,7 @@ impl Engine {
         let (mode, meta) = (self.mode(), self.buffer.meta(event.index)?);
         if mode.auth_result(&meta).is_some() {
             self.pending.remove(event.id());
+            self.tips.remove_waiting(event.hash());
             return Ok(());
         }
         if meta.fails_auth_events && meta.shown_early.is_some() {

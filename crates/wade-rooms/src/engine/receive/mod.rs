@@ -1,7 +1,6 @@
 //! Taking in an event: storing it, authorizing it, adding it to the graph, and following the heads.
 
 pub(super) mod add_to_graph;
-pub(super) mod adrift;
 pub(super) mod authorize;
 pub(super) mod cascade;
 pub(super) mod current_state;
@@ -14,4 +13,5 @@ pub(super) mod pending;
 pub(super) mod resolve;
 pub(super) mod sender_order;
 pub(super) mod soft_failure;
+pub(super) mod tips;
 pub(super) mod trace;

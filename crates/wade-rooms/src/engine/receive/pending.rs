@@ -10,7 +10,7 @@ use wade_store::{
 };
 
 use super::intake::Arrival;
-use crate::{MissingEvent, NeededAs};
+use crate::{MissingEvent, NeededAs, fair_list::FairList};
 
 /// With this much [`weight`] of its own pending, a server is told to wait.
 const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
@@ -33,8 +33,9 @@ pub(crate) struct Pending {
     /// Pushed events are acknowledged, so they go to disk if they still wait at the commit.
     unsaved: Vec<OwnedEventId>,
     obsolete: Vec<EventHash>,
-    /// Sought though nothing waits for them, the latest last.
-    holes: VecDeque<(OwnedEventId, MissingEvent)>,
+    /// Missing events that are sought though nothing waits for them, and whom each is charged to.
+    holes: HashMap<OwnedEventId, MissingEvent>,
+    hole_quota: FairList,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -102,6 +103,16 @@ impl Pending {
         self.is_needed(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
     }
 
+    /// Whether `event` is pending, and no pending event from the same server cites it as a parent.
+    pub(crate) fn is_childless(&self, event: &Pdu) -> bool {
+        let waiters = self.waiters.get(event.id()).into_iter().flatten();
+        let is_its_child = |Waiting { event: child, .. }: &Waiting| {
+            child.sender().server_name() == event.sender().server_name()
+                && child.prev_events().iter().any(|parent| parent == event.id())
+        };
+        self.get(event.id()).is_some() && !waiters.filter_map(|id| self.get(id)).any(is_its_child)
+    }
+
     /// The events that wait for `parent` to be placed, each with its origin.
     pub(crate) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
         let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
@@ -145,8 +156,7 @@ impl Pending {
         }
         let (origin, new) = (waiting.origin.clone(), weight(&waiting.event));
         self.reweigh(origin, old, new);
-        self.missing.remove(&id);
-        self.holes.retain(|(hole, _)| *hole != id);
+        self.stop_seeking(&id);
         self.look_again(&id);
     }
 
@@ -159,10 +169,18 @@ impl Pending {
         self.stop_waiting(&waiting.event);
     }
 
-    pub(crate) fn clear(&mut self) {
-        let saved = self.events.values().filter(|waiting| waiting.is_saved);
-        let obsolete = saved.map(|w| w.event.hash()).chain(self.obsolete.drain(..)).collect();
-        *self = Self { obsolete, ..Self::default() };
+    /// Forgets what the events wait for, and has them all looked at again. Those that are now `old`
+    /// need only be stored.
+    pub(crate) fn start_over(&mut self, is_old: impl Fn(&Pdu) -> bool) {
+        (self.waiters, self.deferred, self.holes, self.hole_quota) = Default::default();
+        (self.missing, self.boundary_events) = Default::default();
+        for waiting in self.events.values_mut() {
+            waiting.is_needed = false;
+            if is_old(&waiting.event) {
+                waiting.needed_as = NeededAs::Auth;
+            }
+        }
+        self.look_at_all();
     }
 
     /// Has `waiter` looked at again when `awaited` gets further.
@@ -184,23 +202,31 @@ impl Pending {
         }
     }
 
-    /// Has `hole` sought, in place of the oldest if there are `at_most` already.
-    pub(crate) fn seek(&mut self, hole: &EventId, request: MissingEvent, at_most: usize) {
-        self.holes.retain(|(other, _)| other != hole);
-        self.holes.push_back((hole.to_owned(), request));
-        self.holes.drain(..self.holes.len().saturating_sub(at_most));
+    /// Has `hole` sought until it is found, unless its child's server has too many others.
+    pub(crate) fn seek(&mut self, hole: &EventId, request: MissingEvent) {
+        let Some(hash) = EventHash::of(hole) else { return };
+        if let Some(dropped) = self.hole_quota.insert(hash, &request.author).map(|it| it.event_id())
+        {
+            self.holes.remove(&dropped);
+            if !self.waiters.contains_key(&dropped) {
+                self.missing.remove(&dropped);
+            }
+        }
+        self.missing.entry(hole.to_owned()).or_insert_with(|| request.clone());
+        self.holes.insert(hole.to_owned(), request);
+    }
+
+    fn stop_seeking(&mut self, id: &EventId) {
+        self.missing.remove(id);
+        if let Some(hash) = self.holes.remove(id).and_then(|_| EventHash::of(id)) {
+            self.hole_quota.remove(hash);
+        }
     }
 
     /// What a fetched event is kept as, if at all.
     pub(crate) fn needed_as(&self, id: &EventId) -> Option<NeededAs> {
-        let is_hole = self.holes.iter().any(|(hole, _)| hole == id);
+        let is_hole = self.holes.contains_key(id);
         is_hole.then_some(NeededAs::Parent).or_else(|| Some(self.missing.get(id)?.needed_as))
-    }
-
-    pub(crate) fn all_missing(&self) -> imbl::OrdMap<OwnedEventId, MissingEvent> {
-        let mut all = self.missing.clone();
-        all.extend(self.holes.iter().filter(|(id, _)| !self.missing.contains_key(id)).cloned());
-        all
     }
 
     pub(crate) fn stop_waiting(&mut self, waiter: &Pdu) {
@@ -209,7 +235,10 @@ impl Pending {
             waiters.remove(waiter.id());
             let Some(other) = waiters.first() else {
                 self.waiters.remove(awaited);
-                self.missing.remove(awaited);
+                match self.holes.get(awaited) {
+                    Some(hole) => self.missing.insert(awaited.clone(), hole.clone()),
+                    None => self.missing.remove(awaited),
+                };
                 continue;
             };
             // Whoever fetches it asks about `cited_by`, which must therefore still be waiting.
@@ -224,7 +253,7 @@ impl Pending {
     }
 
     pub(crate) fn stored(&mut self, id: &EventId) {
-        self.missing.remove(id);
+        self.stop_seeking(id);
         self.look_again(id);
         self.wake_waiters(id);
     }

@@ -1,4 +1,3 @@
 //! Recovering from events that were lost with a disk, here or elsewhere.
 
 pub(super) mod join_confirmation;
-pub(super) mod orphans;

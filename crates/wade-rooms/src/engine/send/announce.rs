@@ -164,19 +164,6 @@ impl Engine {
         Ok(())
     }
 
-    /// For an old event. The audience is that of now, and may have servers that were not there for it.
-    pub(crate) fn push_out_if_shared(
-        &mut self,
-        event: &Event,
-        about_then: RoomState,
-    ) -> Result<()> {
-        let then = self.buffer.meta(event.index)?.state_before().unwrap_or(about_then);
-        if HistoryVisibility::in_state(&self.buffer, then)? >= HistoryVisibility::Shared {
-            self.push_out(event)?;
-        }
-        Ok(())
-    }
-
     fn was_expected(&self, removal: &Event) -> Result<bool> {
         let cited = AuthEvents::load(&self.buffer, &removal.auth)?;
         let previous = removal.slot().and_then(|slot| cited.in_slot(slot)?.membership());

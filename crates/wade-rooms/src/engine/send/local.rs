@@ -248,7 +248,6 @@ impl Engine {
             self.check_at(mode, &event, &auth, self.progress.state)??;
         }
         let event = self.store_outlier(event)?;
-        self.adopt_orphans(&event)?;
         if !is_dummy(&event) {
             self.record_signed(&event);
         }

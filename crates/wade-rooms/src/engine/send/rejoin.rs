@@ -35,7 +35,7 @@ impl Engine {
     /// Before a new stay begins. Only the disk is consulted, so a restart changes nothing.
     pub(crate) fn record_last_sent(&mut self) -> Result<()> {
         // Whatever cited them could not be placed either.
-        if self.confirmation.is_refuted {
+        if self.confirmation.is_refuted() {
             self.last_sent.clear();
             return Ok(());
         }
@@ -167,7 +167,7 @@ impl Engine {
         let last_event = self.buffer.event(sent.last_event)?;
         if event.prev_events().iter().any(|id| id == last_event.id()) {
             sent.cited_by = Some(event.index);
-            self.await_confirmation(event.index);
+            self.confirmation.extend_to(event.index);
             self.last_sent.insert(event.sender().to_owned(), sent);
         }
         // The review may yet reject what has cited them.

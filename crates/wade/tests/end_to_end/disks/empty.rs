@@ -2,8 +2,8 @@ use serde_json::json;
 
 use super::keep_only_the_key;
 use crate::{
-    harness::{Puppet, World, eventually},
-    joining::converge,
+    harness::{Puppet, Speaks, World, eventually},
+    joining::{Pen, converge, pdu, push},
 };
 
 #[tokio::test]
@@ -65,19 +65,43 @@ async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_his
 }
 
 #[tokio::test]
-async fn what_an_emptied_server_had_yet_to_deliver_is_pushed_by_the_resident_that_it_returns_to() {
+async fn what_an_emptied_server_had_yet_to_deliver_reaches_a_plain_peer_from_another() {
     let world = World::new();
-    // A puppet asks for nothing and shows no heads, like a peer that has hidden a hole.
-    let (hub, mut home, plain) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
-    let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+    let (hub, mut home, (plain, gate)) =
+        tokio::join!(world.wade(), world.wade(), world.gated(Speaks::PlainMatrix));
+    let (ada, bob, cleo) =
+        (hub.user("ada").await, home.user("bob").await, plain.user("cleo").await);
     let room = ada.create_public_room().await;
-    plain.join(&room, hub.name()).await;
-    bob.join(&room, hub.name()).await;
-    plain.shut_out(home.name());
-    ada.sees(&room, &bob.say(&room, "Last words").await).await;
+    for user in [&cleo, &bob] {
+        user.join(&room, hub.name()).await;
+        converge(user, &ada, &room).await;
+    }
+    gate.shut_out(home.name());
+    let last_words = bob.say(&room, "Last words").await;
+    ada.sees(&room, &last_words).await;
 
     keep_only_the_key(&mut home).await;
     home.user("bob").await.join(&room, hub.name()).await;
 
-    plain.is_pushed(|event| event["content"]["body"] == "Last words").await;
+    cleo.sees(&room, &last_words).await;
+}
+
+#[tokio::test]
+async fn a_member_cannot_have_its_events_broadcast_by_joining_again() {
+    let world = World::new();
+    let (hub, member, bystander) =
+        tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
+    let ada = hub.user("ada").await;
+    let room = ada.create_public_room().await;
+    bystander.join(&room, hub.name()).await;
+    let pen = Pen::of(&member, &hub, &ada, &room).await;
+    let bulk = pen.message("Bulk", &ada.say(&room, "Welcome").await);
+    push(&member, &hub, &[pdu(&bulk)]).await.ok();
+
+    member.join(&room, hub.name()).await;
+
+    // The hub delivers in order, so all that the join made it send comes before this.
+    ada.say(&room, "After").await;
+    let pushed = bystander.is_pushed(|event| event["content"]["body"] == "After").await;
+    assert!(pushed.iter().all(|event| event["content"]["body"] != "Bulk"), "{pushed:?}");
 }

@@ -224,7 +224,6 @@ async fn a_state_event_that_came_with_a_forged_signature_is_had_from_another_ser
 }
 
 #[tokio::test]
-#[ignore = "waits out two minutes of denials"]
 async fn a_message_whose_parent_was_lost_with_its_server_reaches_everybody_all_the_same() {
     let scene = Scene::new().await;
     let Scene { world, room, hub, wade, plain } = &scene;
@@ -237,8 +236,6 @@ async fn a_message_whose_parent_was_lost_with_its_server_reaches_everybody_all_t
 
     push(&origin, &hub.server, &[pdu(&survivor)]).await.ok();
 
-    hub.server.logs("the state before it is still unknown").await;
-    hub.server.logs("nobody knows the state before it").await;
     for member in [wade, plain] {
         let ask = || origin.ask(member.name(), get_event::v1::Request::new(survivor.id().into()));
         eventually("it is held", async || (ask().await.status == 200).then_some(())).await;

@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_protocol::{heads, missed};
 
 use super::{Member, Scene};
-use crate::harness::Puppet;
+use crate::harness::{Puppet, eventually};
 
 const HEADS: &str = "/org.riverbendcommons.heads/";
 
@@ -47,4 +47,25 @@ async fn a_thousand_invented_heads_cost_a_few_requests_and_hold_up_nothing() {
     let requests = liar.gate.requests();
     let visits = requests.iter().filter(|request| request.contains(HEADS)).count();
     assert!(requests.iter().filter(invented).count() <= 8 * visits, "{requests:?}");
+}
+
+#[tokio::test]
+async fn an_outsider_that_names_a_head_is_asked_nothing() {
+    let Scene { world, room, hub, wade, .. } = &Scene::new().await;
+    let (outsider, gate) = world.gated_wade().await;
+    let invented = vec![format!("${:042}A", 1).parse().unwrap()];
+    let request = heads::Request::new(room.parse().unwrap(), invented);
+
+    assert_eq!(Puppet::in_place_of(world, &outsider).ask(hub.name(), request).await.status, 403);
+
+    // By the time of the hub's next round, it would have followed the claim.
+    let rounds = || wade.gate.requests().iter().filter(|request| request.contains(HEADS)).count();
+    let before = rounds();
+    hub.user.say(room, "Hello").await;
+    eventually("the hub makes a round", async || (rounds() > before).then_some(())).await;
+    assert!(
+        gate.requests().iter().all(|request| request.contains("/key/")),
+        "{:?}",
+        gate.requests()
+    );
 }

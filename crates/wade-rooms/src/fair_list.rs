@@ -1,0 +1,66 @@
+//! A bounded list of events in which no server can push out another's.
+
+use std::sync::Arc;
+
+use ruma::ServerName;
+use serde::{Deserialize, Serialize};
+use wade_graph::EventHash;
+
+/// An honest server has a handful at most, since a chain of its events takes one entry.
+const PER_SERVER: usize = 32;
+/// The list is searched for each event and saved whole, so it must stay short.
+const IN_ALL: usize = 512;
+
+/// Events, oldest first, each charged to a server. Cloning it costs nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FairList(Arc<Vec<(EventHash, Arc<str>)>>);
+
+impl FairList {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = EventHash> {
+        self.0.iter().map(|&(event, _)| event)
+    }
+
+    /// The server to which `event` is charged, if it is listed.
+    pub(crate) fn server_of(&self, event: EventHash) -> Option<&str> {
+        self.0.iter().find(|(listed, _)| *listed == event).map(|(_, server)| &**server)
+    }
+
+    /// Gives the event that had to make room, if any: the oldest of the server that has the most.
+    pub(crate) fn insert(&mut self, event: EventHash, server: &ServerName) -> Option<EventHash> {
+        if self.server_of(event).is_some() {
+            return None;
+        }
+        let entries = Arc::make_mut(&mut self.0);
+        entries.push((event, server.as_str().into()));
+        let mut counts = std::collections::HashMap::<&str, usize>::new();
+        entries.iter().for_each(|(_, server)| *counts.entry(server).or_default() += 1);
+        let most = *counts.values().max()?;
+        let oldest = entries.iter().position(|(_, server)| counts[&**server] == most)?;
+        (most > PER_SERVER || entries.len() > IN_ALL).then(|| entries.remove(oldest).0)
+    }
+
+    pub(crate) fn remove(&mut self, event: EventHash) {
+        if let Some(at) = self.0.iter().position(|(listed, _)| *listed == event) {
+            Arc::make_mut(&mut self.0).remove(at);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_server_or_from_many_pushes_out_only_its_own_events() {
+        let hash = |n: usize| EventHash(std::array::from_fn(|at| (n >> (8 * (at % 4))) as u8));
+        for (servers, length) in [(1, PER_SERVER + 1), (100, IN_ALL)] {
+            let mut list = FairList::default();
+            list.insert(hash(0), ruma::server_name!("honest"));
+            for n in 1..2000 {
+                list.insert(hash(n), &ServerName::parse(format!("s{}", n % servers)).unwrap());
+            }
+            assert_eq!(list.iter().count(), length);
+            assert_eq!(list.server_of(hash(0)), Some("honest"));
+        }
+    }
+}

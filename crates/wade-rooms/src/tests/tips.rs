@@ -1,0 +1,123 @@
+//! Whatever we have spreads, whether or not we can add it to the graph.
+
+use std::slice;
+
+use serde_json::json;
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
+    model::{FOUNDER, draft, member, message, topic},
+};
+use crate::Display;
+
+#[test]
+fn a_members_rejected_event_is_a_tip_until_it_is_cited_and_a_strangers_is_none() {
+    let mut model = room();
+    model.add(member("@bob:far", "@bob:far", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let rejected = model.add(topic("@bob:far", "Not his to set"));
+    model.add(message("@eve:outside", "Spam"));
+    follow(&mut server, &model, start);
+    server.restart();
+    assert_eq!(server.tips_for("hub"), slice::from_ref(&rejected));
+
+    model.add_after(message(FOUNDER, "Nice try"), &[rejected], &[]);
+    follow(&mut server, &model, start);
+
+    assert!(server.tips_for("hub").is_empty());
+}
+
+#[test]
+fn an_event_whose_auth_event_is_lost_is_a_tip_and_is_served() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    model.add(member(MALLORY, MALLORY, "join"));
+    let survivor = model.add(message(MALLORY, "Under my new name"));
+
+    server.push(&model, &survivor);
+    server.restart();
+
+    assert_eq!(server.tips_for("hub"), slice::from_ref(&survivor));
+    assert!(server.serves("hub", &survivor));
+    assert!(!server.serves("outside", &survivor));
+}
+
+#[test]
+fn an_event_without_a_state_is_withheld_from_a_later_member_unless_history_was_shared_before_it() {
+    let setting = |it| {
+        draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": it}))
+    };
+    for (before, after) in [("shared", None), ("joined", None), ("joined", Some("shared"))] {
+        let mut model = room();
+        model.add(setting(before));
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let lost = model.sign_after(message(MALLORY, "Lost"), &model.heads(), &[]);
+        let (trunk, lost) = (model.heads(), model.adopt(lost));
+        let secret = model.add_after(message(MALLORY, "Secret"), &[lost], &[]);
+        let (start, mut trunk) = (model.order.len(), trunk);
+        let since = (0..5).map(|_| message(FOUNDER, "Meanwhile")).chain(after.map(setting));
+        for draft in since.chain([member("@bob:late", "@bob:late", "join")]) {
+            trunk = vec![model.add_after(draft, &trunk, &[])];
+        }
+        follow(&mut server, &model, start);
+
+        server.push(&model, &secret);
+
+        assert!(server.serves("hub", &secret));
+        assert_eq!(server.serves("late", &secret), before == "shared", "{before} {after:?}");
+    }
+}
+
+#[test]
+fn a_rejoin_drops_no_event_that_was_waiting() {
+    for is_before_rejoin in [false, true] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let mut trunk = vec![server.send(&mut model, member(ADA, ADA, "leave")).unwrap()];
+        let missed = model.add(message(MALLORY, "Missed"));
+        let waiting = model.add(message(MALLORY, "Acknowledged"));
+        server.push(&model, &waiting);
+        for _ in 0..if is_before_rejoin { 5 } else { 0 } {
+            trunk = vec![model.add_after(message(FOUNDER, "Meanwhile"), &trunk, &[])];
+        }
+        let join = model.add_after(member(ADA, ADA, "join"), &trunk, &[]);
+
+        server.join(&model, &join);
+        server.restart();
+
+        assert!(server.engine.status().tips.iter().any(|tip| tip.event_id() == waiting));
+        server.resync(&model);
+        let start = model.order.len();
+        chatter(&mut model);
+        follow(&mut server, &model, start);
+        server.resync(&model);
+        tie_loose_ends(&mut server, &model);
+        let shown = server.shown(Display::Quiet);
+        assert!(shown.contains(&missed) && shown.contains(&waiting), "{is_before_rejoin}");
+    }
+}
+
+#[test]
+fn missing_parents_are_sought_for_each_server_however_many_another_has() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let mut leap = |sender| {
+        let hole = model.add(message(sender, "Missed"));
+        let leap = model.add(message(sender, "Across"));
+        server.push(&model, &leap);
+        server.supply_state(&model, &leap);
+        hole
+    };
+    let hole = leap(FOUNDER);
+    (0..100).for_each(|_| drop(leap(MALLORY)));
+
+    assert!(server.engine.status().missing.contains_key(&hole));
+    server.restart();
+    assert!(server.engine.status().missing.contains_key(&hole));
+}

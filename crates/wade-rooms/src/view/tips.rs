@@ -1,0 +1,76 @@
+//! Which servers may have an event for which we know no state.
+
+use std::sync::Arc;
+
+use ruma::{EventId, OwnedEventId, ServerName, events::StateEventType};
+use wade_graph::{Event, EventHash, HistoryVisibility, Membership, Pdu, Slot};
+
+use crate::{HeadStatus, JoinBoundary, Result, View};
+
+/// How many of a server's members, and how many changes to each, show how long it has been here.
+const MAX_MEMBERS: usize = 4;
+const MAX_CHANGES: usize = 16;
+
+impl View {
+    /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
+    /// A later comer would have to ask for the state at each.
+    pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Pdu>> {
+        let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
+        for tip in tips {
+            let copy = self.find_copy_for(server, &tip.event_id())?;
+            let was_there = |tip: &Pdu| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
+            owed.extend(copy.filter(was_there));
+        }
+        Ok(owed)
+    }
+
+    /// Those of a peer's `tips` that we should fetch.
+    pub fn lacking(&self, tips: Vec<OwnedEventId>) -> Result<Vec<OwnedEventId>> {
+        let mut lacking = Vec::new();
+        for id in tips {
+            let is_ours = self.status.tips.iter().any(|tip| Some(tip) == EventHash::of(&id));
+            if !is_ours && matches!(self.head_status(&id)?, HeadStatus::Lacking) {
+                lacking.push(id);
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// [`Self::copy_for`] by ID, which also finds an event that waits for its auth events.
+    pub fn find_copy_for(&self, server: &ServerName, id: &EventId) -> Result<Option<Pdu>> {
+        if let Some(event) = self.find(id)? {
+            return Ok(self.copy_for(server, event)?.map(|copy| copy.pdu.clone()));
+        }
+        let pending =
+            EventHash::of(id).map(|hash| self.cache.store.pending_event(self.cache.number, hash));
+        let Some(record) = pending.transpose()?.flatten() else { return Ok(None) };
+        Ok(self.may_see_without_state(server, &record.event)?.then(|| record.event.into_pdu()))
+    }
+
+    /// Whether history has been shared, or `server` has been in the room, since before `event`.
+    pub(super) fn may_see_without_state(&self, server: &ServerName, event: &Pdu) -> Result<bool> {
+        if !self.status.destinations.contains(server) {
+            return Ok(false);
+        }
+        let setting = self
+            .status
+            .confirmed_state
+            .event(self, Slot::of(StateEventType::RoomHistoryVisibility))?;
+        let is_shared = setting.is_none_or(|setting| {
+            HistoryVisibility::set_by(&setting) >= HistoryVisibility::Shared
+                && setting.depth() < event.depth()
+        });
+        Ok(is_shared
+            || self.joins_of(server)?.iter().any(|it| JoinBoundary::at(event).is_after(it)))
+    }
+
+    /// The joins since which some of the server's members have been joined without a break.
+    fn joins_of(&self, server: &ServerName) -> Result<Vec<Arc<Event>>> {
+        let mut joins = Vec::new();
+        for member in self.members_on(server, MAX_MEMBERS)? {
+            let line = self.member_line(member, MAX_CHANGES)?.into_iter();
+            joins.extend(line.take_while(|it| it.membership() == Some(Membership::Join)));
+        }
+        Ok(joins)
+    }
+}
