@@ -109,25 +109,23 @@ impl Inbox {
     ) -> Result<Report> {
         let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
         let _ticket = self.admission.admit(&id, origin, bytes).ok_or(Error::Busy)?;
-        let live = || self.rooms.get(&id).filter(|room| room.watch().borrow().is_live());
-        if live().is_none() {
+        let is_live = || self.rooms.get(&id).is_some_and(|room| room.watch().borrow().is_live());
+        if !is_live() {
             // The room starts sending when the resident has taken our join, before we have.
             time::timeout(JOIN_TIMEOUT, self.joins.ended(&id)).await.or(Err(Error::Busy))?;
         }
-        let room = self.rooms.get(&id);
-        if room.as_ref().is_none_or(|room| room.watch().borrow().local_members == 0)
-            && !self.reminders.find_in(&pdus, &id, origin)
-            && let Some(room) = room.filter(|room| room.status().destinations.contains(origin))
-        {
-            self.reminders.infer(&room, origin).await?;
-        }
-        if let Some(room) = live() {
-            return self.take_inside(route, &room, pdus, origin).await;
-        }
         let mut report = Report::new();
-        for pdu in pdus {
-            report
-                .extend(self.take_outside(route, &id, &pdu, origin).await?.map(|id| (id, Ok(()))));
+        if !is_live() {
+            for pdu in &pdus {
+                report.extend(
+                    self.take_outside(route, &id, pdu, origin).await?.map(|id| (id, Ok(()))),
+                );
+            }
+        }
+        // We go on resolving a room that we are out of, since a ban can be undone.
+        match self.rooms.get(&id) {
+            Some(room) => report.extend(self.take_inside(route, &room, pdus, origin).await?),
+            None => self.reminders.find_in(&pdus, &id, origin),
         }
         Ok(report)
     }
@@ -177,7 +175,7 @@ impl Inbox {
         Ok(report)
     }
 
-    /// Of a room that we are not in, we want only the end of one of our users' invites or knocks.
+    /// Looks for the end of one of our users' invites or knocks, in a room that we are not in.
     async fn take_outside(
         &self,
         route: Route,

@@ -1,9 +1,9 @@
 //! Which servers may do what with a room, and how a refusal reads.
 
 use http::StatusCode;
-use ruma::{RoomId, ServerName};
+use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 use wade_http::MatrixError;
-use wade_rooms::{Error, Farewell, Room, Rooms, View};
+use wade_rooms::{Error, Removal, Room, Rooms, View};
 
 /// Unstable, but the only one that Synapse sends and expects.
 const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
@@ -60,21 +60,41 @@ pub(crate) async fn read_as_member<T: Send + 'static>(
     read_as_anyone(rooms, room, server, read).await
 }
 
-/// Runs `read` for a server that is in the room, or with its farewell for one that was.
-pub(crate) async fn read_up_to_farewell<T: Send + 'static>(
+/// Runs `read` for a server that is in the room, or with its removal for one that was.
+pub(crate) async fn read_until_removal<T: Send + 'static>(
     rooms: &Rooms,
     room: &RoomId,
     server: &ServerName,
-    read: impl FnOnce(&View, &ServerName, Option<Farewell>) -> Result<T> + Send + 'static,
+    read: impl FnOnce(&View, &ServerName, Option<Removal>) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let read = move |view: &View, server: &ServerName| {
-        let is_gone = !view.status().destinations.contains(server);
-        let farewell = is_gone.then(|| view.farewell(server)?.ok_or_else(|| outsider(view)));
-        let farewell = farewell.transpose()?;
+        let removal = view.removal(server)?;
+        if removal.is_none() && !view.status().destinations.contains(server) {
+            return Err(outsider(view));
+        }
         check_acl(view, server)?;
-        read(view, server, farewell)
+        read(view, server, removal)
     };
     read_as_anyone(rooms, room, server, read).await
+}
+
+/// Runs `read` on `event`, for a server that is in the room or was when we stored that event.
+pub(crate) async fn read_event<T: Send + 'static>(
+    rooms: &Rooms,
+    room: &RoomId,
+    server: &ServerName,
+    event: OwnedEventId,
+    read: impl FnOnce(&View, &ServerName, &EventId) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let read = move |view: &View, server: &ServerName, removal: Option<Removal>| {
+        if let Some(removal) = removal
+            && view.find(&event)?.is_none_or(|event| !removal.covers(event.index))
+        {
+            return Err(not_a_member());
+        }
+        read(view, server, &event)
+    };
+    read_until_removal(rooms, room, server, read).await
 }
 
 async fn read_as_anyone<T: Send + 'static>(

@@ -77,7 +77,7 @@ impl UserRooms {
     pub(crate) fn weight(&self) -> usize {
         const ROOM: usize = 600;
         let outside = self.by_id.values().map(|room| match &room.source {
-            Source::Outside(Outside { pdu, stripped_state }) => {
+            Source::Outside(Outside { pdu, stripped_state, .. }) => {
                 let state = stripped_state.iter().map(|event| event.json().get().len());
                 pdu.get().len() + state.sum::<usize>()
             }

@@ -37,7 +37,7 @@ pub async fn supervise(rooms: Rooms, peer_clients: PeerClients, repair: Arc<dyn 
             Some(ended) = drivers.join_next_with_id() => {
                 let task = ended.map_or_else(|error| error.id(), |(task, ())| task);
                 // It may have come to lack something just as its driver left.
-                Vec::from_iter(driven.remove(&task).filter(|room| lacks_something(&room.status())))
+                Vec::from_iter(driven.remove(&task).filter(|room| room.status().is_live() && lacks_something(&room.status())))
             }
         };
         for room in needy {

@@ -44,8 +44,8 @@ pub use wade_store::rooms::{
 pub use self::{
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members, Stop,
-        Unproven,
+        Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members,
+        Removal, Stop, Unproven,
     },
     error::{Error, Result},
     import::{Import, Imported},
@@ -54,7 +54,6 @@ pub use self::{
     send_gate::SendBlock,
     status::{MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
     view::{
-        CommonDescendant, Farewell, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown,
-        StateIds, View,
+        CommonDescendant, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown, StateIds, View,
     },
 };

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId};
+use ruma::{
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId,
+};
 use tokio::sync::watch;
 use wade_graph::{
     Draft, Edits, Event, EventHash, EventIndex, FullState, Listed, Prefix, RoomVersion, State,
@@ -370,6 +372,18 @@ impl Room {
     /// Takes their word that they cannot. The next [join](Self::join) then begins a new stay.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.refute_join(event)).await
+    }
+
+    /// Takes `server` off [`Status::removed`].
+    pub async fn mark_removal_shown(&self, server: OwnedServerName) -> Result<()> {
+        self.update(move |engine| engine.mark_removal_shown(&server)).await
+    }
+
+    /// Records that `user` has turned the room down or forgotten it, without an event in its graph.
+    /// If the room then turns out to count them in, they leave it.
+    pub async fn record_departure(&self, user: OwnedUserId) -> Result<()> {
+        self.update(move |engine| engine.record_departure(&user, MilliSecondsSinceUnixEpoch::now()))
+            .await
     }
 
     /// Sends a dummy event that cites the heads, in the name of one of our members who may send.

@@ -159,7 +159,16 @@ impl Rooms {
         let (Some(membership), Some(user)) = (membership, user) else {
             return Err(Error::invalid("that is not an invite, knock or leave of a user here"));
         };
-        let outside = Outside { pdu: pdu.json().to_owned(), stripped_state };
+        let (who, room) = (user.to_owned(), pdu.room_id().to_owned());
+        let earlier = self.0.store.read(move |store| store.membership(&who, &room)).await?;
+        let mut declined_at = earlier.and_then(|record| record.outside?.declined_at);
+        if membership == Membership::Leave && pdu.sender() == user {
+            declined_at = Some(pdu.origin_server_ts());
+            if let Some(room) = self.get(pdu.room_id()) {
+                room.record_departure(user.to_owned()).await?;
+            }
+        }
+        let outside = Outside { pdu: pdu.json().to_owned(), stripped_state, declined_at };
         let mut batch = Batch::default();
         batch.set_outside_membership(user, pdu.room_id(), membership, pdu.id(), outside);
         Ok(self.0.store.commit(batch).await.map(drop)?)

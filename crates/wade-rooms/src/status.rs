@@ -1,6 +1,9 @@
 //! What a room's last commit left, for everyone who waits on the room.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_graph::{EventHash, EventIndex, RoomState, ServerAcl, Slot, State};
@@ -47,6 +50,8 @@ pub struct Status {
     /// server that it came from.
     pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     pub tips: Tips,
+    /// The servers that are yet to be [shown](crate::Room::mark_removal_shown) why they are out.
+    pub removed: Arc<BTreeSet<OwnedServerName>>,
     /// The anchors still to be [compared](crate::Room::compare) with other servers.
     pub unchecked: Unchecked,
     /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
@@ -77,8 +82,8 @@ impl Status {
         self.log_end != LogIndex::MIN
     }
 
-    /// Whether the room takes events from peers. A kick during partial state may be false, so
-    /// that does not stop it (ruling 5).
+    /// Whether we follow the room. A kick during partial state may be forged, so that does not stop
+    /// us. Once we are out we still take what is pushed to us, since it may undo a ban.
     pub fn is_live(&self) -> bool {
         self.local_members > 0 || self.resync.is_some()
     }

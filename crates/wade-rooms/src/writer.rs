@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use ruma::MilliSecondsSinceUnixEpoch;
 use tokio::{
     sync::{mpsc, watch},
     time,
@@ -96,6 +97,7 @@ impl Writer {
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
         engine.show_overdue_messages(Instant::now())?;
+        engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
         self.is_status_behind.store(true, Ordering::SeqCst);
         engine.commit()?;
 

@@ -120,6 +120,9 @@ impl Memberships {
         if !matches!(record.membership, Membership::Leave | Membership::Ban) {
             return Err(MatrixError::bad_request(ErrorCode::Unknown, "Leave the room first"));
         }
+        if let Some(room) = self.rooms.get(id) {
+            room.record_departure(user.to_owned()).await?;
+        }
         let mut batch = Batch::default();
         batch.forget_membership(user, id, record.position);
         Ok(self.store.commit(batch).await.map(drop)?)

@@ -90,7 +90,7 @@ impl KeyQueue {
     }
 
     async fn offer_to_room(&self, ticket: &Ticket) -> Result<Stay> {
-        let Some(room) = self.rooms.get(&ticket.room).filter(|room| room.status().is_live()) else {
+        let Some(room) = self.rooms.get(&ticket.room) else {
             return Ok(Stay::Over);
         };
         let (version, copy) = (room.version(), ticket.clone());

@@ -1,4 +1,4 @@
-//! Signs that a room in which we have nobody counts one of our users in (journal/lost-disks.md).
+//! Signs that a room which we have no record of counts one of our users in.
 
 use std::sync::{Arc, Weak};
 
@@ -7,14 +7,11 @@ use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
-use wade_graph::{Graph, MAX_PDU_BYTES, Membership, Prefix};
-use wade_rooms::{Result, Room, View};
+use wade_graph::{MAX_PDU_BYTES, Membership};
 
 /// How many are looked into at once. Anybody can send one, and one that is dropped comes again.
 const MAX_OPEN: usize = 256;
 const MAX_OPEN_FOR_ONE_ORIGIN: usize = 32;
-/// How many of our former members are looked at.
-const MAX_MEMBERS: usize = 8;
 
 /// A claim by `origin`, of which nothing has been checked. It is open until this is dropped.
 pub struct Reminder {
@@ -40,13 +37,8 @@ impl Reminders {
         (Self { us, open: Arc::default(), sender }, receiver)
     }
 
-    /// A Wade server that finds us absent pushes us our own users' joins. Says whether it has.
-    pub(super) fn find_in(
-        &self,
-        pdus: &[Box<RawValue>],
-        room: &RoomId,
-        origin: &ServerName,
-    ) -> bool {
+    /// A Wade server that finds us absent pushes us our own users' joins.
+    pub(super) fn find_in(&self, pdus: &[Box<RawValue>], room: &RoomId, origin: &ServerName) {
         #[derive(Deserialize)]
         struct Member {
             sender: OwnedUserId,
@@ -56,37 +48,13 @@ impl Reminders {
         struct Content {
             membership: Membership,
         }
-        let mut has_any = false;
         for pdu in pdus.iter().filter(|pdu| pdu.get().len() <= MAX_PDU_BYTES) {
             if let Ok(Member { sender, content }) = serde_json::from_str(pdu.get())
                 && (sender.server_name(), content.membership) == (&*self.us, Membership::Join)
             {
-                has_any = true;
                 self.raise(origin, room, &sender, pdu);
             }
         }
-        has_any
-    }
-
-    /// Any other server just goes on pushing. It may count the joins that we saw ended.
-    pub(super) async fn infer(&self, room: &Room, origin: &ServerName) -> Result<()> {
-        let ended = |view: &View| -> Result<_> {
-            let (status, mut joins) = (view.status(), Vec::new());
-            for entry in
-                status.state.known().entries(view, Prefix::server(&status.us)).take(MAX_MEMBERS)
-            {
-                let entry = entry?;
-                joins
-                    .extend(view.find_in_slot(view.event(entry.event)?.auth_events(), entry.slot)?);
-            }
-            Ok(joins)
-        };
-        for join in room.read(ended).await? {
-            if join.membership() == Some(Membership::Join) {
-                self.raise(origin, room.id(), join.sender(), join.json());
-            }
-        }
-        Ok(())
     }
 
     fn raise(&self, origin: &ServerName, room: &RoomId, user: &UserId, join: &RawValue) {

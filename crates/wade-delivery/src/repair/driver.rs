@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    mem,
     sync::Arc,
     time::Instant,
 };
@@ -11,7 +12,7 @@ use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
 use wade_protocol::Extension;
-use wade_rooms::{LogIndex, Result, Room, Tips, View};
+use wade_rooms::{LogIndex, Result, Room, Status, View};
 
 use super::{
     Claim, Shared,
@@ -43,18 +44,17 @@ impl Driver {
     }
 
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
-        let (mut status, mut end) = (self.room.watch(), LogIndex::MIN);
-        let (mut is_partial, mut tips) = (false, Tips::default());
+        let (mut status, mut end, mut last) = (self.room.watch(), LogIndex::MIN, None);
         status.mark_changed();
         loop {
             let input = tokio::select! {
                 Ok(()) = status.changed() => {
-                    let (before, status) = (end, status.borrow());
-                    let now = (status.log_end, status.state.is_partial(), status.tips.clone());
-                    if (now.0, now.1, &now.2) == (end, is_partial, &tips) {
+                    let now = Some(news_in(&status.borrow()));
+                    if now == last {
                         continue;
                     }
-                    (end, is_partial, tips) = now;
+                    let before = mem::replace(&mut end, status.borrow().log_end);
+                    last = now;
                     // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
@@ -82,10 +82,14 @@ impl Driver {
             tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
             Peers::default()
         });
+        let status = self.room.status();
         // Until we know who was in the room when, we cannot tell what may be pushed to whom.
-        if self.room.status().state.is_partial() {
+        if status.state.is_partial() {
             peers.plain.clear();
         }
+        // A server that is out takes its turn among the plain peers, so that few visit it at once.
+        peers.plain.extend(status.removed.iter().filter(|it| status.acl.allows(it)).cloned());
+        peers.plain.shuffle(&mut rand::rng());
         for (peer, job) in self.machine.rounds(Instant::now(), &peers) {
             self.round(peer, job);
         }
@@ -126,6 +130,11 @@ impl Driver {
             self.pushed_tips.insert(peer.clone(), pushed);
         }
     }
+}
+
+/// All in a status that peers may need to hear of.
+fn news_in(status: &Status) -> impl PartialEq + use<> {
+    (status.log_end, status.state.is_partial(), status.tips.clone(), status.removed.clone())
 }
 
 /// A server whose keys we have never needed counts as plain.

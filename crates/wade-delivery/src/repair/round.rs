@@ -59,6 +59,10 @@ struct Difference {
 
 impl Round {
     pub(super) async fn make(&self, kind: RoundKind) -> Result<Outcome> {
+        let status = self.room.status();
+        if status.removed.contains(&self.peer) && matches!(kind, RoundKind::PushToPlain(_)) {
+            return self.show_removal().await;
+        }
         let outcome = self.compare(kind).await;
         let is_refused =
             |failure: &Failure| matches!(failure.status().map(u16::from), Some(403 | 404));
@@ -83,7 +87,10 @@ impl Round {
         let mut difference = self.difference(&heads).await?;
         if !difference.lacking.is_empty() {
             self.let_streams_deliver().await;
-            if !matches!(kind, RoundKind::PushToPlain(_)) {
+            // Pulling would tell a server that is out what our heads are now.
+            if !matches!(kind, RoundKind::PushToPlain(_))
+                && self.room.status().destinations.contains(&self.peer)
+            {
                 self.pull(&heads).await?;
             }
             self.fetch(self.difference(&heads).await?).await?;
@@ -265,6 +272,21 @@ impl Round {
         Ok(has_more
             && difference.has_all_ours
             && Witnesses::of(&self.room).await?.all().any(|witness| *witness == self.peer))
+    }
+
+    /// Pushes a server that has been put out the heads that leave it out.
+    async fn show_removal(&self) -> Result<Outcome> {
+        let peer = self.peer.clone();
+        let list = move |view: &View| -> Result<_> {
+            let (heads, mut copies) = (view.removal(&peer)?.map(|it| it.heads), Vec::new());
+            for head in heads.into_iter().flatten().rev().take(MAX_PDUS as usize) {
+                copies.extend(view.copy_for(&peer, view.event(head)?)?);
+            }
+            Ok(copies)
+        };
+        self.send(&pdus(self.room.read(list).await?)).await?;
+        self.room.mark_removal_shown(self.peer.clone()).await?;
+        Ok(Outcome::Level)
     }
 
     /// A plain peer cannot be told our tips, and nothing shows which it has, so it is pushed them.

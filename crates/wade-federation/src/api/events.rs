@@ -18,7 +18,7 @@ use wade_protocol::{Extension, backfill};
 use wade_rooms::{Rooms, Status, View};
 
 use super::{
-    gate::{Result, read_as_member},
+    gate::{Result, read_as_member, read_event, read_until_removal},
     peer::Peer,
     read_limiter::{ReadKind, ReadLimiter},
 };
@@ -41,9 +41,8 @@ pub(crate) async fn event(
         candidates.extend(rooms.all().into_iter().filter(|room| has_some(&room.watch().borrow())));
     }
     for room in candidates {
-        let id = event_id.clone();
-        let read = move |view: &View, server: &_| Ok(view.find_copy_for(server, &id)?);
-        match read_as_member(&rooms, room.id(), &origin, read).await {
+        let read = |view: &View, server: &_, id: &_| Ok(view.find_copy_for(server, id)?);
+        match read_event(&rooms, room.id(), &origin, event_id.clone(), read).await {
             Ok(None) => denial = unknown(),
             Ok(Some(pdu)) => {
                 let now = MilliSecondsSinceUnixEpoch::now();
@@ -67,7 +66,7 @@ pub(crate) async fn missing_events(
     let missing::Request { room_id, limit, min_depth, earliest_events, latest_events, .. } =
         request;
     delegate_service.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
-    let read = move |view: &View, server: &_| {
+    let read = move |view: &View, server: &_, _| {
         let mut parents = Vec::new();
         for id in latest_events.iter().take(MAX_EVENTS) {
             parents.extend(view.find(id)?.iter().flat_map(|event| event.prev_events()).cloned());
@@ -77,7 +76,7 @@ pub(crate) async fn missing_events(
         let events = events.filter(|event| event.depth() >= min_depth.into());
         events.filter_map(|event| as_seen_by(view, server, event).transpose()).collect()
     };
-    let read = read_as_member(&rooms, &room_id, &origin, read);
+    let read = read_until_removal(&rooms, &room_id, &origin, read);
     Ok(missing::Response::new(read_limiter.in_turn(ReadKind::Small, read).await?))
 }
 

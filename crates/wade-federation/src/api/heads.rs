@@ -1,17 +1,16 @@
 //! Our side of another Wade server's [repair](wade_delivery::repair).
 //!
-//! The push of a kick or a ban can be missed like any other. So a server that was in the room can
-//! still catch up as far as the event that took it out (journal/lost-disks.md).
+//! A server that was in the room can still catch up as far as the heads that show why it is out.
 
 use rand::seq::IteratorRandom;
-use ruma::{OwnedEventId, ServerName};
 use wade_delivery::repair::Repair;
+use wade_graph::EventHash;
 use wade_protocol::{heads, missed};
 use wade_resync::peer_client::MAX_HEADS;
-use wade_rooms::{Farewell, HeadStatus, LaggingPeer, LogIndex, Missed, Rooms, View};
+use wade_rooms::{HeadStatus, LaggingPeer, LogIndex, Missed, Removal, Rooms, View};
 
 use super::{
-    gate::{Result, read_up_to_farewell},
+    gate::read_until_removal,
     peer::Peer,
     read_limiter::{ReadKind, ReadLimiter},
 };
@@ -26,40 +25,28 @@ pub(crate) async fn heads(
     heads::Request { room_id, heads: mut theirs, .. }: heads::Request,
 ) -> wade_http::Result<heads::Response> {
     theirs.truncate(MAX_HEADS);
-    if let Some(room) = rooms.get(&room_id).filter(|room| room.status().is_live()) {
-        let server = origin.clone();
-        if let Some(theirs) = room.read(move |view| news(view, &server, theirs)).await? {
-            repair.hint(room, origin.clone(), theirs);
+    let read = move |view: &View, _: &_, removal: Option<Removal>| {
+        let mut has_news = false;
+        for head in &theirs {
+            has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
         }
-    }
-    let list = |view: &View, _: &_, farewell: Option<Farewell>| match farewell {
-        Some(farewell) => Ok(vec![farewell.event]),
-        None => Ok(view.head_ids(MAX_HEADS)?),
+        let status = view.status();
+        let (heads, tips) = match removal {
+            Some(removal) => (view.hashes(removal.heads.into_iter().take(MAX_HEADS))?, Vec::new()),
+            None => (
+                view.hashes(status.heads.iter().copied().take(MAX_HEADS))?,
+                status.tips.iter().sample(&mut rand::rng(), MAX_HEADS),
+            ),
+        };
+        let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
+        let answer = heads::Response { heads, tips, is_out: status.local_members == 0 };
+        Ok((answer, has_news.then_some(theirs)))
     };
-    let heads = read_up_to_farewell(&rooms, &room_id, &origin, list).await?;
-    let is_out = rooms.get(&room_id).is_none_or(|room| room.status().local_members == 0);
-    let tips = rooms
-        .get(&room_id)
-        .map(|room| room.status())
-        .filter(|it| it.destinations.contains(&origin));
-    let tips =
-        tips.map_or_else(Vec::new, |status| status.tips.iter().sample(&mut rand::rng(), MAX_HEADS));
-    Ok(heads::Response { heads, tips: tips.iter().map(|tip| tip.event_id()).collect(), is_out })
-}
-
-/// A member's heads, if we lack any. An outsider must push them, since our questions about them
-/// would tell it about the room.
-fn news(
-    view: &View,
-    server: &ServerName,
-    heads: Vec<OwnedEventId>,
-) -> Result<Option<Vec<OwnedEventId>>> {
-    let mut has_news = false;
-    for head in &heads {
-        has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
+    let (answer, news) = read_until_removal(&rooms, &room_id, &origin, read).await?;
+    if let (Some(room), Some(heads)) = (rooms.get(&room_id), news) {
+        repair.hint(room, origin, heads);
     }
-    let is_heard = has_news && view.is_open_to(server)?;
-    Ok(is_heard.then_some(heads))
+    Ok(answer)
 }
 
 pub(crate) async fn missed(
@@ -68,9 +55,9 @@ pub(crate) async fn missed(
     missed::Request { room_id, mut known, horizon, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
-    let read = move |view: &View, server: &_, farewell: Option<Farewell>| {
+    let read = move |view: &View, server: &_, removal: Option<Removal>| {
         let lagging_peer = LaggingPeer { server, known: &known, join_boundary: horizon };
-        let log = LogIndex::MIN..farewell.map_or(view.status().log_end, |last| last.log_end);
+        let log = LogIndex::MIN..removal.map_or(view.status().log_end, |last| last.log_end);
         let Missed { events, has_more, .. } =
             view.missed_by(&lagging_peer, log, missed::MAX_EVENTS)?;
         let mut size = 0;
@@ -82,6 +69,6 @@ pub(crate) async fn missed(
         Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
     };
     Ok(read_limiter
-        .in_turn(ReadKind::Large, read_up_to_farewell(&rooms, &room_id, &origin, read))
+        .in_turn(ReadKind::Large, read_until_removal(&rooms, &room_id, &origin, read))
         .await?)
 }

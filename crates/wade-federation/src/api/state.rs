@@ -21,7 +21,7 @@ use wade_rooms::{Error, Rooms, View};
 
 use super::{
     Streams,
-    gate::{Result, read_as_member},
+    gate::{Result, read_as_member, read_event},
     large_answer::{Interrupted, Length, write_events},
     peer::{Asker, Peer, PeerAt},
     read_limiter::{ReadKind, ReadLimiter},
@@ -50,7 +50,9 @@ pub(crate) async fn state_ids(
     request: state_ids::Request,
 ) -> wade_http::Result<JsonStream> {
     let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
-    if let Some(landmark) = landmark {
+    // The short cuts lead to events and chunks that a removed server may not have.
+    let is_member = view.status().destinations.contains(&origin);
+    if let Some(landmark) = landmark.filter(|_| is_member) {
         let diff = move |view: &View, _: &_| Ok(difference_since(view, &landmark, state)?);
         if let Some(difference) = read_as_member(&rooms, &request.room_id, &origin, diff).await? {
             let answer = json!({ "org.riverbendcommons.difference": difference });
@@ -58,7 +60,7 @@ pub(crate) async fn state_ids(
             return Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write));
         }
     }
-    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest) {
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && is_member) {
         let manifest = snapshots.manifest(&room, state, origin.clone()).await;
         if let Some(manifest) = manifest.map_err(MatrixError::internal)? {
             let write = move |out: &mut dyn Write| Ok(serde_json::to_writer(out, &manifest)?);
@@ -115,8 +117,9 @@ pub(crate) async fn event_auth(
     Peer(origin): Peer,
     request: event_auth::Request,
 ) -> wade_http::Result<JsonStream> {
-    let find = move |view: &View, _: &_| Ok((view.clone(), held(view, &request.event_id)?.index));
-    let (view, event) = read_as_member(&rooms, &request.room_id, &origin, find).await?;
+    let find = |view: &View, _: &_, id: &_| Ok((view.clone(), held(view, id)?.index));
+    let (view, event) =
+        read_event(&rooms, &request.room_id, &origin, request.event_id, find).await?;
     let write = move |out: &mut dyn Write| {
         write!(out, "{{")?;
         write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
@@ -131,10 +134,9 @@ async fn state_for(
     origin: &ServerName,
     event: OwnedEventId,
 ) -> Result<(View, FullState)> {
-    let read = move |view: &View, _: &_| {
-        Ok((view.clone(), state_before(view, held(view, &event)?.index)?))
-    };
-    read_as_member(rooms, room, origin, read).await
+    let read =
+        |view: &View, _: &_, id: &_| Ok((view.clone(), state_before(view, held(view, id)?.index)?));
+    read_event(rooms, room, origin, event, read).await
 }
 
 pub(super) fn held(view: &View, id: &EventId) -> Result<Arc<Event>> {

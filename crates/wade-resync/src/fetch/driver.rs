@@ -35,12 +35,12 @@ const LINGER: Duration = Duration::from_secs(60);
 /// Listing the room's servers takes time in proportion to them, so it is not done at every commit.
 const SERVERS_STAY_FRESH: Duration = Duration::from_secs(1);
 
-/// Once our users have left, nobody would answer.
+/// Once our users have left, peers serve us only what shows why, or what brings us back. So after
+/// each push we search for this long, which allows for asking for a state instead of a parent.
+const SEARCH_WHILE_OUT: Duration = Duration::from_mins(5);
+
 pub(super) fn lacks_something(status: &Status) -> bool {
-    status.is_live()
-        && (!status.missing.is_empty()
-            || !status.boundary_events.is_empty()
-            || status.resync.is_some())
+    !status.missing.is_empty() || !status.boundary_events.is_empty() || status.resync.is_some()
 }
 
 pub(super) struct Driver {
@@ -99,8 +99,12 @@ impl Driver {
 
     pub(super) async fn run(mut self) {
         let (mut watch, mut last_needed) = (self.room.watch(), Instant::now());
-        while last_needed.elapsed() < LINGER {
+        let mut last_live = Instant::now();
+        while last_needed.elapsed() < LINGER && last_live.elapsed() < SEARCH_WHILE_OUT {
             let status = watch.borrow_and_update().clone();
+            if status.is_live() || status.missing != self.wants {
+                last_live = Instant::now();
+            }
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
             self.observe(status);

@@ -108,6 +108,11 @@ impl WriteBuffer {
         Ok(Some((index, body)))
     }
 
+    /// The number that the next stored event will get.
+    pub(crate) fn events_end(&self) -> EventIndex {
+        EventIndex(self.counters.events)
+    }
+
     /// Spares the children of a held event the search for its number.
     pub(super) fn expect_children(&mut self, event: &Event) {
         self.recent_ids.insert(event.hash(), event.index);

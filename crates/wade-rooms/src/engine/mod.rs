@@ -45,7 +45,7 @@ use self::{
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::Saved,
-    send::{announce::Acl, rejoin::LastSentByUser},
+    send::{announce::Acl, departures::Departures, rejoin::LastSentByUser, removals::Removals},
 };
 pub(crate) use self::{
     backfill::{history::gap_field, redaction::too_late_field},
@@ -67,6 +67,7 @@ pub use self::{
         forgery::Authenticity, gather::MemberBatch, join::Members, unproven::Unproven,
     },
     receive::intake::Arrival,
+    send::removals::Removal,
 };
 use crate::{Destinations, Result, Resync, Status, Unchecked, cache::ReadCache};
 
@@ -94,6 +95,8 @@ pub(crate) struct Engine {
     destinations: Destinations,
     pending: Pending,
     tips: TipTracker,
+    removals: Removals,
+    departures: Departures,
 
     /// What can be worked out again after a restart.
     reauth: Option<Reauthorization>,
@@ -136,6 +139,8 @@ struct Progress {
     outbox_floor: OutboxIndex,
     /// Since the last review, an auth event has got back something that the rules read.
     has_restored: bool,
+    /// The first of the participations since we last had full state.
+    provisional_since: Option<u32>,
 }
 
 impl Engine {
@@ -172,6 +177,8 @@ impl Engine {
             signed: Signed::new(),
             early: EarlyMessages::default(),
             tips: TipTracker::load(&cache)?,
+            removals: Removals::load(&cache)?,
+            departures: Departures::load(&cache)?,
             merges: Merges::default(),
             background: BackgroundMerge::default(),
             local_members: state.known_on(&cache, &identity.server_name)?.joined,
@@ -228,6 +235,7 @@ impl Engine {
     /// Returns once everything is on disk.
     pub(crate) fn commit(&mut self) -> Result<()> {
         self.flush_sender_order_if_due();
+        self.follow_removals()?;
         self.refresh_acl()?;
         let mark = self.mark();
         let is_news = mark != self.marked.1;
@@ -250,6 +258,8 @@ impl Engine {
         self.confirmation.save(cache, batch);
         self.via.save(cache, batch);
         self.tips.save(cache, batch);
+        self.removals.save(cache, batch);
+        self.departures.save(cache, batch);
         for (gap, levels) in self.gaps.values_mut() {
             gap.save(cache, batch);
             levels.save(cache, batch);
@@ -284,6 +294,7 @@ impl Engine {
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
             tips: self.tips.list(),
+            removed: self.removals.due(),
             unchecked: self.unchecked.clone(),
             needs_backfill: self.needs_backfill(),
             forgeries: self.forgeries.len(),

@@ -19,6 +19,7 @@ mod oracle;
 mod other_rooms;
 mod partial;
 mod random;
+mod removals;
 mod returns;
 mod server;
 mod soft_failure;

@@ -96,6 +96,7 @@ impl Server {
     pub(super) fn run(&mut self) {
         loop {
             self.engine.advance_while(|| true).unwrap();
+            self.engine.leave_again(MilliSecondsSinceUnixEpoch(u32::MAX.into())).unwrap();
             self.engine.commit().unwrap();
             self.merging.extend(self.engine.merges_to_start(much_later()));
             let is_idle = !self.engine.has_work() && self.merging.is_empty();

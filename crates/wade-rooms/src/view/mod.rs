@@ -1,11 +1,11 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
 mod chains;
-mod farewell;
 mod heads;
 mod moderators;
 mod peer_state;
 mod redaction;
+mod removal;
 mod signers;
 mod supplied;
 mod tips;
@@ -27,7 +27,6 @@ use wade_store::{
 pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
-    farewell::Farewell,
     peer_state::{Lacking, StateIds},
     redaction::Shown,
     supplied::CommonDescendant,

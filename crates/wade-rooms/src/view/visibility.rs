@@ -98,7 +98,9 @@ impl View {
     /// has no hole. A message that we have no state for yet is withheld instead, since the server
     /// may turn out to be entitled to it, and would keep the redacted copy.
     pub fn copy_for(&self, server: &ServerName, event: Arc<Event>) -> Result<Option<Arc<Event>>> {
-        if self.server_may_see(server, &event)? {
+        if self.removal(server)?.is_some_and(|removal| !removal.covers(event.index)) {
+            return Ok(None);
+        } else if self.server_may_see(server, &event)? {
             return Ok(Some(self.shown(event)?.event));
         }
         let meta = self.meta(event.index)?;
@@ -107,12 +109,17 @@ impl View {
         Ok(is_decided.then(|| self.redacted_copy(&event)))
     }
 
-    /// Whether a server in the room may have the event's content, or only its redacted form.
+    /// Whether a server that is or was in the room may have the event's content, or only its redacted form.
     pub fn server_may_see(&self, server: &ServerName, event: &Event) -> Result<bool> {
         if event.sender().server_name() == server
             || event.target().is_some_and(|user| user.server_name() == server)
         {
             return Ok(true);
+        }
+        if let Some(removal) = self.removal(server)?
+            && !self.is_from_before(&removal, server, event)?
+        {
+            return Ok(false);
         }
         let meta = self.meta(event.index)?;
         let row = meta.log_index.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));

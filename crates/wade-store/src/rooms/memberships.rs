@@ -1,7 +1,8 @@
 //! Which rooms each of our own users has to do with.
 
 use ruma::{
-    EventId, OwnedEventId, OwnedRoomId, RoomId, UserId, events::AnyStrippedStateEvent, serde::Raw,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, RoomId, UserId,
+    events::AnyStrippedStateEvent, serde::Raw,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -33,6 +34,8 @@ pub struct MembershipRecord {
 pub struct Outside {
     pub pdu: Box<RawValue>,
     pub stripped_state: Vec<Raw<AnyStrippedStateEvent>>,
+    /// When the user last turned the room down. A later invite, which anybody can send, keeps it.
+    pub declined_at: Option<MilliSecondsSinceUnixEpoch>,
 }
 
 column_type!(Outside as Text:

@@ -113,7 +113,7 @@ impl Engine {
     /// Looks again at some of the backfilled `rows`, now that the state at the join is better
     /// known, and gives the rest.
     pub(crate) fn reauthorize_history(&mut self, rows: Range<LogIndex>) -> Result<Range<LogIndex>> {
-        let mut backfill_auth = self.backfill_auth(rows.start.participation(), &[])?;
+        let mut backfill_auth = self.backfill_auth(self.progress.log_end.participation(), &[])?;
         let (cache, newest_first) = (self.cache(), Direction::Backward);
         let some = cache.store.log(
             cache.number,

@@ -120,10 +120,13 @@ impl Engine {
         })
     }
 
-    /// The rows that backfill has added to this stay.
+    /// The rows before our join that no full state has authorized: those that backfill has added,
+    /// and those of earlier participations that ended while the state was partial.
     pub(crate) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
         let participation = self.progress.log_end.participation();
-        Ok(self.gap(participation)?.0.oldest..LogIndex::start_of(participation))
+        let unchecked = self.progress.provisional_since.map(LogIndex::floor_of);
+        Ok(unchecked.unwrap_or(self.gap(participation)?.0.oldest)
+            ..LogIndex::start_of(participation))
     }
 
     pub(crate) fn gap(

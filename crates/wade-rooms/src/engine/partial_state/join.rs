@@ -61,6 +61,7 @@ impl Engine {
         state: State,
         members: Members,
     ) -> Result<()> {
+        self.departures.forget(join.sender());
         if !self.confirmation.is_refuted()
             && (self.local_members > 0 || self.resumes_participation(&join)?)
         {
@@ -76,10 +77,13 @@ impl Engine {
             return Err(Error::invalid("that join has been made before"));
         }
 
+        self.conclude_removals()?;
         self.record_last_sent()?;
         let abandoned = self.confirmation.is_refuted().then(|| self.mark());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
+        let participation = self.progress.log_end.participation();
+        self.progress.provisional_since.get_or_insert(participation);
         via.retain(|server| *server != resident);
         *self.via = [resident.clone()].into_iter().chain(via).collect();
         let outbox_start = self.progress.outbox_end;
@@ -236,7 +240,7 @@ impl Engine {
     /// Ends partial state, once a review has settled all but the `without_state` events.
     pub(crate) fn turn_full(&mut self, without_state: &[EventIndex]) -> Result<()> {
         let Some(partial) = self.partial.take() else { return Ok(()) };
-        self.resync = None;
+        (self.resync, self.progress.provisional_since) = (None, None);
         let join = self.buffer.event(partial.join)?;
         self.pending.stop_waiting(&join);
         for &event in without_state {

@@ -50,6 +50,9 @@ impl Engine {
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
         self.tips.remove(event.hash());
         let is_accepted = auth_result.verdict == Verdict::Accepted;
+        if is_accepted && !self.is_boundary_event(event) {
+            self.record_accepted(event);
+        }
         if is_accepted && !below_join {
             self.advance_heads(
                 event,

@@ -113,9 +113,12 @@ impl Heads {
         self.states.contains_key(&event)
     }
 
+    pub(crate) fn states(&self) -> impl Iterator<Item = State> {
+        self.states.values().map(|&(state, _)| state)
+    }
+
     pub(crate) fn merge(&self) -> Merge {
-        Merge::from_iter(self.states.values().map(|&(state, _)| state))
-            .partial_since(self.partial_since)
+        Merge::from_iter(self.states()).partial_since(self.partial_since)
     }
 
     /// Notes that an accepted event follows `predecessors`.

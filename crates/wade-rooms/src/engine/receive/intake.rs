@@ -32,6 +32,9 @@ impl Engine {
         arrival: Arrival,
     ) -> Result<()> {
         events.retain(|event| event.room_id() == self.cache().id);
+        if arrival == Arrival::Pushed && !events.is_empty() {
+            self.record_push_from(origin);
+        }
         match arrival {
             Arrival::Pushed
                 if !self.pending.has_room_for(origin) && !self.follow_on(&events)? =>

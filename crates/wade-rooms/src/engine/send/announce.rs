@@ -56,6 +56,9 @@ impl Engine {
         let event = self.buffer.event(entry.event)?;
         let Some(user) = event.target() else { return Ok(()) };
         let membership = change.new.and_then(|new| new.membership).unwrap_or(Membership::Leave);
+        if membership == Membership::Join {
+            self.departures.check(user);
+        }
         let departure = (was_joined && membership != Membership::Join).then(|| self.mark());
         let (room, id) = (&self.buffer.cache.id, change.new.map(|_| event.id()));
         self.buffer.batch.set_membership(user, room, membership, id, departure);
@@ -81,8 +84,9 @@ impl Engine {
                     _ => self.progress.outbox_end,
                 };
                 self.entitle(server, Span { start, end: None });
-            } else if !is_in && !new.is_partial() {
+            } else if !is_in && !new.is_partial() && self.destinations.contains(server) {
                 self.strike_off(server);
+                self.removals.begin(server, self.progress.log_end);
             }
         }
         Ok(())
@@ -97,6 +101,12 @@ impl Engine {
     ) -> Result<()> {
         let (now, then) = (self.servers_in(self.progress.state)?, self.servers_in(at_join)?);
         let (is_shared, end) = (self.history_is_shared()?, self.progress.outbox_end);
+        for gone in self.destinations.servers().filter(|server| !now.contains(*server)) {
+            // The resident may have listed a server that was never here.
+            if self.state().known_on(&self.buffer, gone)?.entries > 0 {
+                self.removals.begin(gone, self.progress.log_end);
+            }
+        }
         self.replace_destinations(now, |server| {
             if is_shared || then.contains(server) { start } else { end }
         });
@@ -172,6 +182,9 @@ impl Engine {
 
     fn entitle(&mut self, server: &ServerName, span: Span) {
         if server != self.identity.server_name {
+            if span.end.is_none() {
+                self.removals.end(server);
+            }
             let spans = self.destinations.grant(server, span);
             self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
         }

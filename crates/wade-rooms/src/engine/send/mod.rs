@@ -1,6 +1,8 @@
 //! Our own users' events, and the servers to which they are owed.
 
 pub(super) mod announce;
+pub(super) mod departures;
 pub(super) mod local;
 pub(super) mod merge;
 pub(super) mod rejoin;
+pub(super) mod removals;

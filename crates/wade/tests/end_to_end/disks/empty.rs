@@ -92,7 +92,7 @@ async fn a_member_cannot_have_its_events_broadcast_by_joining_again() {
     let (hub, member, bystander) =
         tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
     let ada = hub.user("ada").await;
-    let room = ada.create_public_room().await;
+    let room = ada.create_room(json!({ "preset": "public_chat", "room_version": "12" })).await;
     bystander.join(&room, hub.name()).await;
     let pen = Pen::of(&member, &hub, &ada, &room).await;
     let bulk = pen.message("Bulk", &ada.say(&room, "Welcome").await);

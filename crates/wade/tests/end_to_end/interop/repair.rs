@@ -5,7 +5,7 @@ use serde_json::json;
 use super::Synapse;
 use crate::{
     harness::{Speaks, User, World, escape, eventually},
-    joining::converge,
+    joining::{converge, has_membership},
 };
 
 #[tokio::test]
@@ -52,4 +52,81 @@ async fn what_a_dead_server_told_only_wade_or_only_synapse_reaches_the_other() {
     let has_all = async || (ada.history(room).await.len() == 71).then_some(());
     eventually("the hub has what only Synapse was told", has_all).await;
     assert!(hub_gate.requests().iter().all(|request| !request.contains("/backfill/")));
+}
+
+/// Synapse joins through a server that has not heard of a ban, so it has a head that the ban's
+/// server lacks and lacks one that it has. Nobody speaks again.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn a_merge_leaves_synapse_with_our_state_and_its_users_see_no_dummy_event() {
+    let world = World::new();
+    let ((hub, hub_gate), (other, other_gate), (synapse, synapse_gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), Synapse::start(&world));
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let (sam, tom) = (
+        User::register(synapse.client(), "sam").await,
+        User::register(synapse.client(), "tom").await,
+    );
+    let room = &ada.create_public_room().await;
+    bob.join(room, hub.name()).await;
+    converge(&bob, &ada, room).await;
+    [&other_gate, &synapse_gate].iter().for_each(|gate| gate.shut_out(hub.name()));
+    hub_gate.hold("/");
+    ada.set_topic(room, "Soldering").await;
+    ada.act(room, "ban", &tom).await.ok();
+    for _ in 0..5 {
+        bob.say(room, "Meanwhile").await;
+    }
+    for user in [&sam, &tom] {
+        user.join(room, other.name()).await;
+        converge(user, &bob, room).await;
+    }
+
+    [hub_gate, other_gate, synapse_gate].iter().for_each(|gate| gate.release());
+
+    has_membership(&sam, room, &tom, "ban").await;
+    converge(&sam, &ada, room).await;
+    let is_merged = async || {
+        [&hub, &other].iter().any(|it| it.log().contains("merged a lasting fork")).then_some(())
+    };
+    eventually("the fork is merged", is_merged).await;
+    sam.sees(room, &ada.say(room, "All here?").await).await;
+    for user in [&ada, &bob, &sam] {
+        let page = user.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await.ok();
+        let seen = format!("{page}{}", user.sync(None).await);
+        assert!(seen.contains("Meanwhile"), "{seen}");
+        assert!(!seen.contains("dummy_event"), "{seen}");
+    }
+    converge(&sam, &ada, room).await;
+}
+
+/// Nobody pushes Synapse the ban, since the server that made it did not know of the join.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn synapse_is_shown_a_ban_that_crossed_the_join_of_its_only_user() {
+    let world = World::new();
+    let ((hub, hub_gate), (other, other_gate), (synapse, _gate)) =
+        tokio::join!(world.gated_wade(), world.gated_wade(), Synapse::start(&world));
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let sam = User::register(synapse.client(), "sam").await;
+    let room = &ada.create_public_room().await;
+    bob.join(room, hub.name()).await;
+    converge(&bob, &ada, room).await;
+    other_gate.shut_out(hub.name());
+    hub_gate.hold("/");
+    ada.act(room, "ban", &sam).await.ok();
+    ada.say(room, "Not for Sam").await;
+    for _ in 0..5 {
+        bob.say(room, "Meanwhile").await;
+    }
+    sam.join(room, other.name()).await;
+    converge(&sam, &bob, room).await;
+
+    [hub_gate, other_gate].iter().for_each(|gate| gate.release());
+
+    let is_out =
+        async || (sam.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(());
+    eventually("Synapse has put its user out", is_out).await;
+    let page = sam.get(&format!("/rooms/{room}/messages?dir=b&limit=100")).await;
+    assert!(!page.body.to_string().contains("Not for Sam"));
 }

@@ -128,7 +128,7 @@ pub(crate) fn pdu(event: &Verified) -> Value {
 }
 
 /// The bodies of all the messages that `user` can scroll back to, oldest first.
-async fn scroll_back(user: &User, room: &str) -> Vec<String> {
+pub(crate) async fn scroll_back(user: &User, room: &str) -> Vec<String> {
     let (mut bodies, mut from) = (Vec::new(), String::new());
     loop {
         let page = user.get(&format!("/rooms/{room}/messages?dir=b&limit=50{from}")).await.ok();

@@ -6,8 +6,8 @@
 mod absence;
 mod gaps;
 mod limits;
+mod membership;
 mod outsiders;
-mod strays;
 
 use serde_json::json;
 

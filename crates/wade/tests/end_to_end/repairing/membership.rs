@@ -7,7 +7,7 @@ use super::Member;
 use crate::{
     disks::{keep_only_the_key, start_with_only_the_key},
     harness::{Puppet, Speaks, User, World, eventually},
-    joining::{converge, has_membership, promote, push},
+    joining::{Pen, converge, has_membership, pdu, promote, push, scroll_back},
 };
 
 /// A hub and one more member, with a third server that is yet to join and has little timeout.
@@ -29,7 +29,14 @@ impl Scene {
             Member::new(&world, Speaks::Wade),
             home.started()
         );
-        let (room, home) = (hub.user.create_public_room().await, Member::of(home, gate).await);
+        let (room, home) = (
+            hub.user
+                .create_room(
+                    json!({ "preset": "public_chat", "name": "Workshop", "room_version": "12" }),
+                )
+                .await,
+            Member::of(home, gate).await,
+        );
         other.user.join(&room, hub.name()).await;
         converge(&other.user, &hub.user, &room).await;
         Self { world, room, hub, other, home }
@@ -181,14 +188,140 @@ async fn a_user_whose_ban_is_undone_after_their_server_has_gone_is_back() {
 }
 
 #[tokio::test]
-async fn a_user_whose_leave_the_room_has_not_had_leaves_again() {
+async fn a_leave_that_could_not_be_pushed_is_fetched_from_the_server_that_is_out() {
     let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
     [hub, other].into_iter().for_each(|member| member.gate.hold("/send/"));
-    ["missed", "/event/"].into_iter().for_each(|request| home.gate.hold(request));
     home.user.leave(room).await;
 
     has_membership(&hub.user, room, &home.user, "leave").await;
     has_left(&home.user, room).await;
+}
+
+/// The hub does not know of the join when it bans, and its ban is shallower than the join.
+async fn a_ban_crosses_the_join(speaks: Speaks) {
+    let Scene { room, hub, other, home, .. } = &Scene::new(speaks).await;
+    [other, home].into_iter().for_each(|far| hub.cut_off_from(far));
+    hub.user.act(room, "ban", &home.user).await.ok();
+    for _ in 0..3 {
+        other.user.say(room, "Meanwhile").await;
+    }
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    has_left(&home.user, room).await;
+}
+
+#[tokio::test]
+async fn a_user_whose_join_crossed_their_ban_does_not_stay_joined_at_home() {
+    a_ban_crosses_the_join(Speaks::Wade).await;
+}
+
+#[tokio::test]
+async fn nor_do_they_on_a_server_that_never_asks_anybody() {
+    a_ban_crosses_the_join(Speaks::PlainMatrix).await;
+}
+
+/// Each side of the partition has put the other out, so neither has a reason to talk to it.
+#[tokio::test]
+async fn a_user_banned_by_a_moderator_who_was_banned_meanwhile_is_back_and_the_moderator_is_out() {
+    let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
+    let promotion = promote(&hub.user, room, &other.user.id).await;
+    for member in [other, home] {
+        member.gets(room, &promotion).await;
+        hub.cut_off_from(member);
+    }
+    other.user.act(room, "ban", &home.user).await.ok();
+    has_left(&home.user, room).await;
+    hub.user.act(room, "ban", &other.user).await.ok();
+
+    [hub, other, home].into_iter().for_each(|member| member.gate.release());
+
+    has_left(&other.user, room).await;
+    is_back(&home.user, room).await;
+    converge(&home.user, &hub.user, room).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_whose_only_user_is_banned_by_a_forgery_misses_nothing_and_does_not_join_again()
+{
+    let Scene { world, room, hub, other, home } = &Scene::new(Speaks::Wade).await;
+    let mallory = Puppet::new(world).await;
+    promote(&hub.user, room, mallory.user().as_str()).await;
+    let pen = Pen::of(&mallory, &hub.server, &hub.user, room).await;
+    hub.user.post(&format!("/rooms/{room}/ban"), json!({ "user_id": mallory.user() })).await.ok();
+    hub.user.say(room, "Before").await;
+    [hub, other].into_iter().for_each(|member| member.gate.hold("/state"));
+    home.user.join(room, hub.name()).await;
+    let hello = home.user.say(room, "Hello").await;
+    let pen = pen.citing(&hub.user, &home.user.id).await;
+    let ban =
+        pen.event("m.room.member", Some(&home.user.id), json!({ "membership": "ban" }), &hello);
+    push(&mallory, &home.server, &[pdu(&ban)]).await.ok();
+    has_left(&home.user, room).await;
+    hub.gets(room, &hello).await;
+    let meanwhile = hub.user.say(room, "Meanwhile").await;
+    // Long enough for this server to have acted on a reminder.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+
+    [hub, other].into_iter().for_each(|member| member.gate.release());
+
+    is_back(&home.user, room).await;
+    home.user.sees(room, &meanwhile).await;
+    assert_eq!(scroll_back(&home.user, room).await, ["Before", "Hello", "Meanwhile"]);
+    let requests = [hub, other].map(|member| member.gate.requests()).concat();
+    let joins = requests.iter().filter(|request| request.contains("/send_join/")).count();
+    assert_eq!(joins, 3, "one for each member but the hub");
+}
+
+#[tokio::test]
+async fn a_join_that_only_its_dead_resident_had_is_pushed_by_the_joiner() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    [&*other, &*home].into_iter().for_each(|far| hub.cut_off_from(far));
+    home.user.join(room, other.name()).await;
+    converge(&home.user, &other.user, room).await;
+    other.server.kill();
+
+    [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.shut_out_nobody());
+
+    has_membership(&hub.user, room, &home.user, "join").await;
+}
+
+#[tokio::test]
+async fn a_rejected_event_that_only_one_server_has_reaches_the_others() {
+    let Scene { world, room, hub, other, .. } = &Scene::new(Speaks::Wade).await;
+    let member = Puppet::new(world).await;
+    let pen = Pen::of(&member, &hub.server, &hub.user, room).await;
+    let welcome = hub.user.say(room, "Welcome").await;
+    other.gets(room, &welcome).await;
+    let rejected = pen.event("m.room.name", Some(""), json!({ "name": "Mine" }), &welcome);
+
+    push(&member, &hub.server, &[pdu(&rejected)]).await.ok();
+
+    let ask = || member.ask(other.name(), get_event::v1::Request::new(rejected.id().into()));
+    eventually("it is stored", async || (ask().await.status == 200).then_some(())).await;
+}
+
+/// The resident takes the join and pretends to fail. The user then turns its invite down.
+#[tokio::test]
+async fn a_second_invite_does_not_help_a_resident_to_put_in_a_user_who_has_declined() {
+    let Scene { world, room, hub, home, .. } = &Scene::new(Speaks::Wade).await;
+    hub.user.act(room, "invite", &home.user).await.ok();
+    hub.gate.falsify("/send_join/", |answer| *answer = json!({}));
+    assert_ne!(home.user.try_join(room, hub.name()).await.status, 200);
+    let join = hub.user.state(room).await[&("m.room.member".into(), home.user.id.clone())].clone();
+    let as_home = Puppet::in_place_of(world, &home.server);
+    let copy = as_home.ask(hub.name(), get_event::v1::Request::new(join.parse().unwrap())).await;
+    home.user.leave(room).await;
+    hub.user.act(room, "invite", &home.user).await.ok();
+
+    hub.gate.falsify("/make_join/", move |offer| offer["event"]["auth_events"] = json!([join]));
+    let liar = Puppet::in_place_of(world, &hub.server);
+    push(&liar, &home.server, &[copy.ok()["pdus"][0].clone()]).await.ok();
+
+    home.server.logs("the room counts in a user who has left it").await;
+    assert!(home.user.sync(None).await["rooms"]["invite"].get(room).is_some());
 }
 
 #[tokio::test]
@@ -219,8 +352,10 @@ async fn an_invite_does_not_help_the_only_witness_to_bring_back_a_user_who_has_l
     hub.gate.falsify("/make_join/", move |offer| offer["event"]["auth_events"] = json!([join]));
     push(&liar, &home.server, &[copy.ok()["pdus"][0].clone()]).await.ok();
 
-    home.server.logs("the room counts in a user who has left it").await;
+    // The push was answered, and a room that we know is never polled about.
     assert!(home.user.sync(None).await["rooms"]["invite"].get(room).is_some());
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(home.user.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
 }
 
 async fn has_left(user: &User, room: &str) {

@@ -1,0 +1,106 @@
+//! Keeping out a user who has left.
+//!
+//! We go on resolving a room that we are out of, so a user whose ban is undone is simply back. But
+//! resolution can undo a user's own leave too, or a resident may never have had it. Then we sign
+//! their leave again, in the same commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Draft, Event, EventIndex, Membership, Slot};
+use wade_store::Batch;
+
+use crate::{
+    Error, Result,
+    cache::ReadCache,
+    engine::{Engine, saved::Saved},
+};
+
+/// When a user said that they want no more of the room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Departure {
+    events_end: EventIndex,
+    time: MilliSecondsSinceUnixEpoch,
+}
+
+impl Departure {
+    /// Whether the user has come back since, by a join that we lost with a disk.
+    fn is_undone_by(self, join: &Event) -> bool {
+        // A leave is the last event that was stored before its departure.
+        let follows_leave = join.auth.iter().any(|cited| cited.0 + 1 == self.events_end.0);
+        join.index >= self.events_end && (join.origin_server_ts() > self.time || follows_leave)
+    }
+}
+
+/// Our users whose own last act was to leave the room, turn it down or forget it.
+pub(crate) struct Departures {
+    users: Saved<BTreeMap<OwnedUserId, Departure>>,
+    /// Those of them whom the state may count in.
+    to_check: BTreeSet<OwnedUserId>,
+}
+
+impl Departures {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let users: Saved<BTreeMap<_, _>> = Saved::load(cache, "departures")?;
+        Ok(Self { to_check: users.keys().cloned().collect(), users })
+    }
+
+    pub(crate) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.users.save(cache, batch);
+    }
+
+    /// The state now counts `user` in.
+    pub(crate) fn check(&mut self, user: &UserId) {
+        self.to_check.extend(self.users.contains_key(user).then(|| user.to_owned()));
+    }
+
+    /// `user` has asked to join.
+    pub(crate) fn forget(&mut self, user: &UserId) {
+        if self.users.contains_key(user) {
+            self.users.remove(user);
+        }
+    }
+}
+
+impl Engine {
+    /// See [`crate::Room::record_departure`].
+    pub(crate) fn record_departure(&mut self, user: &UserId, time: MilliSecondsSinceUnixEpoch) {
+        let departure = Departure { events_end: self.buffer.events_end(), time };
+        self.departures.users.insert(user.to_owned(), departure);
+    }
+
+    /// We have just signed `event`.
+    pub(crate) fn record_own_act(&mut self, event: &Event) {
+        let user = event.sender();
+        if event.target() == Some(user) && user.server_name() == self.identity.server_name {
+            match event.membership() {
+                Some(Membership::Leave) => self.record_departure(user, event.origin_server_ts()),
+                _ => self.departures.forget(user),
+            }
+        }
+    }
+
+    /// Signs a leave for each user who has left and whom the state counts in all the same.
+    pub(crate) fn leave_again(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<()> {
+        for user in std::mem::take(&mut self.departures.to_check) {
+            let member = self.progress.state.event(&self.buffer, Slot::member(&user))?;
+            let join = member.filter(|event| event.membership() == Some(Membership::Join));
+            let (Some(join), Some(&departure)) = (join, self.departures.users.get(&user)) else {
+                continue;
+            };
+            if departure.is_undone_by(&join) {
+                self.departures.forget(&user);
+                continue;
+            }
+            let leave = Draft::membership(&user, &user, Membership::Leave, Default::default());
+            match self.send(&leave, None, now) {
+                Ok(_) => tracing::info!(room = %self.cache().id, %user, "a user has left again"),
+                Err(error @ Error::Store(_)) => return Err(error),
+                // It may take full state.
+                Err(_) => self.departures.check(&user),
+            }
+        }
+        Ok(())
+    }
+}

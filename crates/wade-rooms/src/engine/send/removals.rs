@@ -1,0 +1,233 @@
+//! Showing a server that it has been put out of the room.
+//!
+//! Pushing it the ban is not enough. The ban's own server may not have known that it was in, and a
+//! newcomer may have the ban and not count it, if it is shallower than its join. So whoever counted
+//! the server in waits until every head leaves it out, and then owes it those heads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use ruma::{OwnedServerName, ServerName, events::StateEventType};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot};
+use wade_store::{Batch, rooms::LogIndex};
+
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{Engine, saved::Saved},
+};
+
+/// A banned user can keep a head in which they are joined, and must not learn of more and more
+/// events that way. After this many rows every honest head is deeper than their join anyway.
+const MAX_WAIT_IN_ROWS: u64 = 256;
+/// A dead server never takes its heads. Beyond this many, a server gets them only by asking.
+const MAX_DUE: usize = 4096;
+/// With more former members than this, a server is not presumed to know that all have left.
+const MAX_MEMBERS: usize = 64;
+
+/// What a server that is no longer in the room may still have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Removal {
+    /// The heads that it is shown in place of the present ones.
+    pub heads: Vec<EventIndex>,
+    /// Where the log ended then.
+    pub log_end: LogIndex,
+    /// It is served no event that we stored later.
+    pub(crate) events_end: EventIndex,
+    /// Where the log ended when it dropped out. Later rows it gets redacted.
+    pub(crate) readable_until: LogIndex,
+}
+
+impl Removal {
+    pub(crate) fn read(cache: &ReadCache, server: &ServerName) -> Result<Option<Self>> {
+        Ok(cache.store.room_field(cache.number, &Self::field(server))?)
+    }
+
+    fn field(server: &ServerName) -> String {
+        format!("removal of {server}")
+    }
+}
+
+/// Why a server that is not in the room seems to believe that it is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sign {
+    /// It has pushed us something.
+    Pushed,
+    /// We have accepted an event after which it is joined.
+    JoinedOnABranch,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Waiting {
+    since: LogIndex,
+    readable_until: LogIndex,
+}
+
+pub(crate) struct Removals {
+    /// The servers that some head still counts in.
+    waiting: Saved<BTreeMap<OwnedServerName, Waiting>>,
+    /// The servers that are yet to be pushed their [`Removal::heads`].
+    due: Saved<Arc<BTreeSet<OwnedServerName>>>,
+    /// What this commit has brought.
+    dropped_out: BTreeSet<OwnedServerName>,
+    signs: BTreeMap<OwnedServerName, Sign>,
+}
+
+impl Removals {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            waiting: Saved::load(cache, "removals waiting")?,
+            due: Saved::load(cache, "removals due")?,
+            dropped_out: BTreeSet::new(),
+            signs: BTreeMap::new(),
+        })
+    }
+
+    pub(crate) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.waiting.save(cache, batch);
+        self.due.save(cache, batch);
+    }
+
+    pub(crate) fn due(&self) -> Arc<BTreeSet<OwnedServerName>> {
+        self.due.clone()
+    }
+
+    /// `server` has lost its last member, and the log ends at `log_end`.
+    pub(crate) fn begin(&mut self, server: &ServerName, log_end: LogIndex) {
+        self.waiting.insert(server.to_owned(), Waiting { since: log_end, readable_until: log_end });
+        self.dropped_out.insert(server.to_owned());
+    }
+
+    /// `server` is back in the room, or has been shown why it is not.
+    pub(crate) fn end(&mut self, server: &ServerName) {
+        if self.due.contains(server) {
+            Arc::make_mut(&mut self.due).remove(server);
+        }
+    }
+
+    fn make_due(&mut self, server: OwnedServerName) {
+        if self.due.len() < MAX_DUE && !self.due.contains(&server) {
+            Arc::make_mut(&mut self.due).insert(server);
+        }
+    }
+}
+
+impl Engine {
+    pub(crate) fn mark_removal_shown(&mut self, server: &ServerName) {
+        self.removals.end(server);
+    }
+
+    /// `origin` has pushed us something. If it is out, it may have lost the reason with a disk.
+    pub(crate) fn record_push_from(&mut self, origin: &ServerName) {
+        if self.local_members > 0 && !self.destinations.contains(origin) {
+            self.removals.signs.entry(origin.to_owned()).or_insert(Sign::Pushed);
+        }
+    }
+
+    /// We have accepted `event` as news. Its server may have joined through one that had not heard
+    /// of its ban, and then nobody but that one has ever counted it in.
+    pub(crate) fn record_accepted(&mut self, event: &Event) {
+        let server = event.sender().server_name();
+        let is_joined =
+            event.target() != Some(event.sender()) || event.membership() == Some(Membership::Join);
+        if is_joined && server != self.identity.server_name && !self.destinations.contains(server) {
+            self.removals.signs.insert(server.to_owned(), Sign::JoinedOnABranch);
+        }
+    }
+
+    /// Brings the removals up to date with the heads, before a commit.
+    pub(crate) fn follow_removals(&mut self) -> Result<()> {
+        for (server, sign) in std::mem::take(&mut self.removals.signs) {
+            if !self.destinations.contains(&server) && !self.removals.waiting.contains_key(&server)
+            {
+                self.heed_sign(server, sign)?;
+            }
+        }
+        let (dropped_out, end) =
+            (std::mem::take(&mut self.removals.dropped_out), self.progress.log_end);
+        for (server, waiting) in self.removals.waiting.clone() {
+            if self.destinations.contains(&server) {
+                self.removals.waiting.remove(&server);
+            } else if end.0 - waiting.since.0 >= MAX_WAIT_IN_ROWS || !self.some_head_has(&server)? {
+                self.conclude_removal(server, waiting)?;
+            } else if dropped_out.contains(&server) {
+                self.write_removal(&server, waiting);
+            }
+        }
+        Ok(())
+    }
+
+    /// Before a new participation, whose heads are not for those who were put out in this one.
+    pub(crate) fn conclude_removals(&mut self) -> Result<()> {
+        self.removals
+            .waiting
+            .clone()
+            .into_iter()
+            .try_for_each(|(server, it)| self.conclude_removal(server, it))
+    }
+
+    fn heed_sign(&mut self, server: OwnedServerName, sign: Sign) -> Result<()> {
+        let earlier = Removal::read(self.cache(), &server)?;
+        // Anybody who was ever let in can make such events for ever. So they earn newer heads only
+        // where their server could see those anyway, by joining under another name.
+        if sign == Sign::JoinedOnABranch && self.partial.is_none() && self.is_public()? {
+            let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
+            let waiting = Waiting { since: self.progress.log_end, readable_until };
+            self.removals.waiting.insert(server, waiting);
+        } else if earlier.is_some() {
+            self.removals.make_due(server);
+        }
+        Ok(())
+    }
+
+    fn conclude_removal(&mut self, server: OwnedServerName, waiting: Waiting) -> Result<()> {
+        self.removals.waiting.remove(&server);
+        self.write_removal(&server, waiting);
+        if !self.has_left_by_itself(&server)? {
+            self.removals.make_due(server);
+        }
+        Ok(())
+    }
+
+    fn write_removal(&mut self, server: &ServerName, Waiting { readable_until, .. }: Waiting) {
+        let (heads, events_end) = (self.heads.indexes().collect(), self.buffer.events_end());
+        let removal = Removal { heads, log_end: self.progress.log_end, events_end, readable_until };
+        self.buffer.batch.set_room_field(
+            self.buffer.cache.number,
+            &Removal::field(server),
+            &removal,
+        );
+    }
+
+    fn some_head_has(&self, server: &ServerName) -> Result<bool> {
+        for state in self.heads.states() {
+            if state.tally(&self.buffer, Prefix::server(server))?.joined > 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the state has members on `server`, and each of them left of their own accord.
+    fn has_left_by_itself(&self, server: &ServerName) -> Result<bool> {
+        let mut members = 0;
+        for entry in self.progress.state.entries(&self.buffer, Prefix::server(server)) {
+            let event = self.buffer.event(entry?.event)?;
+            members += 1;
+            if members > MAX_MEMBERS || event.target() != Some(event.sender()) {
+                return Ok(false);
+            }
+        }
+        Ok(members > 0)
+    }
+
+    fn is_public(&self) -> Result<bool> {
+        let rules =
+            self.progress.state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
+        let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
+        Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
+    }
+}

@@ -1,0 +1,172 @@
+//! Events decide who is in the room, and a server that is put out is shown why and nothing more.
+
+use ruma::{OwnedEventId, server_name};
+use serde_json::json;
+
+use super::{
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, draft, member, message, topic},
+    server::Server,
+};
+use crate::Display;
+
+/// Ada's server is in the room with full state, and so is Mallory's.
+fn scene() -> (Server, Model) {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    (server, model)
+}
+
+/// The heads that Mallory's server is to be pushed.
+fn due(server: &Server) -> Option<Vec<OwnedEventId>> {
+    let (view, rogue) = (server.view(), server_name!("rogue"));
+    let removal = view.removal(rogue).unwrap().filter(|_| view.status().removed.contains(rogue))?;
+    Some(view.hashes(removal.heads).unwrap().iter().map(|head| head.event_id()).collect())
+}
+
+fn is_given(server: &Server, id: &OwnedEventId) -> bool {
+    server.view().find_copy_for(server_name!("rogue"), id).unwrap().is_some()
+}
+
+#[test]
+fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_later() {
+    let (mut server, mut model) = scene();
+    let (fork, start) = (model.heads(), model.order.len());
+    let beside = model.add(message(FOUNDER, "Beside the ban"));
+    let ban = model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[]);
+    let secret =
+        model.add_after(message(FOUNDER, "Now that she is gone"), std::slice::from_ref(&ban), &[]);
+    follow(&mut server, &model, start);
+    assert_eq!(due(&server), None);
+
+    server.restart();
+    let merge = server.merge_any_fork(&mut model).unwrap();
+    let later = model.add(message(FOUNDER, "Later"));
+    follow(&mut server, &model, start);
+    server.restart();
+
+    assert_eq!(due(&server), Some(vec![merge]));
+    assert!(server.serves("rogue", &beside) && server.serves("rogue", &ban));
+    assert!(is_given(&server, &secret) && !server.serves("rogue", &secret));
+    assert!(!is_given(&server, &later));
+    server.engine.mark_removal_shown(server_name!("rogue"));
+    assert_eq!(due(&server), None);
+}
+
+#[test]
+fn a_banned_user_who_keeps_a_branch_alive_learns_no_more_of_a_closed_room() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let mut branch = [model.add(message(MALLORY, "Still here"))];
+    let fork = model[&branch[0]].event.prev_events().to_vec();
+    let mut trunk = [model.add_after(member(FOUNDER, MALLORY, "ban"), &fork, &[])];
+    for _ in 0..150 {
+        branch = [model.add_after(message(MALLORY, "Still here"), &branch, &[])];
+        trunk = [model.add_after(message(FOUNDER, "Secret"), &trunk, &[])];
+    }
+    let merge = model.add(message(FOUNDER, "Secret"));
+
+    follow(&mut server, &model, start);
+
+    assert!(due(&server).is_some());
+    assert!(!is_given(&server, &trunk[0]) && !is_given(&server, &merge));
+}
+
+#[test]
+fn a_server_that_left_by_itself_is_owed_nothing() {
+    let (mut server, mut model) = scene();
+    let leave = model.add(member(MALLORY, MALLORY, "leave"));
+    server.push(&model, &leave);
+    assert_eq!(due(&server), None);
+}
+
+/// The resident that let it in had not heard of the ban, and we never counted it.
+#[test]
+fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_only_if_the_room_is_public() {
+    for rule in ["public", "invite"] {
+        let (mut server, mut model) = scene();
+        let (fork, start) = (model.heads(), model.order.len());
+        model.add(member(FOUNDER, "@eve:far", "ban"));
+        model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
+        model.add_after(member("@eve:far", "@eve:far", "join"), &fork, &[]);
+        follow(&mut server, &model, start);
+
+        server.merge_any_fork(&mut model);
+
+        let is_due = server.engine.status().removed.contains(server_name!("far"));
+        assert_eq!(is_due, rule == "public");
+    }
+}
+
+#[test]
+fn a_user_whose_ban_is_undone_is_back_in_the_same_timeline_and_nothing_is_signed() {
+    let (mut server, mut model) = scene();
+    let (fork, start) = (model.heads(), model.order.len());
+    model.add(member(MALLORY, ADA, "ban"));
+    follow(&mut server, &model, start);
+    let out = server.engine.status();
+    assert_eq!(out.local_members, 0);
+
+    let demotion = model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+    let meanwhile = model.add_after(message(FOUNDER, "Meanwhile"), &[demotion], &[]);
+    follow(&mut server, &model, start);
+
+    let back = server.engine.status();
+    assert_eq!((back.local_members, back.outbox_end), (1, out.outbox_end));
+    assert_eq!(server.shown(Display::Live).last(), Some(&meanwhile));
+}
+
+/// Her clock was put back, so resolution puts her leave before the join that it follows.
+#[test]
+fn a_user_whose_leave_is_undone_leaves_again() {
+    let (mut server, mut model) = scene();
+    let fork = model.heads();
+    let clock = std::mem::replace(&mut model.clock, 0);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    model.clock = clock;
+    server.restart();
+    let outbox_end = server.engine.status().outbox_end;
+
+    let beside = model.add_after(topic(FOUNDER, "Soldering"), &fork, &[]);
+    server.push(&model, &beside);
+
+    let status = server.engine.status();
+    assert_eq!((status.local_members, status.outbox_end.0), (0, outbox_end.0 + 1));
+}
+
+#[test]
+fn a_user_whose_return_we_lost_with_a_disk_does_not_leave_again() {
+    let (mut server, mut model) = scene();
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let start = model.order.len();
+    chatter(&mut model);
+    model.add(member(ADA, ADA, "join"));
+
+    follow(&mut server, &model, start);
+
+    assert_eq!(server.engine.status().local_members, 1);
+}
+
+#[test]
+fn a_forgery_from_a_participation_that_ended_before_full_state_is_withdrawn_after_the_next() {
+    let mut model = room();
+    let her_join = model.order[model.order.len() - 2].clone();
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let mut server = ada_joins(&mut model);
+    let start = model.order.len();
+    let honest = model.add(message(FOUNDER, "Welcome"));
+    let forged = model.add_after(message(MALLORY, "Spam"), &model.heads(), &[her_join]);
+    follow(&mut server, &model, start);
+    assert!(server.shown(Display::Live).contains(&forged));
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&honest) && !shown.contains(&forged));
+}

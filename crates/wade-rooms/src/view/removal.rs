@@ -1,0 +1,38 @@
+//! What a server that is no longer in the room may still have of it.
+
+use ruma::ServerName;
+use wade_graph::{Event, EventIndex};
+
+use crate::{Removal, Result, View};
+
+impl View {
+    /// `None` unless `server` was in the room and no longer is.
+    pub fn removal(&self, server: &ServerName) -> Result<Option<Removal>> {
+        let is_in = self.status.destinations.contains(server);
+        if is_in { Ok(None) } else { Removal::read(&self.cache, server) }
+    }
+
+    /// Whether a removed server may read `event`, history visibility aside. It may read what came
+    /// before we saw it go, and whatever counts it in.
+    pub(super) fn is_from_before(
+        &self,
+        removal: &Removal,
+        server: &ServerName,
+        event: &Event,
+    ) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        Ok(match (meta.log_index, meta.state_before()) {
+            (Some(row), _) if row < removal.readable_until => true,
+            (_, Some(state)) => state.known_on(self, server)?.joined > 0,
+            // An outlier is needed as an auth event.
+            (row, None) => row.is_none() && event.state_key().is_some(),
+        })
+    }
+}
+
+impl Removal {
+    /// Whether the server may have the event at all, if only redacted.
+    pub fn covers(&self, event: EventIndex) -> bool {
+        event < self.events_end
+    }
+}
