@@ -87,14 +87,20 @@ pub(crate) async fn read_event<T: Send + 'static>(
     read: impl FnOnce(&View, &ServerName, &EventId) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let read = move |view: &View, server: &ServerName, removal: Option<Removal>| {
-        if let Some(removal) = removal
-            && view.find(&event)?.is_none_or(|event| !removal.covers(event.index))
-        {
-            return Err(not_a_member());
-        }
+        check_covered(view, removal.as_ref(), &event)?;
         read(view, server, &event)
     };
     read_until_removal(rooms, room, server, read).await
+}
+
+/// To a removed server we say nothing about later events, not even whether we have them.
+pub(crate) fn check_covered(view: &View, removal: Option<&Removal>, event: &EventId) -> Result<()> {
+    match removal {
+        Some(removal) if view.find(event)?.is_none_or(|it| !removal.covers(it.index)) => {
+            Err(not_a_member())
+        }
+        _ => Ok(()),
+    }
 }
 
 async fn read_as_anyone<T: Send + 'static>(

@@ -45,7 +45,7 @@ pub use self::{
     destinations::Destinations,
     engine::{
         Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members,
-        Removal, Stop, Unproven,
+        Removal, Stop, Unproven, is_dummy,
     },
     error::{Error, Result},
     import::{Import, Imported},

@@ -5,11 +5,14 @@
 //! when the heads' states go on differing, one server sends a dummy event that cites them all.
 //! Every server with full state is ready to, and they wait different times so that few do.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tokio::time;
 use wade_graph::{Event, EventIndex};
-use wade_rooms::{Error, Result, Room, Status};
+use wade_rooms::{Error, Result, Room, Status, is_dummy};
 
 use super::{Shared, driver::peers_of, machine::RIPENING};
 
@@ -21,22 +24,28 @@ const OTHERS_WAIT_AT_MOST: Duration = Duration::from_mins(5);
 /// A fork has two authors at least. They draw from this much more, so that one is usually first.
 const SPREAD: Duration = Duration::from_secs(3);
 
+/// A member can show each server a fork of its own, which only that server will merge. So each
+/// merge doubles the rest before our next, up to this, and the rest starts over after twice as long.
+const LONGEST_REST: Duration = Duration::from_mins(5);
+
 /// What a server has to do with a fork.
 #[derive(Clone, Copy)]
 enum Role {
-    /// It made one of the heads.
+    /// It made one of the heads, other than a dummy event.
     Author,
     Moderator,
     Other,
 }
 
 pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
+    let mut rest = Rest::default();
     loop {
         let status = room.until(may_merge).await;
         match merge_if_it_lasts(&room, &shared).await {
-            Ok(true) => {}
+            Ok(Outcome::Merged) => time::sleep(rest.after_merge(Instant::now())).await,
+            Ok(Outcome::Gone) => {}
             // Either there is no fork or none of our users may send, until something changes.
-            Ok(false) | Err(Error::Unauthorized(_)) => {
+            Ok(Outcome::NoFork) | Err(Error::Unauthorized(_)) => {
                 room.until(|now| now.state != status.state || heads(now).ne(heads(&status))).await;
             }
             Err(error) => {
@@ -47,9 +56,30 @@ pub(super) async fn merge_lasting_forks(room: Room, shared: Arc<Shared>) {
     }
 }
 
-/// Says whether there was a fork, whoever merged it.
-async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<bool> {
-    let Some(fork) = room.read(|view| view.fork()).await? else { return Ok(false) };
+enum Outcome {
+    NoFork,
+    /// Somebody else has merged it, or it has changed.
+    Gone,
+    Merged,
+}
+
+#[derive(Default)]
+struct Rest {
+    last: Option<(Instant, Duration)>,
+}
+
+impl Rest {
+    fn after_merge(&mut self, now: Instant) -> Duration {
+        let recent = self.last.filter(|&(at, _)| now - at < 2 * LONGEST_REST);
+        let rest =
+            recent.map_or(Duration::ZERO, |(_, rest)| (2 * rest).clamp(AUTHORS_WAIT, LONGEST_REST));
+        self.last = Some((now, rest));
+        rest
+    }
+}
+
+async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
+    let Some(fork) = room.read(|view| view.fork()).await? else { return Ok(Outcome::NoFork) };
     let lasts = async |time| {
         let is_uncited = |head: EventIndex| fork.iter().any(|event| event.index == head);
         let merged =
@@ -58,7 +88,7 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<bool> {
     };
     // In a busy room no fork lasts this long, which spares us the rest.
     if !lasts(AUTHORS_WAIT).await {
-        return Ok(true);
+        return Ok(Outcome::Gone);
     }
     let peers = peers_of(room, shared).await?;
     let servers = 1 + peers.wade.len() + peers.plain.len();
@@ -71,8 +101,9 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<bool> {
     {
         let event = room.merge_heads().await?;
         tracing::info!(room = %room.id(), %event, "merged a lasting fork");
+        return Ok(Outcome::Merged);
     }
-    Ok(true)
+    Ok(Outcome::Gone)
 }
 
 fn may_merge(status: &Status) -> bool {
@@ -85,7 +116,7 @@ fn heads(status: &Status) -> impl Iterator<Item = EventIndex> {
 
 async fn role(room: &Room, fork: &[Arc<Event>]) -> Result<Role> {
     let us = room.status().us;
-    Ok(if fork.iter().any(|head| head.sender().server_name() == us) {
+    Ok(if fork.iter().any(|head| head.sender().server_name() == us && !is_dummy(head)) {
         Role::Author
     } else if room.read(|view| view.has_local_moderator()).await? {
         Role::Moderator
@@ -115,6 +146,18 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_member_that_keeps_forking_gets_few_merges_out_of_a_server() {
+        let (mut rest, start, mut merges) = (Rest::default(), Instant::now(), 0);
+        let mut now = start;
+        while now < start + Duration::from_hours(1) {
+            now += AUTHORS_WAIT + rest.after_merge(now);
+            merges += 1;
+        }
+        assert!(merges < 20, "{merges}");
+        assert_eq!(rest.after_merge(now + 2 * LONGEST_REST), Duration::ZERO);
+    }
 
     #[test]
     fn among_thousands_of_servers_about_one_merges_a_fork_that_its_authors_have_left() {

@@ -15,10 +15,10 @@ use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_keys::KeyRing;
 use wade_protocol::{Extension, backfill};
-use wade_rooms::{Rooms, Status, View};
+use wade_rooms::{Removal, Rooms, Status, View};
 
 use super::{
-    gate::{Result, read_as_member, read_event, read_until_removal},
+    gate::{Result, check_covered, read_as_member, read_event, read_until_removal},
     peer::Peer,
     read_limiter::{ReadKind, ReadLimiter},
 };
@@ -66,7 +66,11 @@ pub(crate) async fn missing_events(
     let missing::Request { room_id, limit, min_depth, earliest_events, latest_events, .. } =
         request;
     delegate_service.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
-    let read = move |view: &View, server: &_, _| {
+    let read = move |view: &View, server: &_, removal: Option<Removal>| {
+        latest_events
+            .iter()
+            .take(MAX_EVENTS)
+            .try_for_each(|id| check_covered(view, removal.as_ref(), id))?;
         let mut parents = Vec::new();
         for id in latest_events.iter().take(MAX_EVENTS) {
             parents.extend(view.find(id)?.iter().flat_map(|event| event.prev_events()).cloned());

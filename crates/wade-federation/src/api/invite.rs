@@ -69,7 +69,7 @@ fn check_quota(
     for record in store.memberships(user)? {
         // An invite that was taken back counts too, since the user's syncs still show it.
         let is_kept = !record.is_forgotten && record.room_id != room;
-        let Some(Outside { pdu, stripped_state }) = record.outside.filter(|_| is_kept) else {
+        let Some(Outside { pdu, stripped_state, .. }) = record.outside.filter(|_| is_kept) else {
             continue;
         };
         let size = size_of(&pdu, &stripped_state);

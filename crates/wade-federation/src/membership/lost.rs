@@ -15,7 +15,7 @@ use tokio::{sync::mpsc, time};
 use wade_delivery::inbound::Reminder;
 use wade_graph::{Membership, Pdu, RoomVersion};
 use wade_keys::{
-    Route, WayIn, Witnesses,
+    Route, WayIn,
     verify::{parse, usable},
 };
 use wade_resync::{

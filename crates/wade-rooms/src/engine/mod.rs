@@ -53,10 +53,7 @@ pub(crate) use self::{
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
-    send::{
-        local::create_event,
-        merge::{is_dummy, moderators_in},
-    },
+    send::{local::create_event, merge::moderators_in},
 };
 pub use self::{
     backfill::{
@@ -67,7 +64,7 @@ pub use self::{
         forgery::Authenticity, gather::MemberBatch, join::Members, unproven::Unproven,
     },
     receive::intake::Arrival,
-    send::removals::Removal,
+    send::{merge::is_dummy, removals::Removal},
 };
 use crate::{Destinations, Result, Resync, Status, Unchecked, cache::ReadCache};
 

@@ -151,7 +151,7 @@ impl Engine {
         self.supplied.clear();
         *self.unchecked = Unchecked::default();
         for head in std::mem::take(&mut *self.heads).indexes() {
-            self.tips.add_lasting(&*self.buffer.event(head)?);
+            self.add_lasting_tip(&self.buffer.event(head)?.pdu)?;
         }
         self.behind.clear();
         let boundary = self.progress.join_boundary;

@@ -67,7 +67,7 @@ impl Engine {
         } else if self.pending.get(event.id()).is_some_and(|it| it.arrival == Arrival::Pushed)
             && (is_accepted || self.is_known(event.sender().server_name())?)
         {
-            self.tips.add_lasting(event);
+            self.add_lasting_tip(event)?;
         }
         if mode == AuthMode::Full {
             self.check_bridges_from(event.hash())?;

@@ -151,11 +151,8 @@ impl Engine {
             }
             None => {}
         }
-        if is_news
-            && self.pending.is_childless(&copy)
-            && self.is_known(copy.sender().server_name())?
-        {
-            self.tips.add_waiting(&copy);
+        if is_news {
+            self.add_tip_if_waiting(&copy)?;
         }
         Ok(())
     }
@@ -163,7 +160,7 @@ impl Engine {
     /// Keeps news that seems older than our join, without asking for the state before it. If it
     /// matters to the state, a server that was there will merge it.
     fn keep_as_history(&mut self, event: &Event) -> Result<()> {
-        self.tips.add_lasting(event);
+        self.add_lasting_tip(event)?;
         if event.depth() + MOST_UNASKED >= self.progress.join_boundary.depth {
             self.widen_gap(event)?;
         }

@@ -110,7 +110,8 @@ impl Pending {
             child.sender().server_name() == event.sender().server_name()
                 && child.prev_events().iter().any(|parent| parent == event.id())
         };
-        self.get(event.id()).is_some() && !waiters.filter_map(|id| self.get(id)).any(is_its_child)
+        let has_child = || waiters.filter_map(|id| self.get(id)).any(is_its_child);
+        self.get(event.id()).is_some_and(|waiting| !(waiting.is_cited && has_child()))
     }
 
     /// The events that wait for `parent` to be placed, each with its origin.

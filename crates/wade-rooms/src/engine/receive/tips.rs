@@ -33,14 +33,12 @@ impl TipTracker {
         Tips([self.lasting.clone(), self.waiting.clone()])
     }
 
-    pub(crate) fn add_lasting(&mut self, event: &Pdu) {
+    fn add_lasting(&mut self, event: &Pdu) {
         self.remove(event.hash());
-        self.replace_parents(event);
         self.lasting.insert(event.hash(), event.sender().server_name());
     }
 
-    pub(crate) fn add_waiting(&mut self, event: &Pdu) {
-        self.replace_parents(event);
+    fn add_waiting(&mut self, event: &Pdu) {
         self.waiting.insert(event.hash(), event.sender().server_name());
     }
 
@@ -69,6 +67,29 @@ impl TipTracker {
 }
 
 impl Engine {
+    pub(crate) fn add_lasting_tip(&mut self, event: &Pdu) -> Result<()> {
+        self.replace_parent_tips(event)?;
+        self.tips.add_lasting(event);
+        Ok(())
+    }
+
+    /// `event` came as news and has been looked at. It is a tip if it is still pending.
+    pub(super) fn add_tip_if_waiting(&mut self, event: &Pdu) -> Result<()> {
+        if self.pending.is_childless(event) && self.is_known(event.sender().server_name())? {
+            self.replace_parent_tips(event)?;
+            self.tips.add_waiting(event);
+        }
+        Ok(())
+    }
+
+    /// Nobody fetches the parents of an event that fails its own auth events.
+    fn replace_parent_tips(&mut self, child: &Pdu) -> Result<()> {
+        if self.buffer.find_meta(child.id())?.is_some_and(|(_, meta)| !meta.fails_auth_events) {
+            self.tips.replace_parents(child);
+        }
+        Ok(())
+    }
+
     /// Whether the room knows `server`. Anybody can sign an event that is rejected or has invented
     /// parents, so those are spread only for a server that is or was in the room.
     pub(crate) fn is_known(&self, server: &ServerName) -> Result<bool> {

@@ -19,7 +19,7 @@ const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 const MAX_SENDERS: usize = 8;
 
 /// Whether it is a dummy event, which no client is shown.
-pub(crate) fn is_dummy(event: &Pdu) -> bool {
+pub fn is_dummy(event: &Pdu) -> bool {
     event.state_key().is_none() && event.type_name() == DUMMY_EVENT
 }
 

@@ -116,6 +116,10 @@ async fn a_message_that_waits_for_its_parent_is_not_passed_on_without_its_words(
     let (ada, room) = public_room(&hub).await;
     let pen = Pen::of(&author, &hub, &ada, &room).await;
     asker.join(&room, hub.name()).await;
+    // Only the state before the message can then say who may read it.
+    ada.set_state(&room, "m.room.history_visibility", json!({ "history_visibility": "joined" }))
+        .await;
+    let pen = pen.at_depth(1);
     let first = pen.message("First", &ada.say(&room, "Go on").await);
     let second = pen.message("Second", first.id().as_str());
     let ask = || asker.ask(hub.name(), get_event::v1::Request::new(second.id().to_owned()));

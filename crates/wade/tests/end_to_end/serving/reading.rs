@@ -109,14 +109,19 @@ async fn what_a_server_may_not_read_it_gets_redacted() {
 }
 
 #[tokio::test]
-async fn a_server_reads_nothing_before_it_joins_or_after_it_is_kicked() {
+async fn a_server_reads_nothing_before_it_joins_and_nothing_that_follows_its_kick() {
     let scene = Scene::new().await;
     let message = scene.ada.say(&scene.room, "Hello").await;
     scene.refuses_every_read(&message).await;
 
     scene.peer.join(&scene.room, scene.hub.name()).await;
     scene.moderate("kick").await;
-    scene.refuses_every_read(&message).await;
+    scene.refuses_every_read(&scene.ada.say(&scene.room, "Now that they are gone").await).await;
+
+    // What it could read before, it may still need in order to understand the kick.
+    let [event, backfill, ..] =
+        events_at(&scene.peer, scene.hub.name(), &scene.room, &message).await;
+    assert_eq!([event.status, backfill.status], [200, 403]);
 }
 
 #[tokio::test]
