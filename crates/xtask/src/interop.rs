@@ -1,10 +1,14 @@
-//! Installs Synapse and two client libraries under `target/`, and runs the tests that use them.
+//! Installs Synapse, two client libraries and a client under `target/`, and runs the tests that use them.
 
-use std::{fs, path::Path};
+use std::{
+    env, fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
-use crate::shell::{cargo, command, root, run, succeeds, target_dir};
+use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_install};
 
 /// What pins the versions, in the tests' own folder.
 const MANIFESTS: &str = "crates/wade/tests/interop";
@@ -19,7 +23,28 @@ pub(crate) fn test(filters: &[String]) -> Result<()> {
 
 pub(crate) fn install() -> Result<()> {
     install_once("python", &["requirements.txt"], python_packages)?;
-    install_once("node", &["package.json", "package-lock.json"], node_packages)
+    install_once("node", &["package.json", "package-lock.json"], node_packages)?;
+    link_chromium()
+}
+
+/// Leaves a link to the browser where the tests look for it. `CHROMIUM` names one of your choice.
+fn link_chromium() -> Result<()> {
+    let find = || {
+        let folders = Vec::from_iter(env::split_paths(&env::var_os("PATH").unwrap_or_default()));
+        let names = ["chromium", "chromium-browser", "google-chrome"].into_iter();
+        let mut places = names.flat_map(|name| folders.iter().map(move |folder| folder.join(name)));
+        env::var_os("CHROMIUM").map(PathBuf::from).or_else(|| places.find(|place| place.is_file()))
+    };
+    if find().is_none() {
+        try_to_install("chromium");
+    }
+    let browser = find().context(
+        "the tests with Hydrogen need Chromium (on Debian: apt-get install chromium), \
+         or the path of another build of it in CHROMIUM",
+    )?;
+    let link = target_dir().join("tmp/interop/chromium");
+    fs::remove_file(&link).ok();
+    Ok(symlink(browser, link)?)
 }
 
 /// Installs into a fresh folder, unless that has been done from the same manifests.
@@ -58,7 +83,7 @@ fn node_packages(folder: &Path) -> Result<()> {
     let check = "process.exit(parseInt(process.versions.node) >= 20 ? 0 : 1)";
     ensure!(
         succeeds(command("node", "-e").arg(check)) && succeeds(&mut command("npm", "--version")),
-        "the tests with matrix-js-sdk need Node.js 20 or later with npm \
+        "the tests with matrix-js-sdk and Hydrogen need Node.js 20 or later with npm \
          (on Debian 13: apt-get install nodejs npm)"
     );
     run(command("npm", "ci --ignore-scripts --no-audit --no-fund").current_dir(folder))

@@ -5,19 +5,15 @@
 use anyhow::{Result, ensure};
 use wade_lab_postgres::{HOW_TO_INSTALL, STORE_VARIABLE, find_programs};
 
-use crate::shell::{cargo, command, run, succeeds};
+use crate::shell::{cargo, run, try_to_install};
 
 /// These tests choose their own store, so a second run would show nothing new.
 const ON_ONE_STORE: [&str; 4] = ["postgres::", "disks::backups", "disks::damaged", "disks::full"];
 
 /// The tests start their own servers, so only the programs are needed.
 pub(crate) fn install() -> Result<()> {
-    let is_root = || command("id", "-u").output().is_ok_and(|output| output.stdout == b"0\n");
-    if find_programs().is_none() && is_root() && succeeds(&mut command("apt-get", "--version")) {
-        let mut install = command("apt-get", "install --yes --no-install-recommends postgresql");
-        install.env("DEBIAN_FRONTEND", "noninteractive");
-        // If this fails, the check below says what to do.
-        _ = run(&mut command("apt-get", "update")).and_then(|()| run(&mut install));
+    if find_programs().is_none() {
+        try_to_install("postgresql");
     }
     ensure!(find_programs().is_some(), HOW_TO_INSTALL);
     Ok(())

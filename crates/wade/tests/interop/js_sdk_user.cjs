@@ -1,17 +1,13 @@
 // One user of matrix-js-sdk, which keeps syncing and obeys a JSON command on each line of input.
 // `nio_user.py` obeys the same commands.
 
-const readline = require("node:readline");
-
-// The library logs to the console, and standard output is for answers.
-for (const level of ["log", "info", "debug"]) console[level] = console.error;
-
+const { obey } = require("./obey.cjs");
 const sdk = require("matrix-js-sdk");
 
 let client;
 
 const commands = {
-  async log_in({ url, user, password }) {
+  async log_in({ url, user, password, encrypts }) {
     const session = await sdk.createClient({ baseUrl: url }).loginRequest({
       type: "m.login.password",
       identifier: { type: "m.id.user", user },
@@ -23,6 +19,7 @@ const commands = {
       deviceId: session.device_id,
       accessToken: session.access_token,
     });
+    if (encrypts) await client.initRustCrypto({ useIndexedDB: false });
     const synced = new Promise((resolve, reject) => {
       client.once(sdk.ClientEvent.Sync, (state, _, data) =>
         state === sdk.SyncState.Prepared ? resolve() : reject(data.error),
@@ -35,6 +32,21 @@ const commands = {
   async create_room({ name, alias, version, initial_state }) {
     const options = { name, room_alias_name: alias, room_version: version, initial_state };
     return (await client.createRoom(options)).room_id;
+  },
+
+  // Creates a cross-signing identity and signs this device with it.
+  cross_sign: () =>
+    client.getCrypto().bootstrapCrossSigning({ authUploadDeviceSigningKeys: (send) => send(null) }),
+
+  // What a client does when its user starts to type: it loads the members and their devices.
+  prepare_to_encrypt: ({ room }) => client.getCrypto().prepareToEncrypt(client.getRoom(room)),
+
+  // For each device of `user` that the library knows, whether its owner has signed it.
+  async devices_of({ user }) {
+    const crypto = client.getCrypto();
+    const ids = (await crypto.getUserDeviceInfo([user])).get(user)?.keys() ?? [];
+    const statuses = [...ids].map((id) => crypto.getDeviceVerificationStatus(user, id));
+    return (await Promise.all(statuses)).map((status) => status?.signedByOwner ?? false);
   },
 
   join: async ({ room }) => (await client.joinRoom(room)).roomId,
@@ -68,18 +80,4 @@ const commands = {
   },
 };
 
-async function main() {
-  for await (const line of readline.createInterface({ input: process.stdin })) {
-    const [name, args] = JSON.parse(line);
-    let answer;
-    try {
-      answer = { Ok: (await commands[name](args)) ?? null };
-    } catch (error) {
-      answer = { Err: `${error.errcode}: ${error.message}` };
-    }
-    process.stdout.write(`${JSON.stringify(answer)}\n`);
-  }
-  process.exit();
-}
-
-main();
+obey(commands);

@@ -11,6 +11,7 @@ use rcgen::{
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tempfile::TempDir;
 use wade_lab_postgres::Cluster;
+use wade_lab_room::{Form, Room, RoomSpec};
 use wade_net::testing::Site;
 
 use super::{Gate, Server};
@@ -74,6 +75,23 @@ impl World {
     pub(crate) async fn gated(&self, speaks: Speaks) -> (Server, Gate) {
         let (server, gate) = self.behind_a_gate(speaks);
         (server.started().await, gate)
+    }
+
+    /// A gated server, and the ID of a room that has 1,200 of its users in it.
+    pub(crate) async fn hub_of_a_large_room(&self) -> (Server, Gate, String) {
+        let (mut hub, gate) = self.gated_wade().await;
+        hub.stop().await;
+        let spec = RoomSpec::riverbend_at_scale(1, vec![hub.name().parse().unwrap()], 16);
+        let (room, file) = (Room::generate(spec).unwrap(), self.folder("room").join("room.jsonl"));
+        room.write(Form::Whole, fs::File::create(&file).unwrap()).unwrap();
+        hub.lose_everything();
+        fs::create_dir(hub.data_dir()).unwrap();
+        let key = room.servers()[0].key.to_file_contents();
+        fs::write(hub.data_dir().join("signing.key"), key).unwrap();
+        assert!(hub.command("import").arg(file).output().unwrap().status.success());
+
+        hub.start().await;
+        (hub, gate, room.id().to_string())
     }
 
     /// A server that has never run.

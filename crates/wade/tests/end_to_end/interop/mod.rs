@@ -4,7 +4,9 @@
 //! servers. They need what `cargo xtask interop` installs, so a plain `cargo test` skips them.
 
 mod carrying;
+mod encryption;
 mod ephemeral;
+mod hydrogen;
 mod odd_events;
 mod person;
 mod repair;

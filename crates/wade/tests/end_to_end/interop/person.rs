@@ -15,6 +15,9 @@ use crate::harness::{Client, PASSWORD, User, World, eventually, patiently};
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Library {
     JsSdk,
+    JsSdkWithEncryption,
+    /// A whole client, in Chromium.
+    Hydrogen,
     Nio,
 }
 
@@ -22,11 +25,13 @@ impl Library {
     fn command(self) -> Command {
         let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/interop");
         let (program, script) = match self {
-            Self::JsSdk => ("node".into(), "js_sdk_user.cjs"),
+            Self::JsSdk | Self::JsSdkWithEncryption => ("node".into(), "js_sdk_user.cjs"),
+            Self::Hydrogen => ("node".into(), "hydrogen_user.cjs"),
             Self::Nio => (installed("python/bin/python"), "nio_user.py"),
         };
         let mut command = Command::new(program);
         command.arg(scripts.join(script)).env("NODE_PATH", installed("node/node_modules"));
+        command.env("CHROMIUM", installed("chromium"));
         command
     }
 }
@@ -52,10 +57,20 @@ pub(super) struct Person {
 
 impl Person {
     pub(super) async fn new(world: &World, server: Client, name: &str, library: Library) -> Self {
-        let url = format!("http://{}", server.address());
-        let account = User::register(server, name).await;
-        let log = File::create(world.folder(name).join("client.log")).unwrap();
+        Self::log_in(world, User::register(server, name).await, name, library).await
+    }
+
+    /// Logs in to `account` on a new device, whose files go in a folder called `device`.
+    pub(super) async fn log_in(
+        world: &World,
+        account: User,
+        device: &str,
+        library: Library,
+    ) -> Self {
+        let (url, folder) = (format!("http://{}", account.address()), world.folder(device));
+        let log = File::create(folder.join("client.log")).unwrap();
         let mut command = library.command();
+        command.current_dir(folder);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).kill_on_drop(true);
         let mut process = command.spawn().unwrap();
         let mut person = Self {
@@ -64,7 +79,11 @@ impl Person {
             answers: BufReader::new(process.stdout.take().unwrap()).lines(),
             _process: process,
         };
-        person.does("log_in", json!({ "url": url, "user": name, "password": PASSWORD })).await;
+        let mut login = json!({ "url": url, "user": person.id(), "password": PASSWORD });
+        if matches!(library, Library::JsSdkWithEncryption) {
+            login["encrypts"] = true.into();
+        }
+        person.does("log_in", login).await;
         person
     }
 
@@ -129,6 +148,16 @@ impl Person {
 
     pub(super) async fn reads(&mut self, room: &str, text: &str) {
         self.sees(room, text, |view| view.messages.iter().flatten().any(|read| read == text)).await;
+    }
+
+    /// Waits until the library knows `count` devices of `user`, and says which are cross-signed.
+    pub(super) async fn knows_devices(&mut self, user: &str, count: usize) -> Vec<bool> {
+        let what = format!("{} knows {count} devices of {user}", self.id());
+        eventually(&what, async || {
+            let devices = self.does("devices_of", json!({ "user": user })).await;
+            serde_json::from_value(devices).ok().filter(|it: &Vec<bool>| it.len() == count)
+        })
+        .await
     }
 
     pub(super) async fn becomes(&mut self, room: &str, membership: &str) -> View {

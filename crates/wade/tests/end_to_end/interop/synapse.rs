@@ -1,6 +1,6 @@
 //! Synapse as a peer: a real one, on loopback only, behind a gate.
 
-use std::{fs, process::Command};
+use std::{fs, path::PathBuf, process::Command};
 
 use ruma::serde::{Base64, base64::Standard};
 use serde_json::json;
@@ -22,13 +22,23 @@ const ALL_BUT_LOOPBACK: [&str; 9] = [
 ];
 
 pub(super) struct Synapse {
-    _process: Process,
+    process: Option<Process>,
+    folder: PathBuf,
     ports: [Port; 2],
     _world: World,
 }
 
 impl Synapse {
     pub(super) async fn start(world: &World) -> (Self, Gate) {
+        Self::start_with(world, ":memory:").await
+    }
+
+    /// One that can be restarted. It takes longer to start.
+    pub(super) async fn start_on_disk(world: &World) -> (Self, Gate) {
+        Self::start_with(world, "synapse.db").await
+    }
+
+    async fn start_with(world: &World, database: &str) -> (Self, Gate) {
         let ports = [Port::reserve(), Port::reserve()];
         let [client, federation] = ports.each_ref().map(Port::address);
         let gate = Gate::open(world, federation);
@@ -54,7 +64,7 @@ impl Synapse {
             "ip_range_blacklist": ALL_BUT_LOOPBACK,
             "trusted_key_servers": [],
             "report_stats": false,
-            "database": { "name": "sqlite3", "args": { "database": ":memory:" } },
+            "database": { "name": "sqlite3", "args": { "database": database } },
             "enable_media_repo": false,
             "signing_key": format!("ed25519 test {seed}"),
             "macaroon_secret_key": "only for tests",
@@ -71,12 +81,21 @@ impl Synapse {
         });
         fs::write(folder.join("synapse.yaml"), settings.to_string()).unwrap();
 
+        let mut synapse = Self { process: None, folder, ports, _world: world.clone() };
+        synapse.restart().await;
+        (synapse, gate)
+    }
+
+    pub(super) fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub(super) async fn restart(&mut self) {
         let mut command = Command::new(installed("python/bin/python"));
-        command.env_clear().current_dir(&folder);
+        command.env_clear().current_dir(&self.folder);
         command.args(["-m", "synapse.app.homeserver", "--config-path", "synapse.yaml"]);
-        let process =
-            Process::serve(command, &folder.join("synapse.log"), &Client::new(client)).await;
-        (Self { _process: process, ports, _world: world.clone() }, gate)
+        self.process =
+            Some(Process::serve(command, &self.folder.join("synapse.log"), &self.client()).await);
     }
 
     pub(super) fn client(&self) -> Client {

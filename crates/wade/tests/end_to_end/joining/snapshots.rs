@@ -1,9 +1,6 @@
 //! A large room's members come in chunks, from the resident or from earlier newcomers.
 
-use std::fs;
-
 use serde_json::json;
-use wade_lab_room::{Form, Room, RoomSpec};
 use wade_protocol::chunk;
 
 use super::converge;
@@ -28,19 +25,8 @@ struct Crowd {
 
 impl Crowd {
     async fn new(world: &World) -> Self {
-        let (mut hub, gate) = world.gated_wade().await;
-        hub.stop().await;
-        let spec = RoomSpec::riverbend_at_scale(1, vec![hub.name().parse().unwrap()], 16);
-        let (room, file) = (Room::generate(spec).unwrap(), world.folder("room").join("room.jsonl"));
-        room.write(Form::Whole, fs::File::create(&file).unwrap()).unwrap();
-        hub.lose_everything();
-        fs::create_dir(hub.data_dir()).unwrap();
-        let key = room.servers()[0].key.to_file_contents();
-        fs::write(hub.data_dir().join("signing.key"), key).unwrap();
-        assert!(hub.command("import").arg(file).output().unwrap().status.success());
-
-        hub.start().await;
-        let (ada, room) = (hub.user("ada").await, room.id().to_string());
+        let (hub, gate, room) = world.hub_of_a_large_room().await;
+        let ada = hub.user("ada").await;
         ada.join(&room, hub.name()).await;
         Self { hub, gate, ada, room }
     }
