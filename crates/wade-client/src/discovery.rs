@@ -18,6 +18,20 @@ use crate::{session::Session, settings::Settings};
 /// of what is not served here: spaces (v1.2), relations (v1.3), threads (v1.4) and so on.
 const VERSIONS: [&str; 2] = ["r0.6.1", "v1.1"];
 
+/// What works beyond those versions, and what clients look for under its earlier name.
+const FEATURES: &[&str] = &[
+    // Room summaries.
+    "im.nheko.summary",
+    // Element sets up cross-signing for a new user only if it finds this.
+    "org.matrix.e2e_cross_signing",
+    // Private read receipts.
+    "org.matrix.msc2285.stable",
+    // Filtering the public directory by the type of room.
+    "org.matrix.msc3827.stable",
+    // `state_after` in a sync.
+    "org.matrix.msc4222",
+];
+
 pub(crate) async fn well_known(
     settings: Arc<Settings>,
     _: Anyone,
@@ -34,8 +48,7 @@ pub(crate) async fn versions(
     _: get_supported_versions::Request,
 ) -> Result<get_supported_versions::Response> {
     let mut response = get_supported_versions::Response::new(VERSIONS.map(String::from).into());
-    response.unstable_features.insert("org.matrix.msc2285.stable".into(), true);
-    response.unstable_features.insert("org.matrix.msc4222".into(), true);
+    response.unstable_features.extend(FEATURES.iter().map(|&name| (name.into(), true)));
     Ok(response)
 }
 

@@ -120,3 +120,10 @@ async fn everyone_sees_a_signed_device_and_only_the_signer_sees_a_signed_user() 
     assert_eq!(query(&bob, &bob).await["master_keys"][&bob.id], master);
     assert_eq!(query(&ada, &bob).await["user_signing_keys"], json!({}));
 }
+
+#[tokio::test]
+async fn element_is_told_that_it_can_set_up_cross_signing() {
+    let server = World::new().wade().await;
+    let versions = server.client().get("/_matrix/client/versions").await.ok();
+    assert_eq!(versions["unstable_features"]["org.matrix.e2e_cross_signing"], true);
+}
