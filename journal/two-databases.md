@@ -24,13 +24,34 @@ So the store runs on SQLite and on PostgreSQL. Its statements were portable from
 more for each batch with statements of its own. Independent reads share a round trip (`query_each`). Chains of dependent reads, one for each room,
 overlap on up to 16 threads (`map_in_parallel`). Because only one process writes, a cache of rows can be exact, and a flush fills it with what it writes.
 
+All figures are from three cores of a heavily loaded machine, with PostgreSQL 15 on the same cores behind a proxy that makes a round trip 0.63 ms.
+Times for the start and the sync are medians of three, for 500 small rooms with lazy loading and ten events each. The sync gained unread counts and receipts between the two builds.
+
+| | pipelining alone: round trips | time | SQLite then | as chosen: round trips | time | SQLite then |
+|---|---|---|---|---|---|---|
+| start | 9,637 | 6.6 s | 0.07 s | 2,536, overlapped | 0.37 s | 0.07 s |
+| first sync after a start | 21,061 | 14.9 s | 0.18 s | 9,014 | 7.1 s | 0.41 s |
+| the same sync again | 8,530 | 6.0 s | 0.09 s | 2,004 | 1.5 s | 0.14 s |
+
+In these runs the sync still visited its rooms one after the other, without `map_in_parallel`. It is far from the aim of 1.5 times SQLite's time.
+
+Joining a room of 30,000 members and 400 servers at 50 messages a second, two runs each ("store: overlap and spare round trips to PostgreSQL"):
+
+| the joiner is on | time to speak | full state |
+|---|---|---|
+| SQLite | 1.23 s, 1.11 s | 7.4 s, 7.1 s |
+| PostgreSQL | 1.20 s, 1.05 s | 12.0 s, 10.6 s |
+
+The full-size `lone-join` is too much for three cores, so it gives no comparison: the joiner on PostgreSQL spoke after 3.7 s and had full state after 135 s,
+and the one on SQLite was stopped without it after 270 s. `wade migrate` copied and verified 62,000 rows in 0.65 s.
+
 ## What failed
 
 - **Pipelining alone** ("store: run on PostgreSQL, with a standby that takes over and a verified migration"). The writer of a joined room reads the hash, the
   verdict and the record of each sender's member event, one after the other. At 300 messages a second and 0.6 ms a trip it fell behind: in `lone-join`
-  it made 260,000 round trips in five minutes and never reached full state. With the cache it made 30,000, and did. Nobody had expected the live path to be the limit, rather than the download.
+  it made 260,000 round trips in five minutes without reaching full state. With the cache the whole run took 30,000. The wrong guess was that the download would be the limit.
 - **Start-up was overlooked.** Loading 500 rooms took 6.6 s, which is more than a whole failover may take.
-- **A cache keyed by the room's last flush** was written first, and replaced before it was committed. A busy room flushes every few seconds, and would lose all its entries each time.
+- **A cache keyed by the room's last flush** was written first, and replaced before it was measured. A busy room flushes every few seconds, and would lose all its entries each time.
 
 ## Whether it still stands
 
