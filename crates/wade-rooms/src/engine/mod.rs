@@ -138,6 +138,8 @@ struct Progress {
     has_restored: bool,
     /// The first of the participations since we last had full state.
     provisional_since: Option<u32>,
+    /// The row of the last event that soft-failed.
+    last_soft_failure: LogIndex,
 }
 
 impl Engine {

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{
-    latecomers::{ada_joins, chatter, follow, room},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
 };
 use crate::Display;
@@ -47,4 +47,29 @@ fn it_is_hidden_if_its_sender_was_banned_meanwhile() {
 fn it_is_hidden_if_the_room_was_closed_meanwhile() {
     let closing = || draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"}));
     assert!(!is_shown_after(|model| drop(model.add(closing()))));
+}
+
+#[test]
+fn it_reaches_history_if_the_ban_is_undone_and_not_if_its_sender_is_merely_let_in_again() {
+    for is_undone in [true, false] {
+        let mut model = room();
+        let mut server = ada_joins(&mut model);
+        server.resync(&model);
+        let start = model.order.len();
+        let fork = [model.add(member(BOB, BOB, "join"))];
+        let ban = model.add(member(MALLORY, BOB, "ban"));
+        let hello = model.add_after(message(BOB, "Hello"), &fork, &[]);
+        follow(&mut server, &model, start);
+        assert!(!server.shown(Display::Quiet).contains(&hello));
+
+        if is_undone {
+            model.add_after(model.levels(FOUNDER, json!({})), &fork, &[]);
+        } else {
+            model.add_after(member(MALLORY, BOB, "leave"), &[ban, hello.clone()], &[]);
+            model.add(member(BOB, BOB, "join"));
+        }
+        follow(&mut server, &model, start);
+
+        assert_eq!(server.shown(Display::Quiet).contains(&hello), is_undone);
+    }
 }

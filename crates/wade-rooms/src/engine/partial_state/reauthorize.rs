@@ -279,7 +279,7 @@ impl Engine {
     }
 
     /// Its successors have been shown, so it is too late for the sync timeline.
-    fn reinstate(&mut self, event: EventIndex) -> Result<()> {
+    pub(crate) fn reinstate(&mut self, event: EventIndex) -> Result<()> {
         if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
             && !is_dummy(&*self.buffer.event(event)?)
         {

@@ -1,13 +1,17 @@
 //! Soft failure: hiding an accepted event that the room's current state does not allow.
 //!
-//! This is check 6 of "Checks performed on receipt of a PDU" in the server-server API. It hides an
-//! event for good, so it must not strike merely because our current state is behind. That happens
-//! whenever the sender's join is on a branch that we have not merged yet.
+//! This is check 6 of "Checks performed on receipt of a PDU" in the server-server API. It keeps an
+//! event out of every sync, so it must not strike merely because our current state is behind. That happens
+//! whenever the sender's join is on a branch that we have not merged yet. And if resolution later
+//! brings back a sender who was out, their messages are put into `/messages` after all.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
-use wade_store::rooms::AuthResult;
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
+use wade_store::rooms::{AuthResult, Display, LogIndex};
 
 use super::authorize::AuthMode;
 use crate::{
@@ -17,6 +21,9 @@ use crate::{
 
 /// The most auth events that are applied for one event, which bounds what a sender can make us do.
 const MAX_APPLIED: usize = 32;
+
+/// How many rows are searched for hidden messages, which happens on the room's writer.
+const MAX_RECONSIDERED: u64 = 2048;
 
 impl Engine {
     /// Nothing soft-fails under partial state, where a forged ban would hide honest events.
@@ -30,7 +37,49 @@ impl Engine {
         }
         let mut state = CaughtUp::new(&self.buffer, current);
         state.apply_auth_events_of(event)?;
-        Ok(!state.allows(event)?)
+        let fails = !state.allows(event)?;
+        if fails {
+            self.progress.last_soft_failure = self.progress.log_end;
+        }
+        Ok(fails)
+    }
+
+    /// Shows what was hidden only because the senders of `joins` were out, now that they are back.
+    /// That is so if they sent it under the same unbroken membership, and not if they joined anew.
+    pub(crate) fn reconsider_soft_failures(&mut self, joins: &[EventIndex]) -> Result<()> {
+        let end = self.progress.last_soft_failure.next();
+        let (mut memberships, mut start) = (HashSet::new(), end);
+        for &join in joins.iter().filter(|_| end > self.progress.floor) {
+            let mut line = Some(self.buffer.event(join)?);
+            for _ in 0..MAX_APPLIED {
+                let Some(join) = line.filter(|it| it.membership() == Some(Membership::Join)) else {
+                    break;
+                };
+                memberships.insert(join.index);
+                start = start.min(self.buffer.meta(join.index)?.first_cited.unwrap_or(end));
+                let cited = AuthEvents::load(&self.buffer, &join.auth)?;
+                line = join.slot().and_then(|slot| cited.in_slot(slot).cloned());
+            }
+        }
+        for row in
+            start.max(self.progress.floor).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0
+        {
+            let row =
+                self.buffer.log_row(LogIndex(row))?.filter(|row| row.display == Display::Hidden);
+            let Some(event) = row.map(|row| self.buffer.event(row.event)).transpose()? else {
+                continue;
+            };
+            let meta = self.buffer.meta(event.index)?;
+            if event.auth.iter().any(|cited| memberships.contains(cited))
+                && event.state_key().is_none()
+                && meta.under_full_state.is_some()
+                && !meta.is_rejected()
+                && self.check_at(AuthMode::Full, &event, &event.auth, self.progress.state)?.is_ok()
+            {
+                self.reinstate(event.index)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use wade_graph::{
-    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState, ServerAcl,
-    State,
+    AuthEvents, Change, Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState,
+    ServerAcl, State,
 };
 use wade_store::rooms::{AuthResult, OutboxIndex, Span, Verdict};
 
@@ -42,7 +42,13 @@ impl Engine {
         }
         // A join and the end of a resync replace the audience whole, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
-            self.adjust_destinations(old.known(), new)?;
+            let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
+            let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
+            let entered =
+                changes.iter().filter(|change| !change.old.as_ref().is_some_and(is_joined));
+            let joins = entered.filter_map(|change| Some(change.new.filter(is_joined)?.event));
+            self.reconsider_soft_failures(&Vec::from_iter(joins))?;
+            self.adjust_destinations(changes, new)?;
         }
         Ok(())
     }
@@ -65,8 +71,7 @@ impl Engine {
         Ok(())
     }
 
-    fn adjust_destinations(&mut self, old: State, new: RoomState) -> Result<()> {
-        let mut changes = old.diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
+    fn adjust_destinations(&mut self, mut changes: Vec<Change>, new: RoomState) -> Result<()> {
         changes.dedup_by_key(|change| change.slot.server());
         for change in changes {
             let Some(entry) = change.new.or(change.old) else { continue };
