@@ -26,6 +26,7 @@ mod engine;
 mod error;
 mod fair_list;
 mod import;
+mod join_boundary;
 mod notifier;
 mod room;
 mod rooms;
@@ -34,6 +35,7 @@ mod send_gate;
 mod status;
 #[cfg(test)]
 mod tests;
+mod unproven;
 mod view;
 mod writer;
 
@@ -44,15 +46,17 @@ pub use wade_store::rooms::{
 pub use self::{
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, JoinBoundary, MemberBatch, Members,
-        Removal, Stop, Unproven, is_dummy,
+        Arrival, Authenticity, Backfilled, Gap, History, MemberBatch, Members, Removal, Stop,
+        is_dummy,
     },
     error::{Error, Result},
     import::{Import, Imported},
+    join_boundary::JoinBoundary,
     room::{Comparison, JoinAnswer, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
     status::{MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
+    unproven::Unproven,
     view::{
         CommonDescendant, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown, StateIds, View,
     },

@@ -18,7 +18,7 @@ use crate::{
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
     notifier::Notifier,
-    send_gate::SendGate,
+    send_gate::{self, SendBlock, SendGate},
     view::Reconciled,
     writer::{Queue, Urgency, Writer},
 };
@@ -35,7 +35,7 @@ pub struct Room {
     cache: Arc<ReadCache>,
     writer: Queue,
     status: watch::Receiver<Status>,
-    pub(crate) send_gate: watch::Sender<SendGate>,
+    send_gate: watch::Sender<SendGate>,
 }
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
@@ -109,6 +109,15 @@ impl Room {
             // The writer ends only with the runtime.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    pub fn block_sends(&self) -> SendBlock {
+        SendBlock::new(&self.send_gate)
+    }
+
+    /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.
+    pub async fn caught_up(&self) {
+        send_gate::wait_until_open(&self.send_gate).await;
     }
 
     /// A view for a thread that may block.

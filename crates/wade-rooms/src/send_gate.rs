@@ -2,8 +2,6 @@
 
 use tokio::sync::watch;
 
-use crate::Room;
-
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum SendGate {
     #[default]
@@ -17,6 +15,11 @@ pub(crate) enum SendGate {
 pub struct SendBlock(watch::Sender<SendGate>);
 
 impl SendBlock {
+    pub(crate) fn new(gate: &watch::Sender<SendGate>) -> Self {
+        gate.send_replace(SendGate::Blocked);
+        Self(gate.clone())
+    }
+
     /// Waits until somebody needs the room.
     pub async fn matters(&self) {
         self.0.subscribe().wait_for(|&now| now == SendGate::Awaited).await.ok();
@@ -29,19 +32,11 @@ impl Drop for SendBlock {
     }
 }
 
-impl Room {
-    pub fn block_sends(&self) -> SendBlock {
-        self.send_gate.send_replace(SendGate::Blocked);
-        SendBlock(self.send_gate.clone())
-    }
-
-    /// Waits until there is no [`SendBlock`]. Whoever answers a user about the room calls this first.
-    pub async fn caught_up(&self) {
-        self.send_gate.send_if_modified(|now| {
-            let is_first = *now == SendGate::Blocked;
-            *now = if is_first { SendGate::Awaited } else { *now };
-            is_first
-        });
-        self.send_gate.subscribe().wait_for(|&now| now == SendGate::Open).await.ok();
-    }
+pub(crate) async fn wait_until_open(gate: &watch::Sender<SendGate>) {
+    gate.send_if_modified(|now| {
+        let is_first = *now == SendGate::Blocked;
+        *now = if is_first { SendGate::Awaited } else { *now };
+        is_first
+    });
+    gate.subscribe().wait_for(|&now| now == SendGate::Open).await.ok();
 }

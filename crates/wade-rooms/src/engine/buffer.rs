@@ -17,7 +17,7 @@ use wade_store::{
     rooms::{EventMeta, LogIndex, LogRow},
 };
 
-use super::saved::Saved;
+use super::saved::{Part, Saved};
 use crate::{Error, Result, cache::ReadCache};
 
 /// A waiting event is compared with the held copy each time that it is looked at.

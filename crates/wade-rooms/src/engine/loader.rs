@@ -5,13 +5,13 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use ruma::events::TimelineEventType;
 use wade_graph::{Edits, Event, State, Verified};
-use wade_store::rooms::{LogIndex, OutboxIndex, Verdict};
+use wade_store::rooms::{LogIndex, Verdict};
 
 use super::{
     Engine,
     receive::{
         authorize::{AuthMode, Basis},
-        heads::Heads,
+        heads::{Behind, Heads},
         intake::Arrival,
     },
 };
@@ -79,7 +79,7 @@ impl Loader {
     fn add_to_graph(&mut self, event: &Event) -> Result<()> {
         let engine = &mut self.engine;
         let derived = engine.derive_now(AuthMode::Full, event)?.filter(|_| self.skipped.is_empty());
-        let is_first = engine.progress.log_end == LogIndex::MIN;
+        let is_first = engine.log.end() == LogIndex::MIN;
         let basis = match derived.filter(|_| !is_first) {
             Some(basis) => basis,
             None => {
@@ -92,10 +92,9 @@ impl Loader {
                 if is_first {
                     engine.begin_participation(event, so_far)?;
                 }
-                engine.set_current(so_far);
-                engine.progress.join_boundary.reach(event);
-                *engine.heads = Heads::default();
-                engine.behind.clear();
+                engine.current.set(so_far);
+                engine.log.join_boundary_mut().reach(event);
+                engine.heads.replace(Heads::default(), Behind::new());
                 if !is_first {
                     engine.record_skip(event);
                 }
@@ -118,11 +117,11 @@ impl Loader {
         self.add_run()?;
         let engine = &mut self.engine;
         let state = engine.resolve_now(&engine.heads.merge())?;
-        engine.set_current(state);
-        engine.progress.floor = engine.progress.log_end;
-        (engine.progress.reauth_start, engine.rewind) = (None, None);
-        engine.checkpoint_if_due(engine.progress.floor, None);
-        engine.replace_destinations(engine.servers_in(state)?, |_| OutboxIndex::default());
+        engine.current.set(state);
+        engine.log.end_import();
+        engine.reauth.cancel();
+        engine.checkpoint_if_due(engine.log.floor(), None);
+        engine.replace_destinations(engine.servers_in(state)?, |_| true);
         engine.announce()?;
         engine.register();
         engine.commit()?;

@@ -1,51 +1,51 @@
 //! The logic of one room. It has no clock, socket or task: it is called, and then told to commit.
 //!
 //! A peer's event goes through [`receive`], and our own users' events start in [`send`].
-//! [`partial_state`] covers a join until the room has full state, and [`backfill`] what came before it.
+//! [`partial_state`] covers a join until the room has full state, [`backfill`] what came before it,
+//! and [`recovery`] what was lost with a disk.
+//!
+//! The [`Engine`] is made of parts. Each part's fields are private to its file, which also has the
+//! engine's methods that change them. So to see how something can change, read that one file.
 
 mod backfill;
 mod buffer;
 mod loader;
+mod log;
 mod partial_state;
 mod receive;
 mod recovery;
 mod saved;
 mod send;
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
-use ruma::OwnedServerName;
-use serde::{Deserialize, Serialize};
-use wade_graph::{Edits, EventIndex, Identity, Prefix, RoomState, RoomVersion, State};
-use wade_store::{
-    StreamPosition,
-    rooms::{ClientTransaction, LogIndex, Mark, OutboxIndex},
-};
+use wade_graph::{Edits, Identity, Prefix, RoomState, RoomVersion, State};
 
 use self::{
-    backfill::redaction::LevelsInForce,
+    backfill::history::Gaps,
     buffer::WriteBuffer,
+    log::Log,
     partial_state::{
-        bridges::Bridges, join::PartialJoin, reauthorize::Reauthorization,
-        unconfirmed_auth::UnconfirmedAuth,
+        bridges::Bridges, forgery::Forgeries, join::Join, reauthorize::Reauthorizer,
+        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
-        authorize::AuthMode,
-        current_state::BackgroundMerge,
-        early_messages::EarlyMessages,
-        heads::{Behind, Heads},
-        pending::Pending,
-        resolve::Merges,
-        sender_order::{LastShownBySender, Signed, Skips},
-        tips::TipTracker,
+        authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
+        heads::RoomHeads, pending::Pending, resolve::Merges, sender_order::SenderOrder,
+        soft_failure::SoftFailures, tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
-    saved::Saved,
-    send::{announce::Acl, departures::Departures, rejoin::LastSentByUser, removals::Removals},
+    saved::{Part, Saved},
+    send::{
+        announce::Announced, departures::Departures, local::Transactions, outbox::Outbox,
+        rejoin::LastSentByUser, removals::Removals,
+    },
+};
+pub use self::{
+    backfill::history::{Backfilled, Gap, History, Stop},
+    partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
+    receive::intake::Arrival,
+    send::{merge::is_dummy, removals::Removal},
 };
 pub(crate) use self::{
     backfill::{history::gap_field, redaction::too_late_field},
@@ -55,148 +55,106 @@ pub(crate) use self::{
     receive::resolve::MergeJob,
     send::{local::create_event, merge::moderators_in},
 };
-pub use self::{
-    backfill::{
-        history::{Backfilled, Gap, History, Stop},
-        join_boundary::JoinBoundary,
-    },
-    partial_state::{
-        forgery::Authenticity, gather::MemberBatch, join::Members, unproven::Unproven,
-    },
-    receive::intake::Arrival,
-    send::{merge::is_dummy, removals::Removal},
-};
-use crate::{Destinations, Result, Resync, Status, Unchecked, cache::ReadCache};
+use crate::{Result, Status, Unproven, cache::ReadCache};
 
 pub(crate) struct Engine {
     version: RoomVersion,
     identity: Arc<Identity>,
     buffer: WriteBuffer,
+    log: Log,
 
-    progress: Saved<Progress>,
-    heads: Saved<Heads>,
-    behind: Saved<Behind>,
-    bridges: Saved<Bridges>,
-    skips: Saved<Option<Skips>>,
-    last_sent: Saved<LastSentByUser>,
-    /// `Some` exactly while the state is partial.
-    partial: Saved<Option<PartialJoin>>,
-    supplied: Saved<SuppliedAt>,
-    unchecked: Saved<Unchecked>,
-    forgeries: Saved<BTreeSet<EventIndex>>,
-    unproven: Saved<Arc<Unproven>>,
-    unconfirmed_auth: Saved<UnconfirmedAuth>,
-    confirmation: Saved<JoinConfirmation>,
-    via: Saved<Arc<[OwnedServerName]>>,
-    gaps: HashMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>,
-    destinations: Destinations,
+    // Receiving.
     pending: Pending,
+    heads: RoomHeads,
     tips: TipTracker,
-    removals: Removals,
-    departures: Departures,
-
-    /// What can be worked out again after a restart.
-    reauth: Option<Reauthorization>,
-    /// Where the review must begin again, and how far it has come.
-    rewind: Option<LogIndex>,
-    reauthorized_until: Option<LogIndex>,
-    resync: Option<Resync>,
-    last_shown: Option<LastShownBySender>,
-    signed: Signed,
-    early: EarlyMessages,
+    current: CurrentState,
     merges: Merges,
-    background: BackgroundMerge,
-    local_members: u32,
+    early: EarlyMessages,
+    soft_failures: Saved<SoftFailures>,
+    sender_order: SenderOrder,
 
-    /// The last mark that was committed, and the state that memberships and audience reflect.
-    marked: (StreamPosition, Mark),
-    announced: RoomState,
-    acl: Acl,
+    // Partial state.
+    join: Join,
+    reauth: Reauthorizer,
+    supplied: SuppliedStates,
+    bridges: Saved<Bridges>,
+    unconfirmed_auth: Saved<UnconfirmedAuth>,
+    unproven: Saved<Arc<Unproven>>,
+    forgeries: Saved<Forgeries>,
 
-    /// The client transactions of this commit.
-    transactions: HashMap<ClientTransaction, EventIndex>,
-}
+    // Backfill.
+    gaps: Gaps,
 
-#[derive(Default, Serialize, Deserialize)]
-struct Progress {
-    /// See [`receive::current_state`].
-    state: State,
-    is_interim: bool,
-    log_end: LogIndex,
-    withdrawals: u64,
-    outbox_end: OutboxIndex,
-    join_boundary: JoinBoundary,
-    /// No review goes back beyond this: the start of the stay, or the end of an import.
-    floor: LogIndex,
-    /// Where the review that is under way began.
-    reauth_start: Option<LogIndex>,
-    /// Whether a witness has corrected an anchor since the last review ended.
-    was_state_corrected: bool,
-    /// Where the outbox ended when this stay began.
-    outbox_floor: OutboxIndex,
-    /// Since the last review, an auth event has got back something that the rules read.
-    has_restored: bool,
-    /// The first of the participations since we last had full state.
-    provisional_since: Option<u32>,
-    /// The row of the last event that soft-failed.
-    last_soft_failure: LogIndex,
+    // Sending.
+    announced: Announced,
+    outbox: Outbox,
+    transactions: Transactions,
+    last_sent: Saved<LastSentByUser>,
+    departures: Departures,
+    removals: Removals,
+
+    // Recovery.
+    confirmation: Saved<JoinConfirmation>,
 }
 
 impl Engine {
     /// Picks up where the last commit left off. A room with no commits yet is empty.
     pub(crate) fn load(cache: ReadCache, identity: Arc<Identity>) -> Result<Self> {
-        let (store, room) = (&cache.store, cache.number);
-        let progress: Saved<Progress> = Saved::load(&cache, "progress")?;
-        let partial: Saved<Option<PartialJoin>> = Saved::load(&cache, "partial join")?;
-        let state = AuthMode::of(&partial).knowing(progress.state);
-        let mark = Mark { log_end: progress.log_end, state, withdrawals: progress.withdrawals };
-        let marked = store.mark(room, StreamPosition(u64::MAX))?;
+        let (join, current) = (Join::load(&cache)?, CurrentState::load(&cache)?);
+        let state = join.mode().knowing(current.state());
+        let log = Log::load(&cache, state)?;
         let mut engine = Self {
             version: cache.version,
-            heads: Saved::load(&cache, "heads")?,
-            behind: Saved::load(&cache, "behind")?,
-            bridges: Saved::load(&cache, "bridges")?,
-            skips: Saved::load(&cache, "leaps")?,
-            last_sent: Saved::load(&cache, "partings")?,
-            supplied: Saved::load(&cache, SUPPLIED_FIELD)?,
-            unchecked: Saved::load(&cache, "unchecked anchors")?,
-            forgeries: Saved::load(&cache, "forgeries")?,
-            unproven: Saved::load(&cache, "unproven")?,
-            unconfirmed_auth: Saved::load(&cache, "suspects")?,
-            confirmation: Saved::load(&cache, "reception")?,
-            via: Saved::load(&cache, "via")?,
-            gaps: HashMap::new(),
-            destinations: store.destinations(room)?.into_iter().collect(),
-            pending: store.pending(room)?.into_iter().collect(),
-            reauth: None,
-            rewind: progress.reauth_start,
-            reauthorized_until: None,
-            resync: None,
-            last_shown: None,
-            signed: Signed::new(),
-            early: EarlyMessages::default(),
+            pending: cache.store.pending(cache.number)?.into_iter().collect(),
+            heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
-            removals: Removals::load(&cache)?,
-            departures: Departures::load(&cache)?,
+            current,
             merges: Merges::default(),
-            background: BackgroundMerge::default(),
-            local_members: state.known_on(&cache, &identity.server_name)?.joined,
-            marked: marked.unwrap_or((StreamPosition::default(), mark)),
-            announced: state,
-            acl: Acl::default(),
-
-            transactions: HashMap::new(),
-            progress,
-            partial,
+            early: EarlyMessages::default(),
+            soft_failures: Saved::load(&cache, "soft failures")?,
+            sender_order: SenderOrder::load(&cache)?,
+            join,
+            reauth: Reauthorizer::load(&cache)?,
+            supplied: SuppliedStates::load(&cache)?,
+            bridges: Saved::load(&cache, "bridges")?,
+            unconfirmed_auth: Saved::load(&cache, "unconfirmed auth events")?,
+            unproven: Saved::load(&cache, "unproven")?,
+            forgeries: Saved::load(&cache, "forgeries")?,
+            gaps: Gaps::load(&cache, log.participation())?,
+            announced: Announced::load(&cache, state, &identity.server_name)?,
+            outbox: Outbox::load(&cache)?,
+            transactions: Transactions::default(),
+            last_sent: Saved::load(&cache, "last sent")?,
+            departures: Departures::load(&cache)?,
+            removals: Removals::load(&cache)?,
+            confirmation: Saved::load(&cache, "join confirmation")?,
+            log,
             identity,
             buffer: WriteBuffer::load(cache)?,
         };
-        engine.gap(engine.progress.log_end.participation())?;
         engine.resume_resync()?;
         engine.refresh_acl()?;
         engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
         Ok(engine)
+    }
+
+    /// Puts what the parts have changed into the batch. The pattern names every field, so that a
+    /// new part cannot be forgotten.
+    #[rustfmt::skip]
+    fn save_parts(&mut self) {
+        let Self {
+            version: _, identity: _, merges: _, early: _, announced: _, buffer,
+            log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
+            bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
+            departures, removals, confirmation,
+        } = self;
+        let parts: &mut [&mut dyn Part] = &mut [
+            log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
+            bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
+            departures, removals, confirmation,
+        ];
+        parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
 
     /// Lists a new room among the server's.
@@ -218,7 +176,7 @@ impl Engine {
         let may_resume = self.pending.has_deferred() && self.heads.vacancies() > 0;
         self.pending.ready() > 0
             || may_resume
-            || self.can_reauthorize()
+            || self.reauth.has_work()
             || self.needs_background_merge()
     }
 
@@ -236,88 +194,59 @@ impl Engine {
         self.flush_sender_order_if_due();
         self.follow_removals()?;
         self.refresh_acl()?;
+        self.save_parts();
         let mark = self.mark();
-        let is_news = mark != self.marked.1;
-        let WriteBuffer { cache, batch, .. } = &mut self.buffer;
+        let is_news = mark != self.log.marked().1;
         if is_news {
+            let WriteBuffer { cache, batch, .. } = &mut self.buffer;
             batch.add_mark(cache.number, &cache.id, mark);
         }
-        self.progress.save(cache, batch);
-        self.heads.save(cache, batch);
-        self.behind.save(cache, batch);
-        self.bridges.save(cache, batch);
-        self.skips.save(cache, batch);
-        self.last_sent.save(cache, batch);
-        self.partial.save(cache, batch);
-        self.supplied.save(cache, batch);
-        self.unchecked.save(cache, batch);
-        self.forgeries.save(cache, batch);
-        self.unproven.save(cache, batch);
-        self.unconfirmed_auth.save(cache, batch);
-        self.confirmation.save(cache, batch);
-        self.via.save(cache, batch);
-        self.tips.save(cache, batch);
-        self.removals.save(cache, batch);
-        self.departures.save(cache, batch);
-        for (gap, levels) in self.gaps.values_mut() {
-            gap.save(cache, batch);
-            levels.save(cache, batch);
-        }
-        self.pending.save(cache.number, batch);
-
         if let Some(position) = self.buffer.commit()?.filter(|_| is_news) {
-            self.marked = (position, mark);
+            self.log.set_marked(position, mark);
         }
-        self.transactions.clear();
         Ok(())
     }
 
     pub(crate) fn status(&self) -> Status {
-        let reference_state = self.partial.as_ref().map(|partial| partial.last_supplied);
+        let (position, mark) = self.log.marked();
         Status {
             us: self.identity.server_name.clone(),
-            position: self.marked.0,
+            position,
             state: self.state(),
-            log_end: self.progress.log_end,
-            local_members: self.local_members,
+            log_end: self.log.end(),
+            local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),
             uncounted_heads: self.heads.uncounted().collect(),
-            join_boundary: self.progress.join_boundary,
-            via: self.via.clone(),
-            outbox_end: self.progress.outbox_end,
+            join_boundary: self.log.join_boundary(),
+            via: self.join.via(),
+            outbox_end: self.outbox.end(),
             abandoned: self.confirmation.abandoned(),
             unconfirmed: self.confirmation.unconfirmed(),
-            destinations: self.destinations.clone(),
-            acl: self.acl.parsed.clone(),
-            mark: self.marked.1,
+            destinations: self.outbox.destinations().clone(),
+            acl: self.announced.acl().clone(),
+            mark,
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),
             tips: self.tips.list(),
             removed: self.removals.due(),
-            unchecked: self.unchecked.clone(),
+            unchecked: self.supplied.unchecked(),
             needs_backfill: self.needs_backfill(),
             forgeries: self.forgeries.len(),
             unproven: Arc::clone(&self.unproven),
             pending: self.pending.len(),
-            resync: self.resync.clone(),
-            is_steady: self.progress.reauth_start.is_none() && !self.progress.is_interim,
-            reference_state: reference_state.unwrap_or(self.progress.state),
-            confirmed_state: self.partial.as_ref().map_or(self.progress.state, |p| p.confirmed),
+            resync: self.join.resync().cloned(),
+            is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
+            reference_state: self.join.last_supplied().unwrap_or(self.current.state()),
+            confirmed_state: self.join.confirmed_state().unwrap_or(self.current.state()),
         }
     }
 
-    /// The world in which new events are judged.
     fn mode(&self) -> AuthMode {
-        AuthMode::of(&self.partial)
+        self.join.mode()
     }
 
     fn state(&self) -> RoomState {
-        self.mode().knowing(self.progress.state)
-    }
-
-    fn mark(&self) -> Mark {
-        let Progress { log_end, withdrawals, .. } = *self.progress;
-        Mark { log_end, state: self.state(), withdrawals }
+        self.mode().knowing(self.current.state())
     }
 
     fn local_prefix(&self) -> Prefix {

@@ -1,4 +1,4 @@
-//! A part of the engine's memory that outlives a restart.
+//! What the engine's parts keep across a restart.
 
 use std::ops::{Deref, DerefMut};
 
@@ -7,7 +7,13 @@ use wade_store::Batch;
 
 use crate::{Result, cache::ReadCache};
 
-/// Borrowing it mutably is what gets it saved, so no change can be forgotten.
+/// A part of the engine that has something to write in each commit.
+pub(crate) trait Part {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch);
+}
+
+/// A value that is kept in one of the room's fields on disk. Borrowing it mutably is what gets it
+/// saved, so no change can be forgotten.
 pub(crate) struct Saved<T> {
     name: String,
     value: T,
@@ -19,8 +25,10 @@ impl<T: Default + Serialize + DeserializeOwned> Saved<T> {
         let value = cache.store.room_field(cache.number, name)?.unwrap_or_default();
         Ok(Self { name: name.to_owned(), value, changed: false })
     }
+}
 
-    pub(super) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+impl<T: Serialize> Part for Saved<T> {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         if std::mem::take(&mut self.changed) {
             batch.set_room_field(cache.number, &self.name, &self.value);
         }

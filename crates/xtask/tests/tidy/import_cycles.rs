@@ -17,7 +17,6 @@ use crate::{assert_none, files, read, root, short};
 /// Crates that still have a cycle. Names are only ever removed from this list.
 const NOT_YET_UNTANGLED: &[&str] = &[
     "wade-graph", //
-    "wade-rooms", //
 ];
 
 /// The paths that a file names outside its tests, each as its segments.

@@ -13,8 +13,10 @@ use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, State};
 use wade_store::rooms::{Display, LogIndex};
 
 use super::lineage::Lineage;
-use crate::Result;
-use crate::engine::{Engine, receive::authorize::AuthMode};
+use crate::{
+    Result,
+    engine::{Engine, receive::authorize::AuthMode},
+};
 
 /// Further back than this many changes of one slot, an event's own auth events stand.
 const REACH: usize = 10_000;
@@ -113,7 +115,7 @@ impl Engine {
     /// Looks again at some of the backfilled `rows`, now that the state at the join is better
     /// known, and gives the rest.
     pub(crate) fn reauthorize_history(&mut self, rows: Range<LogIndex>) -> Result<Range<LogIndex>> {
-        let mut backfill_auth = self.backfill_auth(self.progress.log_end.participation(), &[])?;
+        let mut backfill_auth = self.backfill_auth(self.log.participation(), &[])?;
         let (cache, newest_first) = (self.cache(), Direction::Backward);
         let some = cache.store.log(
             cache.number,

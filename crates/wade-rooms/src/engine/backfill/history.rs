@@ -9,16 +9,24 @@ use std::{
 use ruma::{OwnedEventId, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
-use wade_store::rooms::{Display, LogIndex, LogRow};
+use wade_store::{
+    Batch,
+    rooms::{Display, LogIndex, LogRow},
+};
 
 use super::{
     ancestry::Ancestry,
     authorize::BackfillVerdict,
-    join_boundary::JoinBoundary,
     redaction::{Levels, LevelsInForce},
 };
-use crate::Result;
-use crate::engine::{Engine, saved::Saved};
+use crate::{
+    JoinBoundary, Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
+};
 
 /// Parents that nobody serves would otherwise pile up.
 const FRONTIER_LIMIT: usize = 500;
@@ -68,6 +76,40 @@ pub(crate) fn gap_field(participation: u32) -> String {
     format!("gap {participation}")
 }
 
+/// The gap before each participation, as far as they have been read from disk.
+pub(crate) struct Gaps(HashMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>);
+
+impl Gaps {
+    pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
+        let mut gaps = Self(HashMap::new());
+        gaps.get(cache, participation)?;
+        Ok(gaps)
+    }
+
+    fn get(
+        &mut self,
+        cache: &ReadCache,
+        participation: u32,
+    ) -> Result<&mut (Saved<Gap>, Saved<LevelsInForce>)> {
+        Ok(match self.0.entry(participation) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert((
+                Saved::load(cache, &gap_field(participation))?,
+                Saved::load(cache, &format!("levels in gap {participation}"))?,
+            )),
+        })
+    }
+}
+
+impl Part for Gaps {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        for (gap, levels) in self.0.values_mut() {
+            gap.save(cache, batch);
+            levels.save(cache, batch);
+        }
+    }
+}
+
 impl Engine {
     pub(crate) fn open_gap(
         &mut self,
@@ -78,7 +120,7 @@ impl Engine {
     ) -> Result<()> {
         let (frontier, oldest) = (first.prev_events().to_vec(), LogIndex::start_of(participation));
         let in_force = self.levels_in(state)?;
-        let (gap, levels) = self.gap(participation)?;
+        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         levels.reach(&frontier, in_force);
         **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first), previous };
         Ok(())
@@ -86,8 +128,8 @@ impl Engine {
 
     /// Has backfill fetch the parents of `event`, which need not be ancestors of our join.
     pub(crate) fn widen_gap(&mut self, event: &Event) -> Result<()> {
-        let in_force = self.levels_in(self.progress.state)?;
-        self.add_to_frontier(self.progress.log_end.participation(), event.prev_events(), in_force)
+        let in_force = self.levels_in(self.current.state())?;
+        self.add_to_frontier(self.log.participation(), event.prev_events(), in_force)
     }
 
     fn add_to_frontier(
@@ -96,7 +138,7 @@ impl Engine {
         ids: &[OwnedEventId],
         in_force: Levels,
     ) -> Result<()> {
-        let (gap, levels) = self.gap(participation)?;
+        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         for id in ids {
             if gap.frontier.len() < FRONTIER_LIMIT && !gap.frontier.contains(id) {
                 levels.reach(std::slice::from_ref(id), in_force);
@@ -108,13 +150,13 @@ impl Engine {
 
     /// Has history fetched back to the last stay, or as far as any is fetched unasked.
     pub(crate) fn request_recent_history(&mut self) -> Result<()> {
-        self.gap(self.progress.log_end.participation())?.0.ancestry.want_all();
+        self.gaps.get(&self.buffer.cache, self.log.participation())?.0.ancestry.want_all();
         Ok(())
     }
 
     pub(crate) fn needs_backfill(&self) -> bool {
-        let participation = self.progress.log_end.participation();
-        self.gaps.get(&participation).is_some_and(|(gap, _)| {
+        let participation = self.log.participation();
+        self.gaps.0.get(&participation).is_some_and(|(gap, _)| {
             let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
             fetched < MOST_UNASKED && gap.ancestry.needs_more(&gap.frontier)
         })
@@ -123,24 +165,10 @@ impl Engine {
     /// The rows before our join that no full state has authorized: those that backfill has added,
     /// and those of earlier participations that ended while the state was partial.
     pub(crate) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
-        let participation = self.progress.log_end.participation();
-        let unchecked = self.progress.provisional_since.map(LogIndex::floor_of);
-        Ok(unchecked.unwrap_or(self.gap(participation)?.0.oldest)
+        let participation = self.log.participation();
+        let unchecked = self.join.provisional_since().map(LogIndex::floor_of);
+        Ok(unchecked.unwrap_or(self.gaps.get(&self.buffer.cache, participation)?.0.oldest)
             ..LogIndex::start_of(participation))
-    }
-
-    pub(crate) fn gap(
-        &mut self,
-        participation: u32,
-    ) -> Result<&mut (Saved<Gap>, Saved<LevelsInForce>)> {
-        let cache = &self.buffer.cache;
-        Ok(match self.gaps.entry(participation) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert((
-                Saved::load(cache, &gap_field(participation))?,
-                Saved::load(cache, &format!("levels in gap {participation}"))?,
-            )),
-        })
     }
 
     pub(crate) fn backfill(&mut self, participation: u32, history: &History) -> Result<Backfilled> {
@@ -150,7 +178,7 @@ impl Engine {
                 events.insert(id, self.buffer.event(index)?);
             }
         }
-        let (gap, levels) = self.gap(participation)?;
+        let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
@@ -200,7 +228,7 @@ impl Engine {
         gap.frontier.drain(..gap.frontier.len().saturating_sub(FRONTIER_LIMIT));
         gap.ancestry.keep_only(&gap.frontier);
         levels.keep_only(&gap.frontier);
-        let saved = self.gap(participation)?;
+        let saved = self.gaps.get(&self.buffer.cache, participation)?;
         (*saved.0, *saved.1) = (gap, levels);
         Ok(outcome)
     }

@@ -5,8 +5,7 @@ use std::collections::{HashMap, hash_map::Entry};
 
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
 
-use crate::Result;
-use crate::engine::buffer::WriteBuffer;
+use crate::{Result, engine::buffer::WriteBuffer};
 
 /// The lines of one state, each followed as far as it has been needed.
 pub(crate) struct Lineage {

@@ -3,6 +3,5 @@
 pub(super) mod ancestry;
 pub(super) mod authorize;
 pub(super) mod history;
-pub(super) mod join_boundary;
 pub(super) mod lineage;
 pub(super) mod redaction;

@@ -12,8 +12,10 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
 
-use crate::Result;
-use crate::engine::{Engine, buffer::WriteBuffer};
+use crate::{
+    Result,
+    engine::{Engine, buffer::WriteBuffer},
+};
 
 /// The name of the note that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {

@@ -5,14 +5,18 @@
 use std::collections::BTreeSet;
 
 use ruma::ServerName;
+use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
 
-use crate::engine::{Engine, receive::authorize::AuthMode};
-use crate::{NeededAs, Result};
+use crate::{
+    NeededAs, Result,
+    engine::{Engine, receive::authorize::AuthMode},
+};
 
 /// Each parent of a bridge, with the bridge. Boundary events are left out, since the state at their
 /// parents would rest on a peer's word too.
-pub(crate) type Bridges = BTreeSet<(EventHash, EventIndex)>;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Bridges(BTreeSet<(EventHash, EventIndex)>);
 
 impl Engine {
     /// `event` is about to be added to the graph without its parents.
@@ -20,7 +24,7 @@ impl Engine {
         self.record_skip(event);
         if !self.is_boundary_event(event) {
             let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
-            self.bridges.extend(parents.map(|parent| (parent, event.index)));
+            self.bridges.0.extend(parents.map(|parent| (parent, event.index)));
         }
     }
 
@@ -41,7 +45,7 @@ impl Engine {
     }
 
     pub(crate) fn resume_seeking_holes(&mut self) -> Result<()> {
-        let children = BTreeSet::from_iter(self.bridges.iter().map(|&(_, child)| child));
+        let children = BTreeSet::from_iter(self.bridges.0.iter().map(|&(_, child)| child));
         for child in children {
             let child = self.buffer.event(child)?;
             self.seek_holes(&child, child.sender().server_name())?;
@@ -51,7 +55,7 @@ impl Engine {
 
     /// A new participation leaves the parents that are still missing to backfill.
     pub(crate) fn leave_holes_to_backfill(&mut self) -> Result<()> {
-        for (parent, child) in std::mem::take(&mut *self.bridges) {
+        for (parent, child) in std::mem::take(&mut self.bridges.0) {
             if self.buffer.find_hash(parent)?.is_none() {
                 self.widen_gap(&*self.buffer.event(child)?)?;
             }
@@ -65,7 +69,7 @@ impl Engine {
     }
 
     fn bridged_children(&self, parent: EventHash) -> impl Iterator<Item = EventIndex> {
-        let range = self.bridges.range((parent, EventIndex(0))..=(parent, EventIndex(u32::MAX)));
+        let range = self.bridges.0.range((parent, EventIndex(0))..=(parent, EventIndex(u32::MAX)));
         range.map(|&(_, child)| child)
     }
 
@@ -75,7 +79,7 @@ impl Engine {
 
     /// For the end of a re-authorization, which passes such an event before it passes the parents.
     pub(crate) fn check_all_bridges(&mut self) -> Result<()> {
-        self.check_bridges(self.bridges.iter().map(|&(_, child)| child).collect())
+        self.check_bridges(self.bridges.0.iter().map(|&(_, child)| child).collect())
     }
 
     fn check_bridges(&mut self, children: BTreeSet<EventIndex>) -> Result<()> {

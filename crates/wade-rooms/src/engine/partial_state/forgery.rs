@@ -2,12 +2,12 @@
 //!
 //! A forgery counts as failing check 4, so the ordinary review withdraws it and all that cites it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use wade_graph::{Body, Edits, EventIndex, Graph, State, Verified};
 
-use crate::Result;
-use crate::engine::Engine;
+use crate::{Result, engine::Engine};
 
 /// What has been found out about a held event whose signature was in doubt.
 #[derive(Debug)]
@@ -17,6 +17,19 @@ pub enum Authenticity {
     /// No copy does, but the room has it, and so must we.
     Upheld,
     Forged,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Forgeries(BTreeSet<EventIndex>);
+
+impl Forgeries {
+    pub(crate) fn contains(&self, event: EventIndex) -> bool {
+        self.0.contains(&event)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
 }
 
 impl Engine {
@@ -31,13 +44,13 @@ impl Engine {
             self.stored_copy(&copy)?;
             self.buffer.restore(index, copy.into_pdu())?;
         }
-        if is_forged == self.forgeries.contains(&index) {
+        if is_forged == self.forgeries.0.contains(&index) {
             return Ok(());
         }
         if is_forged {
-            self.forgeries.insert(index);
+            self.forgeries.0.insert(index);
         } else {
-            self.forgeries.remove(&index);
+            self.forgeries.0.remove(&index);
         }
         self.merges.forget();
         self.reassess(&event)?;
@@ -50,27 +63,26 @@ impl Engine {
 
     /// Takes forgeries out of the states that we were told. Witnesses will say what belongs there.
     fn purge_supplied_states(&mut self, changed: EventIndex) -> Result<()> {
-        for supplied_at in self.supplied.clone() {
+        for supplied_at in self.supplied.at().clone() {
             let Some(supplied_state) = self.buffer.meta(supplied_at)?.supplied_state else {
                 continue;
             };
             let purged = self.without_forgeries(supplied_state)?;
             if purged != supplied_state {
                 self.replace_supplied_state(supplied_at, supplied_state, purged)?;
-            } else if self.forgeries.contains(&changed) {
+            } else if self.forgeries.0.contains(&changed) {
                 continue;
             }
             // No one server told us the state as it now is, so every witness may be heard.
-            Arc::make_mut(&mut self.unchecked)
-                .insert(supplied_at, self.identity.server_name.clone());
+            self.supplied.check(supplied_at, &self.identity.server_name);
         }
         Ok(())
     }
 
     /// `state` less the forgeries, and less every event that has one in its auth chain.
     pub(crate) fn without_forgeries(&mut self, state: State) -> Result<State> {
-        let mut unvisited = Vec::from_iter(self.forgeries.iter().map(|&index| (index, index)));
-        let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries), Edits::new());
+        let mut unvisited = Vec::from_iter(self.forgeries.0.iter().map(|&index| (index, index)));
+        let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries.0), Edits::new());
         while let Some((cited, after)) = unvisited.pop() {
             let citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));

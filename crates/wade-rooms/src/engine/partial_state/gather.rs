@@ -5,8 +5,10 @@
 
 use wade_graph::{Edits, Entry, EventHash, Listed, Prefix, State, Verified};
 
-use crate::engine::{Demand, Engine};
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    engine::{Demand, Engine},
+};
 
 /// The members of one subtree that have been listed so far, less those that we reject.
 #[derive(Default)]
@@ -17,8 +19,7 @@ pub struct MemberBatch {
 
 impl Engine {
     pub(crate) fn gathered(&self) -> Result<State> {
-        let partial = self.partial.as_ref();
-        Ok(partial.ok_or_else(|| Error::invalid("no resync is under way"))?.gathered)
+        self.join.gathered().ok_or_else(|| Error::invalid("no resync is under way"))
     }
 
     /// Looks `listed` up in the turn that holds `events`, when that takes no search on disk.
@@ -45,7 +46,7 @@ impl Engine {
         let entries = members.entries.into_iter().filter(|entry| within.contains(&entry.slot));
         edits.extend(entries.map(|entry| (entry.slot, Some(entry))));
         let new = old.edited(&mut self.buffer, edits)?;
-        self.partial.iter_mut().for_each(|partial| partial.gathered = new);
+        self.join.set_gathered(new);
         Ok(members
             .lacking
             .iter()

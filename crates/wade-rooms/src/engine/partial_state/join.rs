@@ -1,22 +1,28 @@
 //! Joining with partial state, and learning the states that will end it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use ruma::{EventId, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Pdu, Slot, State, Verified};
-use wade_store::rooms::{LogIndex, OutboxIndex, Provenance};
+use wade_store::{Batch, rooms::Provenance};
 
-use crate::engine::{
-    Engine,
-    backfill::join_boundary::JoinBoundary,
-    receive::{
-        authorize::{AuthMode, Basis},
-        heads::{Author, Heads},
-        intake::Arrival,
+use crate::{
+    Error, NeededAs, Result, Resync,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        receive::{
+            authorize::{AuthMode, Basis},
+            heads::{Author, Behind, Heads},
+            intake::Arrival,
+        },
+        saved::{Part, Saved},
     },
 };
-use crate::{Error, NeededAs, Result, Resync, Unchecked};
 
 /// After this many events under partial state, the state at the join is too old to go on from.
 const LONG_RESYNC: u64 = if cfg!(test) { 32 } else { 1000 };
@@ -35,21 +41,88 @@ pub enum Members {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PartialJoin {
-    pub(crate) join: EventIndex,
-    pub(crate) resident: OwnedServerName,
-    pub(crate) outbox_start: OutboxIndex,
+struct PartialJoin {
+    join: EventIndex,
+    resident: OwnedServerName,
     /// The state before the join, which stands in for the state at every edge.
     assumed_state: State,
     /// The resident's state with our own users' changes: nothing that a third server could have
     /// forged. Our users' events cite it (ruling 5).
-    pub(crate) confirmed: State,
+    confirmed: State,
     /// The edges that were placed by a guess and still await their state, with their origins.
-    pub(crate) assumed: BTreeMap<EventIndex, OwnedServerName>,
-    pub(crate) last_supplied: State,
+    assumed: BTreeMap<EventIndex, OwnedServerName>,
+    last_supplied: State,
     /// See [`super::gather`].
-    pub(crate) gathered: State,
+    gathered: State,
     unverified: BTreeSet<Slot>,
+    /// The first of the participations since we last had full state.
+    provisional_since: u32,
+}
+
+/// How the present participation began, and how far its resync has come.
+pub(crate) struct Join {
+    /// The resident, and then the other servers that the user named.
+    via: Saved<Arc<[OwnedServerName]>>,
+    /// `Some` exactly while the state is partial.
+    partial: Saved<Option<PartialJoin>>,
+    /// What the fetcher is told of that.
+    resync: Option<Resync>,
+}
+
+impl Join {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let (via, partial) = (Saved::load(cache, "via")?, Saved::load(cache, "partial join")?);
+        Ok(Self { via, partial, resync: None })
+    }
+
+    pub(crate) fn via(&self) -> Arc<[OwnedServerName]> {
+        self.via.clone()
+    }
+
+    pub(crate) fn is_partial(&self) -> bool {
+        self.partial.is_some()
+    }
+
+    pub(crate) fn resync(&self) -> Option<&Resync> {
+        self.resync.as_ref()
+    }
+
+    /// How new events are authorized.
+    pub(crate) fn mode(&self) -> AuthMode {
+        self.partial.as_ref().map_or(AuthMode::Full, |it| AuthMode::Provisional { join: it.join })
+    }
+
+    /// See [`PartialJoin::confirmed`]. Like the next three, it is `None` under full state.
+    pub(crate) fn confirmed_state(&self) -> Option<State> {
+        self.partial.as_ref().map(|partial| partial.confirmed)
+    }
+
+    pub(crate) fn last_supplied(&self) -> Option<State> {
+        self.partial.as_ref().map(|partial| partial.last_supplied)
+    }
+
+    pub(crate) fn gathered(&self) -> Option<State> {
+        self.partial.as_ref().map(|partial| partial.gathered)
+    }
+
+    pub(crate) fn provisional_since(&self) -> Option<u32> {
+        self.partial.as_ref().map(|partial| partial.provisional_since)
+    }
+
+    pub(crate) fn record_supplied(&mut self, state: State) {
+        self.partial.iter_mut().for_each(|partial| partial.last_supplied = state);
+    }
+
+    pub(crate) fn set_gathered(&mut self, members: State) {
+        self.partial.iter_mut().for_each(|partial| partial.gathered = members);
+    }
+}
+
+impl Part for Join {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.via.save(cache, batch);
+        self.partial.save(cache, batch);
+    }
 }
 
 impl Engine {
@@ -63,7 +136,7 @@ impl Engine {
     ) -> Result<()> {
         self.departures.forget(join.sender());
         if !self.confirmation.is_refuted()
-            && (self.local_members > 0 || self.resumes_participation(&join)?)
+            && (self.announced.local_members() > 0 || self.resumes_participation(&join)?)
         {
             return self.receive(vec![join], &resident, Arrival::Pushed);
         }
@@ -82,15 +155,13 @@ impl Engine {
         let abandoned = self.confirmation.is_refuted().then(|| self.mark());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
-        let participation = self.progress.log_end.participation();
-        self.progress.provisional_since.get_or_insert(participation);
+        let provisional_since = self.join.provisional_since().unwrap_or(self.log.participation());
         via.retain(|server| *server != resident);
-        *self.via = [resident.clone()].into_iter().chain(via).collect();
-        let outbox_start = self.progress.outbox_end;
-        *self.partial = Some(PartialJoin {
+        *self.join.via = [resident.clone()].into_iter().chain(via).collect();
+        *self.join.partial = Some(PartialJoin {
             join: join.index,
             resident: resident.clone(),
-            outbox_start,
+            provisional_since,
             assumed_state: state,
             confirmed: state,
             assumed: BTreeMap::new(),
@@ -110,15 +181,13 @@ impl Engine {
             Members::Doubted => self.servers_in(state)?,
             Members::Omitted { servers_in_room, .. } => servers_in_room.into_iter().collect(),
         };
-        self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| {
-            outbox_start
-        });
+        self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| true);
         self.confirmation.begin(join.index, abandoned);
         if abandoned.is_some() {
             // Nobody counted us in, so nobody pushed us anything.
             self.request_recent_history()?;
         }
-        self.reauthorize_from(self.progress.floor);
+        self.reauthorize_from(self.log.floor());
         self.resume_resync()?;
         self.assume_state_at_last_events(state, &resident)?;
         self.announce()
@@ -127,7 +196,7 @@ impl Engine {
     /// Whether a join follows straight on from an unfinished resync that our last user left. A new
     /// stay would have to ask for the whole state once more, at an event that we can work out.
     fn resumes_participation(&mut self, join: &Verified) -> Result<bool> {
-        if self.partial.is_none() {
+        if !self.join.is_partial() {
             return Ok(false);
         }
         let mode = self.mode();
@@ -139,26 +208,20 @@ impl Engine {
 
     /// Starts a stretch of the log whose first event is `first`. The old heads become tips.
     pub(crate) fn begin_participation(&mut self, first: &Event, state: State) -> Result<()> {
-        let participation = self.progress.log_end.participation() + 1;
+        let (participation, previous) = (self.log.participation() + 1, self.log.join_boundary());
         self.carry_sender_order_into(participation)?;
-        self.progress.log_end = LogIndex::start_of(participation);
-        let previous = std::mem::replace(&mut self.progress.join_boundary, JoinBoundary::at(first));
-        self.progress.floor = self.progress.log_end;
-        self.progress.outbox_floor = self.progress.outbox_end;
-        (self.progress.reauth_start, self.reauth) = (None, None);
-        (self.rewind, self.reauthorized_until) = (None, None);
-        self.set_current(state);
+        self.log.begin_participation(first);
+        self.outbox.begin_participation();
+        self.reauth.cancel();
+        self.current.set(state);
         self.supplied.clear();
-        *self.unchecked = Unchecked::default();
-        for head in std::mem::take(&mut *self.heads).indexes() {
+        for head in self.heads.replace(Heads::default(), Behind::new()).indexes() {
             self.add_lasting_tip(&self.buffer.event(head)?.pdu)?;
         }
-        self.behind.clear();
-        let boundary = self.progress.join_boundary;
+        let boundary = self.log.join_boundary();
         self.pending.start_over(|event| boundary.is_after(event));
-        self.unconfirmed_auth.clear();
+        *self.unconfirmed_auth = Default::default();
         self.unlist_unproven();
-        self.signed.clear();
         if !first.prev_events().is_empty() {
             self.record_skip(first);
         }
@@ -168,7 +231,7 @@ impl Engine {
 
     /// Asks for whatever a resync still needs, at the join and again after each restart.
     pub(crate) fn resume_resync(&mut self) -> Result<()> {
-        let Some(partial) = &*self.partial else { return Ok(()) };
+        let Some(partial) = &*self.join.partial else { return Ok(()) };
         let (join, resident) = (self.buffer.event(partial.join)?, partial.resident.clone());
         for (&boundary_event, origin) in &partial.assumed {
             self.pending
@@ -176,7 +239,7 @@ impl Engine {
                 .insert(self.buffer.event(boundary_event)?.id().to_owned(), origin.clone());
         }
 
-        self.resync = Some(Resync {
+        self.join.resync = Some(Resync {
             unverified: partial.unverified.iter().copied().collect(),
             join: join.id().to_owned(),
             join_parents: join.prev_events().to_vec(),
@@ -186,7 +249,7 @@ impl Engine {
     }
 
     pub(crate) fn request_join_parents(&mut self) -> Result<()> {
-        let Some(partial) = &*self.partial else { return Ok(()) };
+        let Some(partial) = &*self.join.partial else { return Ok(()) };
         let (join, resident) = (self.buffer.event(partial.join)?, partial.resident.clone());
         if self.buffer.meta(join.index)?.supplied_state.is_some() {
             return Ok(());
@@ -194,7 +257,7 @@ impl Engine {
         for parent in join.prev_events() {
             let found = self.buffer.find_meta(parent)?;
             if let Some((index, _)) = found {
-                self.progress.join_boundary.correct_time_by(&*self.buffer.event(index)?);
+                self.log.join_boundary_mut().correct_time_by(&*self.buffer.event(index)?);
             }
             // After a short absence we may know the state there already.
             if found.is_none_or(|(_, s)| s.under_full_state.is_none()) {
@@ -208,23 +271,23 @@ impl Engine {
     /// full until every assumption has been replaced, so they end once the state at the join is
     /// known. Otherwise a stream of invented events could keep the room partial for ever.
     pub(crate) fn may_assume_state(&self) -> bool {
-        self.partial.is_some() && !self.has_state_at_join()
+        self.join.is_partial() && !self.has_state_at_join()
     }
 
     pub(crate) fn has_state_at_join(&self) -> bool {
-        self.reauthorized_until.is_some_and(|until| until != self.progress.floor)
+        self.reauth.has_passed(self.log.floor())
     }
 
     pub(crate) fn has_assumed_state(&self, event: EventIndex) -> bool {
-        self.partial.as_ref().is_some_and(|partial| partial.assumed.contains_key(&event))
+        self.join.partial.as_ref().is_some_and(|partial| partial.assumed.contains_key(&event))
     }
 
     pub(crate) fn close_boundary_event(&mut self, index: EventIndex, id: &EventId) {
         self.pending.boundary_events.remove(id);
-        if let Some(partial) = &mut *self.partial {
+        if let Some(partial) = &mut *self.join.partial {
             partial.assumed.remove(&index);
         }
-        self.unblock_reauth();
+        self.reauth.unblock();
     }
 
     /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy
@@ -232,15 +295,18 @@ impl Engine {
     /// changed since. The resident holds what it builds on, and we rely on it for the join's parents
     /// in the same way. Only a message counts, since another server may sign an invite (journal/the-join-boundary.md).
     pub(crate) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
-        self.partial.as_ref().is_some_and(|partial| pdu.sender().server_name() == partial.resident)
+        self.join
+            .partial
+            .as_ref()
+            .is_some_and(|partial| pdu.sender().server_name() == partial.resident)
             && pdu.state_key().is_none()
-            && self.progress.log_end.0 - self.progress.floor.0 >= LONG_RESYNC
+            && self.log.end().0 - self.log.floor().0 >= LONG_RESYNC
     }
 
     /// Ends partial state, once a review has settled all but the `without_state` events.
     pub(crate) fn turn_full(&mut self, without_state: &[EventIndex]) -> Result<()> {
-        let Some(partial) = self.partial.take() else { return Ok(()) };
-        (self.resync, self.progress.provisional_since) = (None, None);
+        let Some(partial) = self.join.partial.take() else { return Ok(()) };
+        self.join.resync = None;
         let join = self.buffer.event(partial.join)?;
         self.pending.stop_waiting(&join);
         for &event in without_state {
@@ -254,8 +320,8 @@ impl Engine {
 
         let at_join =
             self.buffer.meta(join.index)?.under_full_state.map_or(State::EMPTY, |j| j.after);
-        self.complete_destinations(at_join, partial.outbox_start)?;
-        let reauthorized = self.progress.log_end.0 - self.progress.floor.0;
+        self.complete_destinations(at_join)?;
+        let reauthorized = self.log.end().0 - self.log.floor().0;
         tracing::info!(room = %self.cache().id, reauthorized, set_aside = without_state.len(), "the room has full state");
         Ok(())
     }
@@ -266,7 +332,7 @@ impl Engine {
         origin: &ServerName,
         arrival: Arrival,
     ) -> Result<()> {
-        let Some(partial) = &*self.partial else { return Ok(()) };
+        let Some(partial) = &*self.join.partial else { return Ok(()) };
         // A parent of the join is no firmer than any other edge: we may be told the state at the
         // join itself, and then set the parent aside with all else that follows from it.
         self.add_to_graph(
@@ -279,7 +345,7 @@ impl Engine {
             || self.parents(AuthMode::Full, event)?.is_some()
         {
             self.close_boundary_event(event.index, event.id());
-        } else if let Some(partial) = &mut *self.partial {
+        } else if let Some(partial) = &mut *self.join.partial {
             partial.assumed.insert(event.index, origin.to_owned());
             self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
         }
@@ -288,9 +354,9 @@ impl Engine {
 
     /// Notes what an accepted event of our own users changes, unless it is from an earlier stay.
     pub(crate) fn confirm(&mut self, event: &Event) -> Result<()> {
-        if self.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
+        if self.join.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
             && self.author(event) == Author::Ours
-            && let (Some(partial), Some(entry)) = (&mut *self.partial, event.entry())
+            && let (Some(partial), Some(entry)) = (&mut *self.join.partial, event.entry())
         {
             partial.confirmed = partial.confirmed.with(&mut self.buffer, entry)?;
         }
@@ -298,13 +364,13 @@ impl Engine {
     }
 
     pub(crate) fn is_join_parent(&self, pdu: &Pdu) -> bool {
-        self.resync.as_ref().is_some_and(|r| r.join_parents.iter().any(|id| id == pdu.id()))
+        self.join.resync.as_ref().is_some_and(|r| r.join_parents.iter().any(|id| id == pdu.id()))
     }
 
     pub(crate) fn precedes_join(&self, event: &Event) -> bool {
         // A message that was waiting when we joined again may still be news.
         let may_be_history = event.state_key().is_some() || self.is_boundary_event(event);
         self.is_join_parent(event)
-            || may_be_history && self.partial.as_ref().is_some_and(|p| event.index < p.join)
+            || may_be_history && self.join.partial.as_ref().is_some_and(|p| event.index < p.join)
     }
 }

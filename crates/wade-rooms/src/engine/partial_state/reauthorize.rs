@@ -8,15 +8,23 @@
 use std::ops::Range;
 
 use ruma::api::Direction;
+use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, State};
-use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
+use wade_store::{
+    Batch,
+    rooms::{AuthResult, Display, LogIndex, LogRow, Verdict},
+};
 
-use crate::Result;
-use crate::engine::{
-    Engine, is_dummy,
-    receive::{
-        authorize::{AuthMode, Basis},
-        heads::{Author, Behind, Heads, Predecessors},
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        receive::{
+            authorize::{AuthMode, Basis},
+            heads::{Author, Behind, Heads, Predecessors},
+        },
+        saved::{Part, Saved},
     },
 };
 
@@ -24,8 +32,71 @@ const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 32 };
 /// A review begins at a checkpoint, since only there do we know what the heads were.
 const CHECKPOINT_EVERY: u64 = if cfg!(test) { 16 } else { 1024 };
 
-/// It is not saved: after a restart the review begins again.
-pub(crate) struct Reauthorization {
+pub(crate) struct Reauthorizer {
+    saved: Saved<Outstanding>,
+    /// It is not saved: after a restart it begins again.
+    running: Option<Reauthorization>,
+    /// Where it must begin again before it goes on.
+    rewind: Option<LogIndex>,
+    /// How far it has come.
+    until: Option<LogIndex>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Outstanding {
+    /// Where the re-authorization that is under way began.
+    start: Option<LogIndex>,
+    /// Whether an auth event has got back content that the rules read, since the last one ended.
+    has_restored: bool,
+}
+
+impl Reauthorizer {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let saved: Saved<Outstanding> = Saved::load(cache, "re-authorization")?;
+        Ok(Self { rewind: saved.start, saved, running: None, until: None })
+    }
+
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.saved.start.is_some()
+    }
+
+    /// Whether it can go on without any new input.
+    pub(crate) fn has_work(&self) -> bool {
+        self.rewind.is_some() || self.running.as_ref().is_some_and(|reauth| !reauth.is_blocked)
+    }
+
+    /// Whether the one that is running has got beyond `row`.
+    pub(crate) fn has_passed(&self, row: LogIndex) -> bool {
+        self.until > Some(row)
+    }
+
+    /// A state that it may have been waiting for has come.
+    pub(crate) fn unblock(&mut self) {
+        self.running.iter_mut().for_each(|reauth| reauth.is_blocked = false);
+    }
+
+    pub(crate) fn cancel(&mut self) {
+        (self.saved.start, self.running, self.rewind, self.until) = (None, None, None, None);
+    }
+
+    pub(crate) fn has_restored(&self) -> bool {
+        self.saved.has_restored
+    }
+
+    /// An auth event has got back content that the rules read, so no earlier check can be trusted.
+    pub(crate) fn record_restored(&mut self) {
+        self.saved.has_restored = true;
+    }
+}
+
+impl Part for Reauthorizer {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.saved.save(cache, batch);
+    }
+}
+
+/// One pass over the log.
+struct Reauthorization {
     next: LogIndex,
     is_blocked: bool,
     heads: Heads,
@@ -47,42 +118,35 @@ impl Engine {
     /// Sees to it that everything from `log_index` on is judged again.
     pub(crate) fn reauthorize_from(&mut self, log_index: LogIndex) {
         let checkpoint =
-            LogIndex(log_index.0 - log_index.0 % CHECKPOINT_EVERY).max(self.progress.floor);
-        if self.reauthorized_until.is_some_and(|until| until <= log_index) {
+            LogIndex(log_index.0 - log_index.0 % CHECKPOINT_EVERY).max(self.log.floor());
+        if self.reauth.until.is_some_and(|until| until <= log_index) {
             return;
         }
         let earliest = |other: Option<LogIndex>| other.map_or(checkpoint, |o| o.min(checkpoint));
-        self.progress.reauth_start = Some(earliest(self.progress.reauth_start));
-        self.rewind = Some(earliest(self.rewind));
-    }
-
-    pub(crate) fn can_reauthorize(&self) -> bool {
-        self.rewind.is_some() || self.reauth.as_ref().is_some_and(|reauth| !reauth.is_blocked)
-    }
-
-    pub(crate) fn unblock_reauth(&mut self) {
-        self.reauth.iter_mut().for_each(|reauth| reauth.is_blocked = false);
+        self.reauth.saved.start = Some(earliest(self.reauth.saved.start));
+        self.reauth.rewind = Some(earliest(self.reauth.rewind));
     }
 
     /// Reviews at least a little, and goes on while there is time. Call it first in a turn: it
     /// reads the log and the checkpoints from disk.
     pub(crate) fn reauthorize_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
         self.reauthorize_some()?;
-        while self.rewind.is_none() && self.can_reauthorize() && has_time() {
+        while self.reauth.rewind.is_none() && self.reauth.has_work() && has_time() {
             self.reauthorize_some()?;
         }
         Ok(())
     }
 
     fn reauthorize_some(&mut self) -> Result<()> {
-        if let Some(next) = self.rewind.take() {
+        if let Some(next) = self.reauth.rewind.take() {
             let cache = self.cache();
             let saved = cache.store.room_field(cache.number, &checkpoint_field(next))?;
             let (heads, behind) = saved.unwrap_or_default();
-            let earlier = self.reauth.take().map(|reauth| (reauth.without_state, reauth.history));
+            let earlier =
+                self.reauth.running.take().map(|reauth| (reauth.without_state, reauth.history));
             let (mut without_state, history) = earlier.unwrap_or_default();
-            without_state.retain(|_| next > self.progress.floor);
-            self.reauth = Some(Reauthorization {
+            without_state.retain(|_| next > self.log.floor());
+            self.reauth.running = Some(Reauthorization {
                 next,
                 is_blocked: false,
                 heads,
@@ -90,12 +154,12 @@ impl Engine {
                 without_state,
                 history,
             });
-            self.reauthorized_until = Some(next);
+            self.reauth.until = Some(next);
         }
-        let Some(mut reauth) = self.reauth.take_if(|reauth| !reauth.is_blocked) else {
+        let Some(mut reauth) = self.reauth.running.take_if(|reauth| !reauth.is_blocked) else {
             return Ok(());
         };
-        let (cache, rest) = (self.cache(), reauth.next..self.progress.log_end);
+        let (cache, rest) = (self.cache(), reauth.next..self.log.end());
         let (forward, all) = (Direction::Forward, Display::Hidden);
         let rows = cache.store.log(cache.number, rest, forward, all, ROWS_AT_ONCE)?;
         cache.preload(rows.iter().map(|row| row.event))?;
@@ -105,19 +169,19 @@ impl Engine {
             if reauth.is_blocked {
                 break;
             }
-            if row.log_index == self.progress.floor {
+            if row.log_index == self.log.floor() {
                 reauth.history = self.backfilled()?;
             }
             reauth.next = row.log_index.next();
-            self.reauthorized_until = Some(reauth.next);
+            self.reauth.until = Some(reauth.next);
         }
-        if reauth.next == self.progress.log_end && self.rewind.is_none() {
+        if reauth.next == self.log.end() && self.reauth.rewind.is_none() {
             if reauth.history.is_empty() {
                 return self.conclude(reauth);
             }
             reauth.history = self.reauthorize_history(reauth.history)?;
         }
-        self.reauth = Some(reauth);
+        self.reauth.running = Some(reauth);
         Ok(())
     }
 
@@ -127,8 +191,8 @@ impl Engine {
         log_index: LogIndex,
         of_reauth: Option<(&Heads, &Behind)>,
     ) {
-        if log_index.0.is_multiple_of(CHECKPOINT_EVERY) || log_index == self.progress.floor {
-            let heads = of_reauth.unwrap_or((&self.heads, &self.behind));
+        if log_index.0.is_multiple_of(CHECKPOINT_EVERY) || log_index == self.log.floor() {
+            let heads = of_reauth.unwrap_or((&self.heads, self.heads.behind()));
             let room = self.buffer.cache.number;
             self.buffer.batch.set_room_field(room, &checkpoint_field(log_index), &heads);
         }
@@ -238,15 +302,14 @@ impl Engine {
     }
 
     fn conclude(&mut self, reauth: Reauthorization) -> Result<()> {
-        (self.progress.reauth_start, self.reauthorized_until) = (None, None);
-        self.progress.has_restored = false;
-        *self.heads = reauth.heads;
-        *self.behind = reauth.behind;
+        (self.reauth.saved.start, self.reauth.until) = (None, None);
+        self.reauth.saved.has_restored = false;
+        self.heads.replace(reauth.heads, reauth.behind);
         if self.heads.indexes().next().is_none() {
             self.fall_back_on_first_event()?;
         }
         let current = self.resolve_now(&self.heads.merge())?;
-        self.set_current(current);
+        self.current.set(current);
         self.turn_full(&reauth.without_state)?;
         self.add_hidden_destinations()?;
         self.check_all_bridges()?;
@@ -256,8 +319,7 @@ impl Engine {
 
     /// Our join itself was rejected, and nothing accepted came after it.
     fn fall_back_on_first_event(&mut self) -> Result<()> {
-        let first =
-            self.buffer.log_row(LogIndex::start_of(self.progress.log_end.participation()))?;
+        let first = self.buffer.log_row(self.log.start())?;
         let Some(event) = first.map(|row| self.buffer.event(row.event)).transpose()? else {
             return Ok(());
         };
@@ -265,26 +327,6 @@ impl Engine {
             self.buffer.meta(event.index)?.under_full_state.map_or(State::EMPTY, |j| j.after);
         let author = self.author(&event);
         self.heads.add(event.index, Basis::firm(after), author, &Predecessors::default());
-        Ok(())
-    }
-
-    pub(crate) fn withdraw(&mut self, event: EventIndex) -> Result<()> {
-        if let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
-            self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
-            let (room, event) = (self.cache().number, self.buffer.event(event)?);
-            self.buffer.batch.add_withdrawal(room, event.id());
-            self.progress.withdrawals += 1;
-        }
-        Ok(())
-    }
-
-    /// Its successors have been shown, so it is too late for the sync timeline.
-    pub(crate) fn reinstate(&mut self, event: EventIndex) -> Result<()> {
-        if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
-            && !is_dummy(&*self.buffer.event(event)?)
-        {
-            self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
-        }
         Ok(())
     }
 }

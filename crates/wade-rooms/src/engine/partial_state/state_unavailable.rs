@@ -6,8 +6,7 @@
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use crate::Result;
-use crate::engine::Engine;
+use crate::{Result, engine::Engine};
 
 impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
@@ -19,7 +18,7 @@ impl Engine {
         {
             self.close_boundary_event(index, id);
         }
-        if let Some(origin) = self.unconfirmed_auth.get(&index).cloned()
+        if let Some(origin) = self.unconfirmed_auth.cited_by(index)
             && self.pending.get(id).is_some()
         {
             // Nothing need descend from a suspect, but the state before it follows from its parents'.

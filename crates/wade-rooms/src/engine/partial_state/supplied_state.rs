@@ -4,15 +4,68 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use ruma::{EventId, ServerName, events::StateEventType};
 use wade_graph::{EventIndex, Graph, Slot, State};
-use wade_store::rooms::LogIndex;
+use wade_store::{Batch, rooms::LogIndex};
 
-use crate::engine::Engine;
-use crate::{Error, Result};
+use crate::{
+    Error, Result, Unchecked,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        receive::authorize::AuthMode,
+        saved::{Part, Saved},
+    },
+};
 
-pub(crate) const SUPPLIED_FIELD: &str = "anchors";
+pub(crate) const SUPPLIED_FIELD: &str = "supplied states";
 
 /// The events of this stay whose state is a peer's word. All else is derived from them.
 pub(crate) type SuppliedAt = BTreeSet<EventIndex>;
+
+pub(crate) struct SuppliedStates {
+    at: Saved<SuppliedAt>,
+    unchecked: Saved<Unchecked>,
+    /// Whether one has been corrected since the last re-authorization ended.
+    was_corrected: Saved<bool>,
+}
+
+impl SuppliedStates {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            at: Saved::load(cache, SUPPLIED_FIELD)?,
+            unchecked: Saved::load(cache, "unchecked states")?,
+            was_corrected: Saved::load(cache, "was a state corrected")?,
+        })
+    }
+
+    pub(crate) fn at(&self) -> &SuppliedAt {
+        &self.at
+    }
+
+    pub(crate) fn insert(&mut self, event: EventIndex) {
+        self.at.insert(event);
+    }
+
+    pub(crate) fn unchecked(&self) -> Unchecked {
+        self.unchecked.clone()
+    }
+
+    /// Has the state before `event` cross-checked with servers other than `source`.
+    pub(crate) fn check(&mut self, event: EventIndex, source: &ServerName) {
+        Arc::make_mut(&mut self.unchecked).insert(event, source.to_owned());
+    }
+
+    pub(crate) fn clear(&mut self) {
+        (*self.at, *self.unchecked) = Default::default();
+    }
+}
+
+impl Part for SuppliedStates {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.at.save(cache, batch);
+        self.unchecked.save(cache, batch);
+        self.was_corrected.save(cache, batch);
+    }
+}
 
 impl Engine {
     pub(crate) fn supply_state(
@@ -34,25 +87,23 @@ impl Engine {
                 || self.pending.get(id).is_some()
                 || self.is_at_join(index)?
             {
-                Arc::make_mut(&mut self.unchecked).insert(index, source.to_owned());
+                self.supplied.check(index, source);
             }
         }
         self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
         self.pending.look_again(id);
-        if let Some(partial) = &mut *self.partial {
-            partial.last_supplied = state;
-        }
+        self.join.record_supplied(state);
         self.close_boundary_event(index, id);
         Ok(())
     }
 
     fn is_at_join(&self, event: EventIndex) -> Result<bool> {
-        let is_join = self.partial.as_ref().is_some_and(|partial| partial.join == event);
+        let is_join = self.mode() == AuthMode::Provisional { join: event };
         Ok(is_join || self.is_join_parent(&self.buffer.event(event)?.pdu))
     }
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
-        Arc::make_mut(&mut self.unchecked).remove(&supplied_at);
+        Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
     }
 
     /// Replaces the state that we were told, unless it is no longer `old`.
@@ -70,7 +121,7 @@ impl Engine {
         let new = self.without_forgeries(new)?;
         self.buffer.amend(supplied_at, |meta| meta.supplied_state = Some(new))?;
         if meta.under_full_state.is_some() {
-            self.progress.was_state_corrected = true;
+            *self.supplied.was_corrected = true;
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
             self.reauthorize_from(meta.log_index.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
@@ -80,20 +131,19 @@ impl Engine {
 
     /// At the end of a review: the servers that a lie hid are owed what our users sent meanwhile.
     pub(crate) fn add_hidden_destinations(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.progress.was_state_corrected) {
+        if !std::mem::take(&mut *self.supplied.was_corrected) {
             return Ok(());
         }
-        let join =
-            self.buffer.log_row(LogIndex::start_of(self.progress.log_end.participation()))?;
+        let join = self.buffer.log_row(self.log.start())?;
         let join = join.map(|row| self.buffer.meta(row.event)).transpose()?;
         let at_join = join.and_then(|meta| meta.under_full_state).map_or(State::EMPTY, |j| j.after);
-        self.complete_destinations(at_join, self.progress.outbox_floor)
+        self.complete_destinations(at_join)
     }
 
     /// Drops a peer's word where the event's parents have turned up after all.
     pub(crate) fn forget_supplied_state(&mut self, event: EventIndex) -> Result<()> {
-        if self.supplied.contains(&event) {
-            self.supplied.remove(&event);
+        if self.supplied.at.contains(&event) {
+            self.supplied.at.remove(&event);
             self.mark_checked(event);
             self.buffer.amend(event, |meta| meta.supplied_state = None)?;
         }
@@ -103,7 +153,7 @@ impl Engine {
     /// A state without the room's create event is not a state of this room.
     pub(crate) fn check_create(&self, state: State) -> Result<()> {
         let create = |state: State| state.get(&self.buffer, Slot::of(StateEventType::RoomCreate));
-        match (create(state)?, create(self.progress.state)?) {
+        match (create(state)?, create(self.current.state())?) {
             (Some(supplied_state), known) if known.is_none_or(|known| known == supplied_state) => {
                 Ok(())
             }

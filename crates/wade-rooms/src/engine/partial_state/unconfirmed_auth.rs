@@ -11,10 +11,13 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
+use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, State};
 
-use crate::engine::{Engine, backfill::lineage::Lineage, receive::intake::Arrival};
-use crate::{NeededAs, Result};
+use crate::{
+    NeededAs, Result,
+    engine::{Engine, backfill::lineage::Lineage, receive::intake::Arrival},
+};
 
 /// One that has been replaced more often than this is a suspect too.
 const STALE: usize = 64;
@@ -22,18 +25,26 @@ const STALE: usize = 64;
 const MAX_TRACED: usize = 256;
 
 /// Those that are not yet settled, each with the server that first cited it.
-pub(crate) type UnconfirmedAuth = BTreeMap<EventIndex, OwnedServerName>;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct UnconfirmedAuth(BTreeMap<EventIndex, OwnedServerName>);
+
+impl UnconfirmedAuth {
+    /// The server that first cited `event`, if it is unconfirmed.
+    pub(crate) fn cited_by(&self, event: EventIndex) -> Option<OwnedServerName> {
+        self.0.get(&event).cloned()
+    }
+}
 
 impl Engine {
     pub(crate) fn find_unconfirmed_auth(&mut self, citer: &Event, before: State) -> Result<()> {
         let mut lineage = Lineage::of(before, STALE);
         for &cited in &citer.auth {
             if self.buffer.meta(cited)?.under_full_state.is_none()
-                && !self.unconfirmed_auth.contains_key(&cited)
+                && !self.unconfirmed_auth.0.contains_key(&cited)
                 && !lineage.includes(&self.buffer, &*self.buffer.event(cited)?)?
             {
                 let origin = citer.sender().server_name();
-                self.unconfirmed_auth.insert(cited, origin.to_owned());
+                self.unconfirmed_auth.0.insert(cited, origin.to_owned());
                 self.reject_unlisted_behind(cited)?;
                 self.check_unconfirmed_auth(cited, origin)?;
             }
@@ -44,14 +55,15 @@ impl Engine {
     /// What was fetched is pending in memory only, so a restart begins with this.
     pub(crate) fn check_all_unconfirmed_auth(&mut self) -> Result<()> {
         self.unconfirmed_auth
+            .0
             .clone()
             .iter()
             .try_for_each(|(&auth_event, origin)| self.check_unconfirmed_auth(auth_event, origin))
     }
 
     pub(crate) fn confirm_auth_event(&mut self, under_full_state: EventIndex) {
-        if self.unconfirmed_auth.contains_key(&under_full_state) {
-            self.unconfirmed_auth.remove(&under_full_state);
+        if self.unconfirmed_auth.0.contains_key(&under_full_state) {
+            self.unconfirmed_auth.0.remove(&under_full_state);
         }
     }
 
@@ -74,7 +86,9 @@ impl Engine {
 
     /// The events among `cited` and in their auth chain that are suspects, or rest on one.
     fn unconfirmed_behind(&self, cited: &AuthEvents) -> Result<BTreeSet<EventIndex>> {
-        let Some(&oldest) = self.unconfirmed_auth.keys().next() else { return Ok(BTreeSet::new()) };
+        let Some(&oldest) = self.unconfirmed_auth.0.keys().next() else {
+            return Ok(BTreeSet::new());
+        };
         let (mut unvisited, mut chain) =
             (BTreeSet::from_iter(cited.iter().map(|event| event.index)), Vec::new());
         while chain.len() < MAX_TRACED
@@ -87,7 +101,7 @@ impl Engine {
         let mut doubtful = BTreeSet::new();
         for event in chain.iter().rev() {
             let is_doubtful =
-                |index| self.unconfirmed_auth.contains_key(index) || doubtful.contains(index);
+                |index| self.unconfirmed_auth.0.contains_key(index) || doubtful.contains(index);
             if is_doubtful(&event.index) || event.auth.iter().any(is_doubtful) {
                 doubtful.insert(event.index);
             }

@@ -6,28 +6,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use serde::{Deserialize, Serialize};
 use wade_graph::{Body, EventIndex, Graph, Pdu, Verified};
 
 use crate::{Authenticity, Result, engine::Engine};
-
-/// A room's unproven events.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unproven {
-    all: BTreeSet<EventIndex>,
-    /// Those that the state at our latest join has not been seen to rest on.
-    unlisted: BTreeSet<EventIndex>,
-}
-
-impl Unproven {
-    pub fn contains(&self, event: EventIndex) -> bool {
-        self.all.contains(&event)
-    }
-
-    pub fn unlisted(&self) -> &BTreeSet<EventIndex> {
-        &self.unlisted
-    }
-}
 
 impl Engine {
     pub(crate) fn note_unproven(&mut self, event: EventIndex) {

@@ -1,7 +1,7 @@
 //! Adding an event to the graph: it is authorized, gets a row in the log, and may become a head.
 
-use wade_graph::{Event, EventIndex};
-use wade_store::rooms::{AuthResult, Display, LogIndex, LogRow, Verdict};
+use wade_graph::Event;
+use wade_store::rooms::{AuthResult, Display, LogIndex, Verdict};
 
 use super::{
     authorize::{AuthMode, Basis},
@@ -20,7 +20,7 @@ impl Engine {
         basis: Basis,
         arrival: Arrival,
     ) -> Result<AuthResult> {
-        let (mode, log_index) = (self.mode(), self.progress.log_end);
+        let (mode, log_index) = (self.mode(), self.log.end());
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
@@ -44,8 +44,11 @@ impl Engine {
         }
         if self.claims_power_to_redact(event)? {
             // Re-authorization does not weigh these again, so use levels that cannot be forged.
-            let confirmed = self.partial.as_ref().filter(|_| below_join).map(|p| p.confirmed);
-            self.weigh_redaction(event, self.levels_in(confirmed.unwrap_or(self.progress.state))?)?;
+            let confirmed = self.join.confirmed_state().filter(|_| below_join);
+            self.weigh_redaction(
+                event,
+                self.levels_in(confirmed.unwrap_or(self.current.state()))?,
+            )?;
         }
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
         self.tips.remove(event.hash());
@@ -60,10 +63,10 @@ impl Engine {
             )?;
             self.update_current(event, auth_result, is_shown)?;
             self.confirm(event)?;
-        } else if self.behind.contains(&event.hash()) {
+        } else if self.heads.behind().contains(&event.hash()) {
             // It counts for nothing itself, but an accepted event descends from its parents.
             self.supersede_predecessors(event)?;
-            self.progress.is_interim = true;
+            self.current.invalidate();
         } else if self.pending.get(event.id()).is_some_and(|it| it.arrival == Arrival::Pushed)
             && (is_accepted || self.is_known(event.sender().server_name())?)
         {
@@ -86,11 +89,11 @@ impl Engine {
     fn is_below_join(&mut self, event: &Event) -> Result<bool> {
         if self.is_join_parent(event) {
             return Ok(true);
-        } else if event.depth() >= self.progress.join_boundary.depth {
+        } else if event.depth() >= self.log.join_boundary().depth {
             return Ok(false);
         }
         // Depth is only a claim. The child of a possible head is a possible head itself.
-        let join = LogIndex::start_of(self.progress.log_end.participation());
+        let join = self.log.start();
         for parent in event.prev_events() {
             if let Some((_, parent)) = self.buffer.find_meta(parent)?
                 && parent.log_index.is_some_and(|row| row >= join)
@@ -118,61 +121,19 @@ impl Engine {
         if is_dummy(event) || self.precedes_join(event) {
             return Ok(Display::Hidden);
         }
-        let is_history = self.progress.join_boundary.is_after(event) && arrival == Arrival::Fetched;
+        let is_history = self.log.join_boundary().is_after(event) && arrival == Arrival::Fetched;
         // Our own join is always shown, even if it is shallower than the user's earlier events.
         let is_late = is_history
-            || self.behind.contains(&event.hash())
+            || self.heads.behind().contains(&event.hash())
             || self.is_lost_and_overtaken(event)
             || self.author(event) == Author::Theirs && self.predates_senders_rejoin(event)?
-            || self.progress.log_end > self.progress.floor && self.is_overtaken(event)?;
+            || self.log.end() > self.log.floor() && self.is_overtaken(event)?;
         Ok(if is_late { Display::Quiet } else { Display::Live })
-    }
-
-    /// Adds a row to the log, and says how it is shown: no event is shown twice.
-    fn append(&mut self, event: EventIndex, display: Display) -> Result<Display> {
-        let earlier = self.row_of(event)?;
-        let display = match earlier.map(|row| row.display) {
-            None => display,
-            Some(Display::Hidden) => display.min(Display::Quiet),
-            Some(Display::Quiet | Display::Live) => Display::Hidden,
-        };
-        let log_index = self.append_row(event, display);
-        let is_shown_early = self.early_row(event)?.is_some();
-        if is_shown_early || earlier.is_none_or(|row| row.display == Display::Hidden) {
-            self.buffer.amend(event, |meta| meta.log_index = Some(log_index))?;
-        }
-        Ok(display)
-    }
-
-    pub(crate) fn append_row(&mut self, event: EventIndex, display: Display) -> LogIndex {
-        let log_index = self.progress.log_end;
-        self.progress.log_end = log_index.next();
-        self.buffer.set_log_row(LogRow { log_index, event, display, state: self.state() });
-        log_index
-    }
-
-    /// The row in which a message was shown early, unless it has been withdrawn.
-    fn early_row(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
-        let Some(log_index) = self.buffer.meta(event)?.shown_early else { return Ok(None) };
-        Ok(self.buffer.log_row(log_index)?.filter(|row| row.display != Display::Hidden))
-    }
-
-    /// The row that decides whether the event is shown.
-    pub(crate) fn row_of(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
-        if let Some(row) = self.early_row(event)? {
-            return Ok(Some(row));
-        }
-        let meta = self.buffer.meta(event)?;
-        let log_index = meta.log_index.or(meta.shown_early);
-        Ok(log_index.map(|log_index| self.buffer.log_row(log_index)).transpose()?.flatten())
     }
 
     fn supersede_predecessors(&mut self, event: &Event) -> Result<Predecessors> {
         let mode = self.mode();
         let predecessors = Predecessors::of(&mut self.buffer, mode, event, LogIndex::MAX)?;
-        if !predecessors.not_in_graph.is_empty() {
-            self.behind.extend(&predecessors.not_in_graph);
-        }
         self.heads.supersede(&predecessors);
         predecessors.all.iter().for_each(|&cited| self.tips.remove(cited));
         Ok(predecessors)
@@ -180,7 +141,7 @@ impl Engine {
 
     fn advance_heads(&mut self, event: &Event, after: Basis) -> Result<()> {
         let predecessors = self.supersede_predecessors(event)?;
-        if !self.behind.contains(&event.hash()) {
+        if !self.heads.behind().contains(&event.hash()) {
             let author = self.author(event);
             self.heads.add(event.index, after, author, &predecessors);
         }
@@ -190,7 +151,7 @@ impl Engine {
 
     pub(crate) fn author(&self, event: &Event) -> Author {
         let is_ours = event.sender().server_name() == self.identity.server_name;
-        if is_ours && !self.progress.join_boundary.is_after(event) {
+        if is_ours && !self.log.join_boundary().is_after(event) {
             Author::Ours
         } else {
             Author::Theirs

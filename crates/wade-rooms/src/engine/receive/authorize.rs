@@ -7,8 +7,7 @@ use wade_graph::{
 use wade_store::rooms::{AuthResult, EventMeta, LogIndex, Provenance, Provisional, Verdict};
 
 use super::resolve::Merge;
-use crate::Result;
-use crate::engine::{Engine, partial_state::join::PartialJoin};
+use crate::{Result, engine::Engine};
 
 /// Which of an event's two judgements is meant. States of different worlds are never resolved
 /// together: they would conflict in every omitted member.
@@ -50,10 +49,6 @@ impl Parents {
 }
 
 impl AuthMode {
-    pub(crate) fn of(partial: &Option<PartialJoin>) -> Self {
-        partial.as_ref().map_or(Self::Full, |partial| Self::Provisional { join: partial.join })
-    }
-
     pub(crate) fn knowing(self, state: State) -> RoomState {
         match self {
             Self::Provisional { .. } => RoomState::Partial(PartialState(state)),
@@ -199,7 +194,7 @@ impl Engine {
     ) -> Merge {
         let merge = Merge::from_iter(states);
         match mode {
-            AuthMode::Provisional { .. } => merge.partial_since(self.progress.join_boundary.depth),
+            AuthMode::Provisional { .. } => merge.partial_since(self.log.join_boundary().depth),
             AuthMode::Full => merge,
         }
     }

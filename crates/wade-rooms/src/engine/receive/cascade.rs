@@ -3,8 +3,7 @@
 use wade_graph::{Event, EventIndex, Graph};
 use wade_store::rooms::LogIndex;
 
-use crate::Result;
-use crate::engine::Engine;
+use crate::{Result, engine::Engine};
 
 impl Engine {
     /// Messages are not in the index of citers, so each auth event notes the first row that
@@ -41,7 +40,7 @@ impl Engine {
     /// costs to review a message, and they give the same answer for the same events.
     pub(crate) fn may_be_misassessed(&mut self, event: &Event) -> Result<bool> {
         let mut doubtful =
-            self.progress.has_restored || self.buffer.meta(event.index)?.fails_auth_events;
+            self.reauth.has_restored() || self.buffer.meta(event.index)?.fails_auth_events;
         for &cited in &event.auth {
             doubtful |= self.buffer.meta(cited)?.is_rejected();
         }
@@ -51,7 +50,7 @@ impl Engine {
     /// Repeats check 4, and says whether that changed if the event is rejected.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
         let fails_auth_events =
-            self.forgeries.contains(&event.index) || self.check_cited(event, &event.auth)?.is_err();
+            self.forgeries.contains(event.index) || self.check_cited(event, &event.auth)?.is_err();
         let before = self.buffer.meta(event.index)?;
         if before.fails_auth_events != fails_auth_events {
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = fails_auth_events)?;
@@ -68,7 +67,7 @@ impl Engine {
             return Ok(());
         }
         self.merges.forget();
-        self.progress.has_restored = true;
+        self.reauth.record_restored();
         self.reassess(&event)?;
         let meta = self.buffer.meta(index)?;
         if self.is_boundary_event(&event) {

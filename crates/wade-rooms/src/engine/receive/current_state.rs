@@ -5,12 +5,19 @@
 //! One resolution at a time runs in the background, until one finds the heads unchanged. After
 //! each there is a pause, so that they leave most of the time for taking the fork in.
 
+use serde::{Deserialize, Serialize};
 use wade_graph::{Edits, Event, Prefix, State};
-use wade_store::rooms::AuthResult;
+use wade_store::{Batch, rooms::AuthResult};
 
 use super::{merge_queue::Payer, resolve::Merge};
-use crate::Result;
-use crate::engine::Engine;
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
+};
 
 /// After this many resolutions that the heads outran, our next event merges them whatever it costs.
 const MAX_OUTRUN: u32 = 100;
@@ -20,8 +27,59 @@ const MAX_OUTRUN: u32 = 100;
 const MAX_BARELY_OUTRUN: u32 = 8;
 const FLOOD: u32 = 16;
 
+pub(crate) struct CurrentState {
+    saved: Saved<Resolved>,
+    background: BackgroundMerge,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Resolved {
+    state: State,
+    is_interim: bool,
+}
+
+impl CurrentState {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            saved: Saved::load(cache, "current state")?,
+            background: BackgroundMerge::default(),
+        })
+    }
+
+    pub(crate) fn state(&self) -> State {
+        self.saved.state
+    }
+
+    pub(crate) fn is_interim(&self) -> bool {
+        self.saved.is_interim
+    }
+
+    /// `state` is the resolution of the present heads.
+    pub(crate) fn set(&mut self, state: State) {
+        *self.saved = Resolved { state, is_interim: false };
+        self.background = BackgroundMerge::default();
+    }
+
+    /// The heads have changed, and are to be resolved at the end of the turn.
+    pub(crate) fn invalidate(&mut self) {
+        self.saved.is_interim = true;
+    }
+
+    /// Whether the heads have changed so often while they were resolved that waiting is of no use.
+    pub(crate) fn is_hopeless(&self) -> bool {
+        let BackgroundMerge { outrun, barely_outrun, .. } = self.background;
+        outrun >= MAX_OUTRUN || barely_outrun >= MAX_BARELY_OUTRUN
+    }
+}
+
+impl Part for CurrentState {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.saved.save(cache, batch);
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct BackgroundMerge {
+struct BackgroundMerge {
     /// The heads that are being resolved, and the interim state when they were the heads.
     running: Option<(Merge, State)>,
     outrun: u32,
@@ -33,10 +91,6 @@ pub(crate) struct BackgroundMerge {
 }
 
 impl BackgroundMerge {
-    pub(crate) fn is_hopeless(&self) -> bool {
-        self.outrun >= MAX_OUTRUN || self.barely_outrun >= MAX_BARELY_OUTRUN
-    }
-
     fn record_outrun(&mut self) {
         let was_flooded = self.changes >= FLOOD;
         self.outrun += 1;
@@ -57,41 +111,41 @@ impl Engine {
         // next change of state or the end of the turn. That spares most merges of the heads.
         let is_in_a_turn = self.pending.get(event.id()).is_some();
         if event.state_key().is_none() && is_in_a_turn && !self.crosses_boundary(event)? {
-            self.background.is_stale = true;
+            self.current.background.is_stale = true;
             return Ok(());
         }
-        if !self.progress.is_interim
+        if !self.current.is_interim()
             && let Some(state) = self.resolve_if_cheap(&self.heads.merge())?
         {
-            self.set_current(state);
+            self.current.set(state);
             return Ok(());
         }
-        self.progress.is_interim = true;
-        self.background.changes += u32::from(event.state_key().is_some());
-        let current = self.progress.state;
+        self.current.invalidate();
+        self.current.background.changes += u32::from(event.state_key().is_some());
+        let current = self.current.state();
         if let Some(entry) = event.entry().filter(|_| fits)
             && current.get(&self.buffer, entry.slot)?
                 == auth_result.before.get(&self.buffer, entry.slot)?
         {
-            self.progress.state = current.with(&mut self.buffer, entry)?;
+            self.current.saved.state = current.with(&mut self.buffer, entry)?;
         }
         Ok(())
     }
 
     /// Ends an interim state if that has become cheap, or else sees that it is being worked on.
     pub(crate) fn refresh_current(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.background.is_stale) && !self.progress.is_interim {
+        if !std::mem::take(&mut self.current.background.is_stale) && !self.current.is_interim() {
             return Ok(());
         }
         let heads = self.heads.merge();
         if let Some(state) = self.resolve_heads_if_cheap(&heads)? {
-            self.set_current(state);
-        } else if !self.progress.is_interim {
-            self.progress.is_interim = true;
+            self.current.set(state);
+        } else if !self.current.is_interim() {
+            self.current.invalidate();
         }
         if self.needs_background_merge() {
-            self.background.running = Some((heads.clone(), self.progress.state));
-            self.background.changes = 0;
+            self.current.background.running = Some((heads.clone(), self.current.state()));
+            self.current.background.changes = 0;
             self.merges.request(Payer::Heads, heads, None);
         }
         self.announce()
@@ -99,32 +153,28 @@ impl Engine {
 
     /// While a resolution of the heads is running, trying another would only use up the allowance.
     pub(crate) fn resolve_heads_if_cheap(&mut self, heads: &Merge) -> Result<Option<State>> {
-        match self.background.running {
+        match self.current.background.running {
             Some(_) => Ok(self.merges.known(heads)),
             None => self.resolve_if_cheap(heads),
         }
     }
 
     pub(crate) fn needs_background_merge(&self) -> bool {
-        self.progress.is_interim
-            && self.background.running.is_none()
+        self.current.is_interim()
+            && self.current.background.running.is_none()
             && self.merges.is_idle(&Payer::Heads)
     }
 
     pub(crate) fn catch_up_current(&mut self, merge: &Merge, resolved: State) -> Result<()> {
-        let Some((_, then)) = self.background.running.take_if(|(running, _)| running == merge)
+        let Some((_, then)) =
+            self.current.background.running.take_if(|(running, _)| running == merge)
         else {
             return Ok(());
         };
-        self.background.record_outrun();
-        let since = then.diff(&self.buffer, self.progress.state, Prefix::ALL)?;
+        self.current.background.record_outrun();
+        let since = then.diff(&self.buffer, self.current.state(), Prefix::ALL)?;
         let since: Edits = since.into_iter().map(|change| (change.slot, change.new)).collect();
-        self.progress.state = resolved.edited(&mut self.buffer, since)?;
+        self.current.saved.state = resolved.edited(&mut self.buffer, since)?;
         self.refresh_current()
-    }
-
-    pub(crate) fn set_current(&mut self, state: State) {
-        (self.progress.state, self.progress.is_interim) = (state, false);
-        self.background = BackgroundMerge::default();
     }
 }

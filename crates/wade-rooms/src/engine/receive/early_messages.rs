@@ -88,7 +88,7 @@ impl Engine {
     }
 
     fn show_early(&mut self, message: &Event) -> Result<()> {
-        let log_index = self.progress.log_end;
+        let log_index = self.log.end();
         if self.mode() == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
@@ -126,7 +126,7 @@ impl Engine {
     }
 
     fn passes_current_state(&mut self, event: &Event) -> Result<bool> {
-        Ok(self.check_at(self.mode(), event, &event.auth, self.progress.state)?.is_ok())
+        Ok(self.check_at(self.mode(), event, &event.auth, self.current.state())?.is_ok())
     }
 
     /// The sender's join may be waiting too. It stands in for the sender's membership if the

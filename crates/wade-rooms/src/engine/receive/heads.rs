@@ -2,18 +2,30 @@
 //! accepted descendant. Soft-failed ones are included, so that the state does not depend on the
 //! order in which events arrive.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    ops::{Deref, DerefMut},
+};
 
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventHash, EventIndex, Graph, State};
-use wade_store::rooms::{LogIndex, Provenance};
+use wade_store::{
+    Batch,
+    rooms::{LogIndex, Provenance},
+};
 
 use super::{
     authorize::{AuthMode, Basis},
     resolve::Merge,
 };
-use crate::Result;
-use crate::engine::buffer::WriteBuffer;
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        buffer::WriteBuffer,
+        saved::{Part, Saved},
+    },
+};
 
 /// The most parents that the specification allows.
 pub(crate) const MAX_PARENTS: usize = 20;
@@ -38,8 +50,60 @@ pub(crate) struct Heads {
     partial_since: u64,
 }
 
-/// The parents of accepted edges. If one is placed later, it is not a head.
+/// The parents that are missing behind accepted events. If one turns up later, it is not a head.
 pub(crate) type Behind = BTreeSet<EventHash>;
+
+/// The room's own [`Heads`], as opposed to those that a re-authorization is working out.
+pub(crate) struct RoomHeads {
+    heads: Saved<Heads>,
+    /// Saved apart, since it is larger and seldom changes.
+    behind: Saved<Behind>,
+}
+
+impl RoomHeads {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self { heads: Saved::load(cache, "heads")?, behind: Saved::load(cache, "behind")? })
+    }
+
+    pub(crate) fn behind(&self) -> &Behind {
+        &self.behind
+    }
+
+    /// Gives the old heads.
+    pub(crate) fn replace(&mut self, heads: Heads, behind: Behind) -> Heads {
+        *self.behind = behind;
+        std::mem::replace(&mut self.heads, heads)
+    }
+
+    /// Records that an accepted event follows `predecessors`.
+    pub(crate) fn supersede(&mut self, predecessors: &Predecessors) {
+        if !predecessors.not_in_graph.is_empty() {
+            self.behind.extend(&predecessors.not_in_graph);
+        }
+        self.heads.supersede(predecessors);
+    }
+}
+
+impl Deref for RoomHeads {
+    type Target = Heads;
+
+    fn deref(&self) -> &Heads {
+        &self.heads
+    }
+}
+
+impl DerefMut for RoomHeads {
+    fn deref_mut(&mut self) -> &mut Heads {
+        &mut self.heads
+    }
+}
+
+impl Part for RoomHeads {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.heads.save(cache, batch);
+        self.behind.save(cache, batch);
+    }
+}
 
 /// The accepted events that an event directly follows, looking through those that are never heads.
 #[derive(Default)]

@@ -10,8 +10,10 @@ use super::{
     merge_queue::{Payer, Waiter},
     pending::Waiting,
 };
-use crate::engine::{Demand, Engine, backfill::history::MOST_UNASKED};
-use crate::{Error, MissingEvent, NeededAs, Result};
+use crate::{
+    Error, MissingEvent, NeededAs, Result,
+    engine::{Demand, Engine, backfill::history::MOST_UNASKED},
+};
 
 /// After a restart or a resync, every pending event is ready at once.
 const MOST_OWED_STEPS: usize = 1000;
@@ -85,7 +87,7 @@ impl Engine {
             let is_in_graph = self.mode().auth_result(&self.buffer.meta(index)?).is_some();
             // It is in the state that we joined with, or in history: placing it would cost a
             // request for the state before it.
-            let is_past = self.progress.join_boundary.is_after(&event);
+            let is_past = self.log.join_boundary().is_after(&event);
             if is_in_graph || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(());
             }
@@ -161,7 +163,7 @@ impl Engine {
     /// matters to the state, a server that was there will merge it.
     fn keep_as_history(&mut self, event: &Event) -> Result<()> {
         self.add_lasting_tip(event)?;
-        if event.depth() + MOST_UNASKED >= self.progress.join_boundary.depth {
+        if event.depth() + MOST_UNASKED >= self.log.join_boundary().depth {
             self.widen_gap(event)?;
         }
         Ok(())
@@ -236,12 +238,12 @@ impl Engine {
                 self.wait_for_state(event);
                 return Ok(());
             };
-            if self.partial.is_none() {
+            if !self.join.is_partial() {
                 self.forget_supplied_state(event.index)?;
             }
             let auth_result = self.add_to_graph(event, parents.resolved_to(state), arrival)?;
             self.push_out_if_lost(event, auth_result)?;
-        } else if let Some(state) = meta.supplied_state.filter(|_| self.partial.is_none()) {
+        } else if let Some(state) = meta.supplied_state.filter(|_| !self.join.is_partial()) {
             self.bridge(event);
             let auth_result = self.add_to_graph(event, Basis::firm(state), arrival)?;
             self.seek_holes(event, origin)?;
@@ -282,7 +284,7 @@ impl Engine {
         if self.heads.vacancies() > 0 || self.pending.is_needed(event.id()) {
             return Ok(false);
         }
-        let (mode, current) = (self.mode(), self.progress.state);
+        let (mode, current) = (self.mode(), self.current.state());
         if mode == AuthMode::Full && self.check_at(mode, event, &event.auth, current)?.is_err() {
             return Ok(true);
         }
@@ -301,7 +303,7 @@ impl Engine {
 
     /// Whether we would sooner be told the state before it than follow its parents.
     pub(crate) fn is_boundary_event(&self, pdu: &Pdu) -> bool {
-        self.progress.join_boundary.is_after(pdu) || self.is_join_parent(pdu)
+        self.log.join_boundary().is_after(pdu) || self.is_join_parent(pdu)
     }
 
     pub(crate) fn request_parents(&mut self, child: &Pdu, origin: &ServerName) -> Result<()> {

@@ -9,8 +9,10 @@ use ruma::{
 use serde::Deserialize;
 use wade_graph::{AuthEvents, Body, Event, EventIndex, Graph, Pdu, Slot, Unauthorized, Verified};
 
-use crate::engine::{Demand, Engine};
-use crate::{Error, Result};
+use crate::{
+    Error, Result,
+    engine::{Demand, Engine},
+};
 
 /// Where an event's auth events are, or which of them are not held.
 pub(crate) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
@@ -137,7 +139,7 @@ impl Engine {
             room_version: String,
         }
         let version = pdu.content_as::<Content>().map(|content| content.room_version.parse().ok());
-        let known = self.progress.state.get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
+        let known = self.current.state().get(&self.buffer, Slot::of(StateEventType::RoomCreate))?;
         // Before version 11 a redaction strips the version, and then the resident's word stands.
         Ok(version.is_none_or(|version| version == Some(self.version))
             && known.is_none_or(|known| known.hash == pdu.hash()))

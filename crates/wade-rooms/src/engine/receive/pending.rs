@@ -4,13 +4,10 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, EventHash, Pdu, Verified};
-use wade_store::{
-    Batch,
-    rooms::{PendingRecord, RoomNumber},
-};
+use wade_store::{Batch, rooms::PendingRecord};
 
 use super::intake::Arrival;
-use crate::{MissingEvent, NeededAs, fair_list::FairList};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part, fair_list::FairList};
 
 /// With this much [`weight`] of its own pending, a server is told to wait.
 const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
@@ -341,8 +338,11 @@ impl Pending {
         }
         Some(id)
     }
+}
 
-    pub(crate) fn save(&mut self, room: RoomNumber, batch: &mut Batch) {
+impl Part for Pending {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        let room = cache.number;
         self.obsolete.drain(..).for_each(|hash| batch.remove_pending(room, hash));
         for id in self.unsaved.drain(..) {
             if let Some(waiting) = self.events.get_mut(&id) {

@@ -169,7 +169,7 @@ impl Engine {
     /// The merges to [work out](MergeJob::work_out) now. Call it after a commit.
     pub(crate) fn merges_to_start(&mut self, now: Instant) -> Vec<MergeJob> {
         let Merges { queue, memo, .. } = &mut self.merges;
-        if queue.is_empty() && !self.progress.is_interim {
+        if queue.is_empty() && !self.current.is_interim() {
             memo.take_if(|(_, last_used)| *last_used + MEMO_LIFETIME <= now);
         }
         let job =
@@ -194,7 +194,7 @@ impl Engine {
                 Waiter::Caller(caller) => caller.send(()).unwrap_or_default(),
             }
         }
-        self.unblock_reauth();
+        self.reauth.unblock();
         self.catch_up_current(merge, state)
     }
 

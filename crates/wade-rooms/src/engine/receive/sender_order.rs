@@ -9,32 +9,57 @@ use std::collections::BTreeMap;
 use ruma::api::Direction;
 use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, Graph, Membership, Pdu};
-use wade_store::rooms::{Display, LastShown, LogIndex, SenderKey};
+use wade_store::{
+    Batch,
+    rooms::{Display, LastShown, LogIndex, SenderKey},
+};
 
-use crate::Result;
-use crate::engine::Engine;
+use crate::{
+    Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
+};
 
 /// This many rows bound both the memory and what a restart reads again.
 const FLUSH_EVERY: u64 = if cfg!(test) { 16 } else { 8192 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Skips {
+struct Skips {
     latest: LogIndex,
     deepest: u64,
     /// The rows before this are accounted for on disk.
     flushed_until: LogIndex,
 }
 
-/// Each sender's latest event among the rows that are not yet filed.
-pub(crate) type LastShownBySender = BTreeMap<SenderKey, LastShown>;
+pub(crate) struct SenderOrder {
+    skips: Saved<Option<Skips>>,
+    /// Each sender's latest event among the rows that are not yet flushed. Read on first use.
+    unflushed: Option<LastShownBySender>,
+    /// The last event signed for each of our users in this participation, since the room was loaded.
+    signed: BTreeMap<SenderKey, EventHash>,
+}
 
-/// The last event signed for each of our users since the room was loaded.
-pub(crate) type Signed = BTreeMap<SenderKey, EventHash>;
+type LastShownBySender = BTreeMap<SenderKey, LastShown>;
+
+impl SenderOrder {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self { skips: Saved::load(cache, "skips")?, unflushed: None, signed: BTreeMap::new() })
+    }
+}
+
+impl Part for SenderOrder {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.skips.save(cache, batch);
+    }
+}
 
 impl Engine {
     pub(crate) fn record_signed(&mut self, event: &Pdu) {
         if event.sender().server_name() == self.identity.server_name {
-            self.signed.insert(SenderKey::of(event.sender()), event.hash());
+            self.sender_order.signed.insert(SenderKey::of(event.sender()), event.hash());
         }
     }
 
@@ -44,6 +69,7 @@ impl Engine {
         event.sender().server_name() == self.identity.server_name
             && event.membership() != Some(Membership::Join)
             && self
+                .sender_order
                 .signed
                 .get(&SenderKey::of(event.sender()))
                 .is_some_and(|&last| last != event.hash())
@@ -51,8 +77,8 @@ impl Engine {
 
     /// `event` is about to be placed without its parents.
     pub(crate) fn record_skip(&mut self, event: &Pdu) {
-        let (latest, depth) = (self.progress.log_end, event.depth());
-        *self.skips = Some(match *self.skips {
+        let (latest, depth) = (self.log.end(), event.depth());
+        *self.sender_order.skips = Some(match *self.sender_order.skips {
             Some(skips) => Skips { latest, deepest: skips.deepest.max(depth), ..skips },
             None => Skips { latest, deepest: depth, flushed_until: latest },
         });
@@ -61,7 +87,8 @@ impl Engine {
     /// Whether a later event of the same sender has been shown. Depth alone would not say: honest
     /// servers count on from their parents' depths, so one liar can pull everyone's down.
     pub(crate) fn is_overtaken(&mut self, event: &Pdu) -> Result<bool> {
-        let Some(skips) = self.skips.filter(|skips| event.depth() < skips.deepest) else {
+        let Some(skips) = self.sender_order.skips.filter(|skips| event.depth() < skips.deepest)
+        else {
             return Ok(false);
         };
         let sender = SenderKey::of(event.sender());
@@ -69,7 +96,7 @@ impl Engine {
             Some(&shown) => Some(shown),
             None => self.cache().store.last_shown(self.cache().number, sender)?,
         };
-        let LastShown { depth, time, .. } = last_shown(event, self.progress.log_end);
+        let LastShown { depth, time, .. } = last_shown(event, self.log.end());
         let Some(shown) = shown.filter(|shown| shown.depth > depth) else { return Ok(false) };
         if shown.time >= time {
             return Ok(true);
@@ -83,7 +110,7 @@ impl Engine {
 
     /// The row at `log_index` has put `event` into the sync timeline.
     pub(crate) fn record_shown(&mut self, event: &Pdu, log_index: LogIndex) -> Result<()> {
-        if let Some(skips) = *self.skips {
+        if let Some(skips) = *self.sender_order.skips {
             self.unflushed(skips)?
                 .insert(SenderKey::of(event.sender()), last_shown(event, log_index));
         }
@@ -93,9 +120,10 @@ impl Engine {
     /// Only for a commit, since nothing can read the batch before then. One event from beyond the
     /// leaps overtakes all that they left behind, so each sender costs one write for each gap.
     pub(crate) fn flush_sender_order_if_due(&mut self) {
-        let (room, end) = (self.cache().number, self.progress.log_end);
+        let (room, end) = (self.cache().number, self.log.end());
         let is_due = |skips: &Skips| end.0 - skips.flushed_until.0 >= FLUSH_EVERY;
-        let (Some(skips), Some(last_shown)) = (self.skips.filter(is_due), &mut self.last_shown)
+        let (Some(skips), Some(last_shown)) =
+            (self.sender_order.skips.filter(is_due), &mut self.sender_order.unflushed)
         else {
             return;
         };
@@ -103,28 +131,30 @@ impl Engine {
             let past = (skips.latest, skips.deepest);
             self.buffer.batch.set_last_shown_unless_past(room, sender, shown, past);
         }
-        *self.skips = Some(Skips { flushed_until: end, ..skips });
+        *self.sender_order.skips = Some(Skips { flushed_until: end, ..skips });
     }
 
     /// A client that was there for an earlier stay has been shown its events too. They are filed
     /// now, since a restart reads only one stay's rows, and kept in memory until then.
     pub(crate) fn carry_sender_order_into(&mut self, participation: u32) -> Result<()> {
-        let Some(skips) = *self.skips else { return Ok(()) };
+        self.sender_order.signed.clear();
+        let Some(skips) = *self.sender_order.skips else { return Ok(()) };
         let (room, start) = (self.cache().number, LogIndex::start_of(participation));
         for (sender, shown) in self.unflushed(skips)?.clone() {
             self.buffer.batch.set_last_shown_unless_past(room, sender, shown, (start, 0));
         }
-        *self.skips = Some(Skips { flushed_until: start, ..skips });
+        *self.sender_order.skips = Some(Skips { flushed_until: start, ..skips });
         Ok(())
     }
 
     fn unflushed(&mut self, skips: Skips) -> Result<&mut LastShownBySender> {
-        let last_shown = self.last_shown.take().map_or_else(|| self.read_unflushed(skips), Ok)?;
-        Ok(self.last_shown.insert(last_shown))
+        let last_shown =
+            self.sender_order.unflushed.take().map_or_else(|| self.read_unflushed(skips), Ok)?;
+        Ok(self.sender_order.unflushed.insert(last_shown))
     }
 
     fn read_unflushed(&self, skips: Skips) -> Result<LastShownBySender> {
-        let (cache, rest) = (self.cache(), skips.flushed_until..self.progress.log_end);
+        let (cache, rest) = (self.cache(), skips.flushed_until..self.log.end());
         let all = (rest.end.0 - rest.start.0) as usize;
         let rows = cache.store.log(cache.number, rest, Direction::Forward, Display::Live, all)?;
         let spoken = rows.into_iter().map(|row| {

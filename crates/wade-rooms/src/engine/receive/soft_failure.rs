@@ -10,6 +10,7 @@ use std::{
     sync::Arc,
 };
 
+use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
 use wade_store::rooms::{AuthResult, Display, LogIndex};
 
@@ -25,10 +26,16 @@ const MAX_APPLIED: usize = 32;
 /// How many rows are searched for hidden messages, which happens on the room's writer.
 const MAX_RECONSIDERED: u64 = 2048;
 
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SoftFailures {
+    /// The row of the last event that soft-failed.
+    last_row: LogIndex,
+}
+
 impl Engine {
     /// Nothing soft-fails under partial state, where a forged ban would hide honest events.
     pub(super) fn soft_fails(&mut self, event: &Event, auth_result: AuthResult) -> Result<bool> {
-        let current = self.progress.state;
+        let current = self.current.state();
         if self.mode() != AuthMode::Full
             || current == auth_result.before
             || self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok()
@@ -39,7 +46,7 @@ impl Engine {
         state.apply_auth_events_of(event)?;
         let fails = !state.allows(event)?;
         if fails {
-            self.progress.last_soft_failure = self.progress.log_end;
+            self.soft_failures.last_row = self.log.end();
         }
         Ok(fails)
     }
@@ -47,9 +54,9 @@ impl Engine {
     /// Shows what was hidden only because the senders of `joins` were out, now that they are back.
     /// That is so if they sent it under the same unbroken membership, and not if they joined anew.
     pub(crate) fn reconsider_soft_failures(&mut self, joins: &[EventIndex]) -> Result<()> {
-        let end = self.progress.last_soft_failure.next();
+        let end = self.soft_failures.last_row.next();
         let (mut memberships, mut start) = (HashSet::new(), end);
-        for &join in joins.iter().filter(|_| end > self.progress.floor) {
+        for &join in joins.iter().filter(|_| end > self.log.floor()) {
             let mut line = Some(self.buffer.event(join)?);
             for _ in 0..MAX_APPLIED {
                 let Some(join) = line.filter(|it| it.membership() == Some(Membership::Join)) else {
@@ -61,8 +68,7 @@ impl Engine {
                 line = join.slot().and_then(|slot| cited.in_slot(slot).cloned());
             }
         }
-        for row in
-            start.max(self.progress.floor).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0
+        for row in start.max(self.log.floor()).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0
         {
             let row =
                 self.buffer.log_row(LogIndex(row))?.filter(|row| row.display == Display::Hidden);
@@ -74,7 +80,7 @@ impl Engine {
                 && event.state_key().is_none()
                 && meta.under_full_state.is_some()
                 && !meta.is_rejected()
-                && self.check_at(AuthMode::Full, &event, &event.auth, self.progress.state)?.is_ok()
+                && self.check_at(AuthMode::Full, &event, &event.auth, self.current.state())?.is_ok()
             {
                 self.reinstate(event.index)?;
             }

@@ -10,7 +10,10 @@ use wade_store::Batch;
 use crate::{
     Result, Tips,
     cache::ReadCache,
-    engine::{Engine, saved::Saved},
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
     fair_list::FairList,
 };
 
@@ -23,10 +26,6 @@ pub(crate) struct TipTracker {
 impl TipTracker {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         Ok(Self { lasting: Saved::load(cache, "tips")?, waiting: FairList::default() })
-    }
-
-    pub(crate) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
-        self.lasting.save(cache, batch);
     }
 
     pub(crate) fn list(&self) -> Tips {
@@ -66,6 +65,12 @@ impl TipTracker {
     }
 }
 
+impl Part for TipTracker {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.lasting.save(cache, batch);
+    }
+}
+
 impl Engine {
     pub(crate) fn add_lasting_tip(&mut self, event: &Pdu) -> Result<()> {
         self.replace_parent_tips(event)?;
@@ -93,7 +98,7 @@ impl Engine {
     /// Whether the room knows `server`. Anybody can sign an event that is rejected or has invented
     /// parents, so those are spread only for a server that is or was in the room.
     pub(crate) fn is_known(&self, server: &ServerName) -> Result<bool> {
-        Ok(self.destinations.contains(server)
+        Ok(self.outbox.destinations().contains(server)
             || self.state().known_on(&self.buffer, server)?.entries > 0)
     }
 }

@@ -23,7 +23,7 @@ impl Engine {
     /// `None` if there are too many.
     pub(crate) fn trace(&mut self, event: &Pdu, from: LogIndex) -> Result<Option<Trace>> {
         let (mut trace, mut seen) = (Trace::default(), HashSet::new());
-        let join_boundary = self.progress.join_boundary;
+        let join_boundary = self.log.join_boundary();
         let parents = |child: &Pdu| {
             let is_boundary_event = join_boundary.is_after(child);
             Vec::from_iter(child.prev_events().iter().map(|id| (id.clone(), is_boundary_event)))

@@ -14,7 +14,10 @@ use wade_store::Batch;
 use crate::{
     Error, Result,
     cache::ReadCache,
-    engine::{Engine, saved::Saved},
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
 };
 
 /// When a user said that they want no more of the room.
@@ -46,10 +49,6 @@ impl Departures {
         Ok(Self { to_check: users.keys().cloned().collect(), users })
     }
 
-    pub(crate) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
-        self.users.save(cache, batch);
-    }
-
     /// The state now counts `user` in.
     pub(crate) fn check(&mut self, user: &UserId) {
         self.to_check.extend(self.users.contains_key(user).then(|| user.to_owned()));
@@ -60,6 +59,12 @@ impl Departures {
         if self.users.contains_key(user) {
             self.users.remove(user);
         }
+    }
+}
+
+impl Part for Departures {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.users.save(cache, batch);
     }
 }
 
@@ -84,7 +89,7 @@ impl Engine {
     /// Signs a leave for each user who has left and whom the state counts in all the same.
     pub(crate) fn leave_again(&mut self, now: MilliSecondsSinceUnixEpoch) -> Result<()> {
         for user in std::mem::take(&mut self.departures.to_check) {
-            let member = self.progress.state.event(&self.buffer, Slot::member(&user))?;
+            let member = self.current.state().event(&self.buffer, Slot::member(&user))?;
             let join = member.filter(|event| event.membership() == Some(Membership::Join));
             let (Some(join), Some(&departure)) = (join, self.departures.users.get(&user)) else {
                 continue;

@@ -1,6 +1,6 @@
 //! Events that this server makes, and answers for delivering.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, UserId,
@@ -11,20 +11,24 @@ use wade_graph::{
     AuthEvents, Citations, Draft, Event, EventIndex, Graph, Identity, Lookup, RoomState,
     RoomVersion, Slot, State, Verified,
 };
-use wade_store::rooms::ClientTransaction;
+use wade_store::{Batch, rooms::ClientTransaction};
 
 use super::merge::is_dummy;
-use crate::engine::{
-    Engine,
-    receive::{
-        authorize::Basis,
-        heads::MAX_PARENTS,
-        intake::Arrival,
-        merge_queue::{Payer, Waiter},
-        resolve::Merge,
+use crate::{
+    Error, Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        receive::{
+            authorize::Basis,
+            heads::MAX_PARENTS,
+            intake::Arrival,
+            merge_queue::{Payer, Waiter},
+            resolve::Merge,
+        },
+        saved::Part,
     },
 };
-use crate::{Error, Result};
 
 pub(crate) fn create_event(
     version: RoomVersion,
@@ -46,6 +50,18 @@ pub(crate) fn create_event(
     let citations =
         Citations { prev_events: vec![], auth_events: vec![], depth: 1, origin_server_ts: now };
     Ok(draft.sign(version, room_id.as_deref(), &citations, identity)?)
+}
+
+/// The client transactions since the last commit, with the event that each made.
+#[derive(Default)]
+pub(crate) struct Transactions(HashMap<ClientTransaction, EventIndex>);
+
+impl Part for Transactions {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        for (transaction, event) in self.0.drain() {
+            batch.add_transaction(cache.number, event, transaction);
+        }
+    }
 }
 
 impl Engine {
@@ -72,7 +88,7 @@ impl Engine {
     ) -> Result<OwnedEventId> {
         let room = self.cache().number;
         if let Some(transaction) = &transaction {
-            let made = match self.transactions.get(transaction) {
+            let made = match self.transactions.0.get(transaction) {
                 Some(&index) => Some(index),
                 None => self.cache().store.event_of_transaction(room, transaction)?,
             };
@@ -83,8 +99,7 @@ impl Engine {
         let event = self.build(draft, now)?;
         let event = self.admit(event)?;
         if let Some(transaction) = transaction {
-            self.transactions.insert(transaction.clone(), event.index);
-            self.buffer.batch.add_transaction(room, event.index, transaction);
+            self.transactions.0.insert(transaction, event.index);
         }
         Ok(event.id().to_owned())
     }
@@ -95,7 +110,7 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Option<OwnedEventId>> {
-        let current = draft.slot().map(|slot| self.progress.state.get(&self.buffer, slot));
+        let current = draft.slot().map(|slot| self.current.state().get(&self.buffer, slot));
         let is_current = current.transpose()?.flatten().is_some_and(|entry| entry.event == old);
         is_current.then(|| self.send(draft, None, now)).transpose()
     }
@@ -110,10 +125,10 @@ impl Engine {
         }
         let all = self.heads.to_cite();
         let merge = self.merge_of(&all)?;
-        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.background.is_hopeless() {
+        if self.resolve_heads_if_cheap(&merge)?.is_none() && !self.current.is_hopeless() {
             // A deep fork is being resolved. Meanwhile our users carry on along their own side.
             // If there are more heads than an event can cite, nothing else would resolve these.
-            if !self.progress.is_interim && self.merges.is_idle(&Payer::Heads) {
+            if !self.current.is_interim() && self.merges.is_idle(&Payer::Heads) {
                 self.merges.request(Payer::Heads, merge, None);
             }
             let own_side = self.build_after(&self.heads.to_follow(), draft, now);
@@ -154,7 +169,7 @@ impl Engine {
         }
         let parents = parents.iter().map(|&parent| self.buffer.event(parent));
         let parents = parents.collect::<Result<Vec<_>>>()?;
-        let source = self.partial.as_ref().map_or(before, |partial| partial.confirmed);
+        let source = self.join.confirmed_state().unwrap_or(before);
         let slots = draft.auth_slots(self.version)?;
         let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
@@ -170,7 +185,7 @@ impl Engine {
         let current = self.auth_events_in(self.state(), &slots);
         current?.check(self.version, &event)?;
         match cited.check_cited(self.version, &event) {
-            Err(_) if self.partial.is_some() => Err(Error::PartialState),
+            Err(_) if self.join.is_partial() => Err(Error::PartialState),
             checked => Ok(checked.map(|()| event)?),
         }
     }
@@ -235,7 +250,7 @@ impl Engine {
         {
             return self.buffer.event(index);
         }
-        if self.partial.is_some() && event.sender().server_name() != self.identity.server_name {
+        if self.join.is_partial() && event.sender().server_name() != self.identity.server_name {
             return Err(Error::PartialState);
         }
         let auth = self.stored_authorizers(&event)?;
@@ -244,8 +259,8 @@ impl Engine {
         };
         self.check_cited(&event, &auth)??;
         self.check_at(mode, &event, &auth, basis.state)??;
-        if basis.state != self.progress.state {
-            self.check_at(mode, &event, &auth, self.progress.state)??;
+        if basis.state != self.current.state() {
+            self.check_at(mode, &event, &auth, self.current.state())??;
         }
         let event = self.store_outlier(event)?;
         if !is_dummy(&event) {

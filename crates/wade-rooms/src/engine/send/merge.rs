@@ -52,7 +52,7 @@ impl Engine {
 
     /// Our moderators come first, since in some rooms nobody else may send.
     fn possible_senders(&self) -> Result<Vec<OwnedUserId>> {
-        let state = self.progress.state;
+        let state = self.current.state();
         let mut senders = moderators_in(&self.buffer, self.version, state)?;
         senders.retain(|user| user.server_name() == self.identity.server_name);
         let enough = senders.len() + MAX_SENDERS;

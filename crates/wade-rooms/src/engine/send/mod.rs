@@ -4,5 +4,6 @@ pub(super) mod announce;
 pub(super) mod departures;
 pub(super) mod local;
 pub(super) mod merge;
+pub(super) mod outbox;
 pub(super) mod rejoin;
 pub(super) mod removals;

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Pdu, Slot, State};
 use wade_store::rooms::OutboxIndex;
 
-use crate::Result;
-use crate::engine::{
-    Engine,
-    backfill::lineage::Lineage,
-    receive::{authorize::Basis, intake::Arrival},
+use crate::{
+    Result,
+    engine::{
+        Engine,
+        backfill::lineage::Lineage,
+        receive::{authorize::Basis, intake::Arrival},
+    },
 };
 
 /// How far back in a stay's outbox they are sought. Older ones have had time to be delivered.
@@ -21,10 +23,11 @@ const OUTBOX_ROWS: u32 = 1000;
 const REACH: usize = 32;
 
 /// For each of our users whose events may not yet descend from those of an earlier stay.
-pub(crate) type LastSentByUser = BTreeMap<OwnedUserId, LastSent>;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LastSentByUser(BTreeMap<OwnedUserId, LastSent>);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct LastSent {
+struct LastSent {
     last_event: EventIndex,
     /// Their leave or removal, unless it crossed the words. Whoever has it has heard them.
     exit: Option<EventIndex>,
@@ -36,16 +39,16 @@ impl Engine {
     pub(crate) fn record_last_sent(&mut self) -> Result<()> {
         // Whatever cited them could not be placed either.
         if self.confirmation.is_refuted() {
-            self.last_sent.clear();
+            self.last_sent.0.clear();
             return Ok(());
         }
-        for (user, sent) in self.last_sent.clone() {
-            if self.is_known_to_follow(sent, self.progress.state)? {
-                self.last_sent.remove(&user);
+        for (user, sent) in self.last_sent.0.clone() {
+            if self.is_known_to_follow(sent, self.current.state())? {
+                self.last_sent.0.remove(&user);
             }
         }
-        let (cache, end) = (self.cache(), self.progress.outbox_end);
-        let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.progress.outbox_floor);
+        let (cache, end) = (self.cache(), self.outbox.end());
+        let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.outbox.floor());
         let mut last = BTreeMap::new();
         for index in cache.store.outbox(cache.number, start..end)? {
             let event = self.buffer.event(index)?;
@@ -56,6 +59,7 @@ impl Engine {
         for (user, last_event) in last {
             let exit = self.exit_after(&last_event)?;
             self.last_sent
+                .0
                 .insert(user, LastSent { last_event: last_event.index, exit, cited_by: None });
         }
         Ok(())
@@ -63,7 +67,7 @@ impl Engine {
 
     /// The sender's member event, if it is `last_event` or descends from them.
     fn exit_after(&mut self, last_event: &Event) -> Result<Option<EventIndex>> {
-        let member = self.progress.state.event(&self.buffer, Slot::member(last_event.sender()))?;
+        let member = self.current.state().event(&self.buffer, Slot::member(last_event.sender()))?;
         let (Some(exit), Some(log_index)) = (member, self.buffer.meta(last_event.index)?.log_index)
         else {
             return Ok(None);
@@ -89,7 +93,7 @@ impl Engine {
         state: State,
         resident: &ServerName,
     ) -> Result<()> {
-        for sent in self.last_sent.clone().into_values() {
+        for sent in self.last_sent.0.clone().into_values() {
             let last_event = self.buffer.event(sent.last_event)?;
             if self.buffer.meta(last_event.index)?.under_full_state.is_none()
                 && !self.is_join_parent(&last_event)
@@ -109,10 +113,10 @@ impl Engine {
         user: &UserId,
         state: State,
     ) -> Result<Option<EventIndex>> {
-        let Some(&sent) = self.last_sent.get(user) else { return Ok(None) };
+        let Some(&sent) = self.last_sent.0.get(user) else { return Ok(None) };
         let (last_event, meta) = (sent.last_event, self.buffer.meta(sent.last_event)?);
         let has_state = meta.under_full_state.is_some()
-            || self.partial.is_some()
+            || self.join.is_partial()
                 && (meta.supplied_state.is_some() || self.has_assumed_state(last_event));
         let is_due =
             has_state && !self.is_followed(sent)? && !self.is_known_to_follow(sent, state)?;
@@ -122,7 +126,7 @@ impl Engine {
     /// Whether the sender of `event` has since come in again, by a way that knew nothing of the
     /// membership under which it was sent. Nothing that they say now descends from it (journal/lost-disks.md).
     pub(crate) fn predates_senders_rejoin(&self, event: &Event) -> Result<bool> {
-        let (state, slot) = (self.progress.state, Slot::member(event.sender()));
+        let (state, slot) = (self.current.state(), Slot::member(event.sender()));
         let entry = state.get(&self.buffer, slot)?;
         let Some(entry) = entry.filter(|entry| !event.auth.contains(&entry.event)) else {
             return Ok(false);
@@ -153,7 +157,8 @@ impl Engine {
     /// provisional state worth the name, so until the review they are left out.
     pub(crate) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
         let mut ids = event.prev_events().to_vec();
-        if let Some(sent) = self.last_sent.get(event.sender()).filter(|_| self.partial.is_some()) {
+        if let Some(sent) = self.last_sent.0.get(event.sender()).filter(|_| self.join.is_partial())
+        {
             let last_event = self.buffer.event(sent.last_event)?;
             ids.retain(|id| id != last_event.id());
         }
@@ -163,18 +168,18 @@ impl Engine {
 
     /// We have admitted `event`, after the state `before`.
     pub(crate) fn record_sent(&mut self, event: &Event, before: State) -> Result<()> {
-        let Some(mut sent) = self.last_sent.get(event.sender()).copied() else { return Ok(()) };
+        let Some(mut sent) = self.last_sent.0.get(event.sender()).copied() else { return Ok(()) };
         let last_event = self.buffer.event(sent.last_event)?;
         if event.prev_events().iter().any(|id| id == last_event.id()) {
             sent.cited_by = Some(event.index);
             self.confirmation.extend_to(event.index);
-            self.last_sent.insert(event.sender().to_owned(), sent);
+            self.last_sent.0.insert(event.sender().to_owned(), sent);
         }
         // The review may yet reject what has cited them.
         if self.is_known_to_follow(sent, before)?
-            || self.partial.is_none() && self.is_followed(sent)?
+            || !self.join.is_partial() && self.is_followed(sent)?
         {
-            self.last_sent.remove(event.sender());
+            self.last_sent.0.remove(event.sender());
         }
         Ok(())
     }

@@ -17,7 +17,10 @@ use wade_store::{Batch, rooms::LogIndex};
 use crate::{
     Result,
     cache::ReadCache,
-    engine::{Engine, saved::Saved},
+    engine::{
+        Engine,
+        saved::{Part, Saved},
+    },
 };
 
 /// A banned user can keep a head in which they are joined, and must not learn of more and more
@@ -86,11 +89,6 @@ impl Removals {
         })
     }
 
-    pub(crate) fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
-        self.waiting.save(cache, batch);
-        self.due.save(cache, batch);
-    }
-
     pub(crate) fn due(&self) -> Arc<BTreeSet<OwnedServerName>> {
         self.due.clone()
     }
@@ -115,6 +113,13 @@ impl Removals {
     }
 }
 
+impl Part for Removals {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.waiting.save(cache, batch);
+        self.due.save(cache, batch);
+    }
+}
+
 impl Engine {
     pub(crate) fn mark_removal_shown(&mut self, server: &ServerName) {
         self.removals.end(server);
@@ -122,7 +127,7 @@ impl Engine {
 
     /// `origin` has pushed us something. If it is out, it may have lost the reason with a disk.
     pub(crate) fn record_push_from(&mut self, origin: &ServerName) {
-        if self.local_members > 0 && !self.destinations.contains(origin) {
+        if self.announced.local_members() > 0 && !self.outbox.destinations().contains(origin) {
             self.removals.signs.entry(origin.to_owned()).or_insert(Sign::Pushed);
         }
     }
@@ -133,7 +138,10 @@ impl Engine {
         let server = event.sender().server_name();
         let is_joined =
             event.target() != Some(event.sender()) || event.membership() == Some(Membership::Join);
-        if is_joined && server != self.identity.server_name && !self.destinations.contains(server) {
+        if is_joined
+            && server != self.identity.server_name
+            && !self.outbox.destinations().contains(server)
+        {
             self.removals.signs.insert(server.to_owned(), Sign::JoinedOnABranch);
         }
     }
@@ -141,15 +149,15 @@ impl Engine {
     /// Brings the removals up to date with the heads, before a commit.
     pub(crate) fn follow_removals(&mut self) -> Result<()> {
         for (server, sign) in std::mem::take(&mut self.removals.signs) {
-            if !self.destinations.contains(&server) && !self.removals.waiting.contains_key(&server)
+            if !self.outbox.destinations().contains(&server)
+                && !self.removals.waiting.contains_key(&server)
             {
                 self.heed_sign(server, sign)?;
             }
         }
-        let (dropped_out, end) =
-            (std::mem::take(&mut self.removals.dropped_out), self.progress.log_end);
+        let (dropped_out, end) = (std::mem::take(&mut self.removals.dropped_out), self.log.end());
         for (server, waiting) in self.removals.waiting.clone() {
-            if self.destinations.contains(&server) {
+            if self.outbox.destinations().contains(&server) {
                 self.removals.waiting.remove(&server);
             } else if end.0 - waiting.since.0 >= MAX_WAIT_IN_ROWS || !self.some_head_has(&server)? {
                 self.conclude_removal(server, waiting)?;
@@ -173,9 +181,9 @@ impl Engine {
         let earlier = Removal::read(self.cache(), &server)?;
         // Anybody who was ever let in can make such events for ever. So they earn newer heads only
         // where their server could see those anyway, by joining under another name.
-        if sign == Sign::JoinedOnABranch && self.partial.is_none() && self.is_public()? {
+        if sign == Sign::JoinedOnABranch && !self.join.is_partial() && self.is_public()? {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
-            let waiting = Waiting { since: self.progress.log_end, readable_until };
+            let waiting = Waiting { since: self.log.end(), readable_until };
             self.removals.waiting.insert(server, waiting);
         } else if earlier.is_some() {
             self.removals.make_due(server);
@@ -194,7 +202,7 @@ impl Engine {
 
     fn write_removal(&mut self, server: &ServerName, Waiting { readable_until, .. }: Waiting) {
         let (heads, events_end) = (self.heads.indexes().collect(), self.buffer.events_end());
-        let removal = Removal { heads, log_end: self.progress.log_end, events_end, readable_until };
+        let removal = Removal { heads, log_end: self.log.end(), events_end, readable_until };
         self.buffer.batch.set_room_field(
             self.buffer.cache.number,
             &Removal::field(server),
@@ -214,7 +222,7 @@ impl Engine {
     /// Whether the state has members on `server`, and each of them left of their own accord.
     fn has_left_by_itself(&self, server: &ServerName) -> Result<bool> {
         let mut members = 0;
-        for entry in self.progress.state.entries(&self.buffer, Prefix::server(server)) {
+        for entry in self.current.state().entries(&self.buffer, Prefix::server(server)) {
             let event = self.buffer.event(entry?.event)?;
             members += 1;
             if members > MAX_MEMBERS || event.target() != Some(event.sender()) {
@@ -226,7 +234,7 @@ impl Engine {
 
     fn is_public(&self) -> Result<bool> {
         let rules =
-            self.progress.state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
+            self.current.state().event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
         let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
         Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
     }

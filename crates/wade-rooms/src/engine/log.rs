@@ -1,0 +1,166 @@
+//! The room's log: a row for each event in the order in which we took it in, saying how it is shown.
+//!
+//! Each participation, from our join until we join again, has a stretch of its own.
+
+use serde::{Deserialize, Serialize};
+use wade_graph::{EventIndex, Graph, Pdu, RoomState};
+use wade_store::{
+    Batch, StreamPosition,
+    rooms::{Display, LogIndex, LogRow, Mark},
+};
+
+use super::{
+    Engine, is_dummy,
+    saved::{Part, Saved},
+};
+use crate::{JoinBoundary, Result, cache::ReadCache};
+
+pub(crate) struct Log {
+    extent: Saved<Extent>,
+    /// The last mark that was committed, and where.
+    marked: (StreamPosition, Mark),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Extent {
+    end: LogIndex,
+    floor: LogIndex,
+    withdrawals: u64,
+    join_boundary: JoinBoundary,
+}
+
+impl Extent {
+    fn mark(&self, state: RoomState) -> Mark {
+        Mark { log_end: self.end, state, withdrawals: self.withdrawals }
+    }
+}
+
+impl Log {
+    pub(crate) fn load(cache: &ReadCache, state: RoomState) -> Result<Self> {
+        let extent: Saved<Extent> = Saved::load(cache, "log")?;
+        let marked = cache.store.mark(cache.number, StreamPosition(u64::MAX))?;
+        let marked = marked.unwrap_or((StreamPosition::default(), extent.mark(state)));
+        Ok(Self { extent, marked })
+    }
+
+    /// Where the next row goes.
+    pub(crate) fn end(&self) -> LogIndex {
+        self.extent.end
+    }
+
+    /// The number of the present participation.
+    pub(crate) fn participation(&self) -> u32 {
+        self.extent.end.participation()
+    }
+
+    /// The row of our join, or of the room's creation.
+    pub(crate) fn start(&self) -> LogIndex {
+        LogIndex::start_of(self.participation())
+    }
+
+    /// No row before this is ever authorized again. It is the start, or the end of an import.
+    pub(crate) fn floor(&self) -> LogIndex {
+        self.extent.floor
+    }
+
+    pub(crate) fn join_boundary(&self) -> JoinBoundary {
+        self.extent.join_boundary
+    }
+
+    pub(crate) fn join_boundary_mut(&mut self) -> &mut JoinBoundary {
+        &mut self.extent.join_boundary
+    }
+
+    /// Starts the stretch of a participation that begins with `first`.
+    pub(crate) fn begin_participation(&mut self, first: &Pdu) {
+        let start = LogIndex::start_of(self.participation() + 1);
+        (self.extent.end, self.extent.floor) = (start, start);
+        self.extent.join_boundary = JoinBoundary::at(first);
+    }
+
+    pub(crate) fn end_import(&mut self) {
+        self.extent.floor = self.extent.end;
+    }
+
+    /// The last mark that was committed, and where.
+    pub(crate) fn marked(&self) -> (StreamPosition, Mark) {
+        self.marked
+    }
+
+    pub(crate) fn set_marked(&mut self, position: StreamPosition, mark: Mark) {
+        self.marked = (position, mark);
+    }
+}
+
+impl Part for Log {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.extent.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// How far the room has come, as a sync token would record it.
+    pub(crate) fn mark(&self) -> Mark {
+        self.log.extent.mark(self.state())
+    }
+
+    /// Adds a row to the log, and says how it is shown: no event is shown twice.
+    pub(crate) fn append(&mut self, event: EventIndex, display: Display) -> Result<Display> {
+        let earlier = self.row_of(event)?;
+        let display = match earlier.map(|row| row.display) {
+            None => display,
+            Some(Display::Hidden) => display.min(Display::Quiet),
+            Some(Display::Quiet | Display::Live) => Display::Hidden,
+        };
+        let log_index = self.append_row(event, display);
+        let is_shown_early = self.early_row(event)?.is_some();
+        if is_shown_early || earlier.is_none_or(|row| row.display == Display::Hidden) {
+            self.buffer.amend(event, |meta| meta.log_index = Some(log_index))?;
+        }
+        Ok(display)
+    }
+
+    pub(crate) fn append_row(&mut self, event: EventIndex, display: Display) -> LogIndex {
+        let log_index = self.log.end();
+        self.log.extent.end = log_index.next();
+        self.buffer.set_log_row(LogRow { log_index, event, display, state: self.state() });
+        log_index
+    }
+
+    /// The row in which a message was shown early, unless it has been withdrawn.
+    pub(crate) fn early_row(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
+        let Some(log_index) = self.buffer.meta(event)?.shown_early else { return Ok(None) };
+        Ok(self.buffer.log_row(log_index)?.filter(|row| row.display != Display::Hidden))
+    }
+
+    /// The row that decides whether the event is shown.
+    pub(crate) fn row_of(&mut self, event: EventIndex) -> Result<Option<LogRow>> {
+        if let Some(row) = self.early_row(event)? {
+            return Ok(Some(row));
+        }
+        let meta = self.buffer.meta(event)?;
+        let log_index = meta.log_index.or(meta.shown_early);
+        Ok(log_index.map(|log_index| self.buffer.log_row(log_index)).transpose()?.flatten())
+    }
+
+    /// Hides an event that clients were shown, and has them told so.
+    pub(crate) fn withdraw(&mut self, event: EventIndex) -> Result<()> {
+        if let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
+            self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });
+            let (room, event) = (self.cache().number, self.buffer.event(event)?);
+            self.buffer.batch.add_withdrawal(room, event.id());
+            self.log.extent.withdrawals += 1;
+        }
+        Ok(())
+    }
+
+    /// Shows a hidden event after all. Its successors have been shown, so it stays out of syncs.
+    pub(crate) fn reinstate(&mut self, event: EventIndex) -> Result<()> {
+        if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
+            && !is_dummy(&*self.buffer.event(event)?)
+        {
+            self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,201 @@
+//! The outbox: the events that we must push, and the servers to which each stretch of it is owed.
+
+use std::collections::BTreeSet;
+
+use ruma::{OwnedServerName, ServerName};
+use serde::{Deserialize, Serialize};
+use wade_graph::{
+    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, RoomState, State,
+};
+use wade_store::{
+    Batch,
+    rooms::{AuthResult, OutboxIndex, Span, Verdict},
+};
+
+use crate::{
+    Destinations, Result,
+    cache::ReadCache,
+    engine::{
+        Engine,
+        receive::heads::Author,
+        saved::{Part, Saved},
+    },
+};
+
+pub(crate) struct Outbox {
+    extent: Saved<Extent>,
+    /// Each server's entry is written when it changes.
+    destinations: Destinations,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Extent {
+    end: OutboxIndex,
+    floor: OutboxIndex,
+}
+
+impl Outbox {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        let destinations = cache.store.destinations(cache.number)?.into_iter().collect();
+        Ok(Self { extent: Saved::load(cache, "outbox")?, destinations })
+    }
+
+    pub(crate) fn end(&self) -> OutboxIndex {
+        self.extent.end
+    }
+
+    /// Where it ended when the present participation began.
+    pub(crate) fn floor(&self) -> OutboxIndex {
+        self.extent.floor
+    }
+
+    pub(crate) fn destinations(&self) -> &Destinations {
+        &self.destinations
+    }
+
+    pub(crate) fn begin_participation(&mut self) {
+        self.extent.floor = self.extent.end;
+    }
+}
+
+impl Part for Outbox {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.extent.save(cache, batch);
+    }
+}
+
+impl Engine {
+    /// Follows a change of the members.
+    pub(super) fn adjust_destinations(
+        &mut self,
+        mut changes: Vec<Change>,
+        new: RoomState,
+    ) -> Result<()> {
+        changes.dedup_by_key(|change| change.slot.server());
+        for change in changes {
+            let Some(entry) = change.new.or(change.old) else { continue };
+            let event = self.buffer.event(entry.event)?;
+            // Not `target`: a ban may name no valid user, and still stand here for its whole server.
+            let server = event.state_key().and_then(|user| user.split_once(':'));
+            let Some(Ok(server)) = server.map(|(_, name)| <&ServerName>::try_from(name)) else {
+                continue;
+            };
+            let is_in = new.known_on(&self.buffer, server)?.joined > 0;
+            if is_in && !self.outbox.destinations.contains(server) {
+                // During partial state it may have been here all along, unlisted.
+                let is_owed_all = self.join.is_partial() && self.history_is_shared()?;
+                let start = if is_owed_all { self.outbox.floor() } else { self.outbox.end() };
+                self.entitle(server, Span { start, end: None });
+            } else if !is_in && !new.is_partial() && self.outbox.destinations.contains(server) {
+                self.strike_off(server);
+                self.removals.begin(server, self.log.end());
+            }
+        }
+        Ok(())
+    }
+
+    /// At the end of a resync: the servers that the resident did not list are owed everything
+    /// that our users have sent since the join.
+    pub(crate) fn complete_destinations(&mut self, at_join: State) -> Result<()> {
+        let (now, then) = (self.servers_in(self.current.state())?, self.servers_in(at_join)?);
+        let is_shared = self.history_is_shared()?;
+        for gone in self.outbox.destinations.servers().filter(|server| !now.contains(*server)) {
+            // The resident may have listed a server that was never here.
+            if self.state().known_on(&self.buffer, gone)?.entries > 0 {
+                self.removals.begin(gone, self.log.end());
+            }
+        }
+        self.replace_destinations(now, |server| is_shared || then.contains(server));
+        Ok(())
+    }
+
+    /// A new server is owed what we send from now on, or all since our join if it `was_here` then.
+    pub(crate) fn replace_destinations(
+        &mut self,
+        servers: BTreeSet<OwnedServerName>,
+        was_here: impl Fn(&ServerName) -> bool,
+    ) {
+        let before = self.outbox.destinations.clone();
+        before.servers().filter(|s| !servers.contains(*s)).for_each(|gone| self.strike_off(gone));
+        for new in servers.iter().filter(|server| !before.contains(server)) {
+            let start = if was_here(new) { self.outbox.floor() } else { self.outbox.end() };
+            self.entitle(new, Span { start, end: None });
+        }
+    }
+
+    pub(crate) fn servers_in(&self, state: State) -> Result<BTreeSet<OwnedServerName>> {
+        let mut servers = BTreeSet::new();
+        for member in state.a_member_per_server(&self.buffer)? {
+            let event = self.buffer.event(member.event)?;
+            servers.extend(event.target().map(|user| user.server_name().to_owned()));
+        }
+        Ok(servers)
+    }
+
+    /// Queues an event for everyone who is in the room just before it.
+    pub(crate) fn push_out(&mut self, event: &Event) -> Result<()> {
+        let start = self.outbox.end();
+        let end = OutboxIndex(start.0 + 1);
+        self.outbox.extent.end = end;
+        self.buffer.batch.add_to_outbox(self.buffer.cache.number, start, event.index);
+
+        // A server whose user's invite or knock we end must hear of it, though it is outside.
+        let is_removal = matches!(event.membership(), Some(Membership::Leave | Membership::Ban));
+        let target = event.target().filter(|&target| is_removal && target != event.sender());
+        if let Some(server) = target.map(|target| target.server_name())
+            && !self.outbox.destinations.contains(server)
+            && self.was_expected(event)?
+        {
+            self.entitle(server, Span { start, end: Some(end) });
+        }
+        Ok(())
+    }
+
+    /// One of our own events that a peer had to give us was lost with a disk, and so was the record
+    /// of who has had it. Everyone gets it again (journal/lost-disks.md). A join that went by way of a
+    /// resident looks the same, and does no harm twice.
+    pub(crate) fn push_out_if_lost(
+        &mut self,
+        event: &Event,
+        auth_result: AuthResult,
+    ) -> Result<()> {
+        if self.author(event) == Author::Theirs || auth_result.verdict != Verdict::Accepted {
+            return Ok(());
+        }
+        // The audience is that of now, and may have servers that were not there for the event.
+        let then = self.buffer.meta(event.index)?.state_before().unwrap_or(self.state());
+        let then = HistoryVisibility::in_state(&self.buffer, then)?;
+        let is_unchanged = [auth_result.before, auth_result.after].contains(&self.state().known());
+        if then >= HistoryVisibility::Shared || is_unchanged {
+            self.push_out(event)?;
+        }
+        Ok(())
+    }
+
+    fn was_expected(&self, removal: &Event) -> Result<bool> {
+        let cited = AuthEvents::load(&self.buffer, &removal.auth)?;
+        let previous = removal.slot().and_then(|slot| cited.in_slot(slot)?.membership());
+        Ok(matches!(previous, Some(Membership::Invite | Membership::Knock)))
+    }
+
+    fn entitle(&mut self, server: &ServerName, span: Span) {
+        if server != self.identity.server_name {
+            if span.end.is_none() {
+                self.removals.end(server);
+            }
+            let spans = self.outbox.destinations.grant(server, span);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
+        }
+    }
+
+    fn strike_off(&mut self, server: &ServerName) {
+        if self.outbox.destinations.contains(server) {
+            let spans = self.outbox.destinations.close(server, self.outbox.extent.end);
+            self.buffer.batch.set_destinations(self.buffer.cache.number, server, spans);
+        }
+    }
+
+    fn history_is_shared(&self) -> Result<bool> {
+        Ok(HistoryVisibility::in_state(&self.buffer, self.state())? >= HistoryVisibility::Shared)
+    }
+}
