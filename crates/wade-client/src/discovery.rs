@@ -30,6 +30,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc3827.stable",
     // `state_after` in a sync.
     "org.matrix.msc4222",
+    // Simplified sliding sync (MSC4186).
+    "org.matrix.simplified_msc3575",
 ];
 
 pub(crate) async fn well_known(

@@ -31,7 +31,7 @@ pub(crate) async fn get(
 ) -> Result<get::Response> {
     if user_id != session.user_id {
         let (poll, other) = (poller.poll(&session.user_id, None, Duration::ZERO), user_id.clone());
-        poll.next(None, move |_, snapshot| require_shared_room(snapshot, &other)).await?;
+        poll.now(None, move |_, snapshot| require_shared_room(snapshot, &other)).await?;
     }
     let Some(known) = presence.of(&user_id) else {
         return Ok(get::Response::new(PresenceState::Offline));

@@ -4,7 +4,7 @@
 //! so no module depends on the others through it.
 
 use http::Method;
-use wade_http::Routes;
+use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
     account, account_data, devices, directory, discovery, encryption, filters, presence, profile,
@@ -186,7 +186,11 @@ fn rooms(routes: Api) -> Api {
 }
 
 fn sync(routes: Api) -> Api {
-    routes.serve_with_raw(sync::sync)
+    routes.serve_with_raw(sync::sync).serve_raw(
+        Method::POST,
+        SLIDING_SYNC_PATH,
+        sync::sliding::sync,
+    )
 }
 
 fn third_party(routes: Api) -> Api {

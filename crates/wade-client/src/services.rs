@@ -23,7 +23,7 @@ use crate::{
     rate_limit::Limiters,
     rooms::{Aliases, Memberships, Patience},
     settings::Settings,
-    sync::{EncryptionSync, SentMembersCache, Sources},
+    sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
 
 macro_rules! services {
@@ -69,6 +69,7 @@ services! {
     sent_members: SentMembersCache,
     sessions: Sessions,
     settings: Arc<Settings>,
+    sliding_connections: sliding::Connections,
     sources: Sources,
     store: Store,
     typing: Typing,
@@ -135,6 +136,7 @@ impl Services {
             rooms,
             sent_members: SentMembersCache::default(),
             settings: Arc::new(settings),
+            sliding_connections: sliding::Connections::default(),
             store,
             typing,
         }

@@ -12,7 +12,7 @@ use ruma::{
     },
 };
 use wade_accounts::Sessions;
-use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
+use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
 
 use crate::rate_limit::Limiters;
@@ -49,7 +49,7 @@ where
         let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
         let (user_id, device_id) = sessions.authenticate(&token).await?;
         let session = Self { user_id, device_id };
-        if !request.http().method().is_safe() {
+        if !is_read_only(request.http().method(), request.http().uri().path()) {
             limiters.changes.admit(&session.user_id)?;
         }
         Ok(session)

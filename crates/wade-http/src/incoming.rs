@@ -4,13 +4,21 @@ use std::net::IpAddr;
 
 use axum::extract::{FromRequestParts, RawPathParams};
 use bytes::Bytes;
-use http::{header, request::Parts};
+use http::{Method, header, request::Parts};
 use ruma::api::{IncomingRequest, error::DeserializationError};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use wade_graph::escaping::{Rewriter, escape};
 use wade_limits::{Address, has_too_many_items};
 
 use crate::{Coding, MatrixError, Result};
+
+/// Simplified sliding sync (MSC4186): a long poll that is a `POST` only because it needs a body.
+pub const SLIDING_SYNC_PATH: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+
+/// Whether a request changes nothing, so that it may be dropped halfway and needs no rate limit.
+pub fn is_read_only(method: &Method, path: &str) -> bool {
+    method.is_safe() || path == SLIDING_SYNC_PATH
+}
 
 /// A request with its whole body and its decoded path arguments.
 #[derive(Clone, Debug)]

@@ -36,7 +36,7 @@ pub use self::{
     cors::allow_browsers,
     error::{MatrixError, Result},
     events::EventStream,
-    incoming::Incoming,
+    incoming::{Incoming, SLIDING_SYNC_PATH, is_read_only},
     property_path::split_property_path,
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},

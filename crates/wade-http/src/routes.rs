@@ -16,6 +16,7 @@ use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 use crate::{
     Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies,
     admission::{Admitted, admit},
+    incoming::is_read_only,
 };
 
 /// One line of the table.
@@ -103,7 +104,7 @@ impl<S: Send + Sync + 'static> Routes<S> {
         F: Future<Output = Result<A>> + Send,
         A: Reply,
     {
-        let (state, is_safe) = (Arc::clone(&self.state), method.is_safe());
+        let (state, is_safe) = (Arc::clone(&self.state), is_read_only(&method, path));
         let body_limit = self.body_limit.unwrap_or(C::BODY_LIMIT);
         let endpoint: Endpoint = Arc::new(move |connection, head, body| {
             let state = Arc::clone(&state);

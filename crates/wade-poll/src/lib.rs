@@ -12,7 +12,10 @@ use std::{collections::BTreeMap, num::NonZero, sync::Arc, thread, time::Duration
 use futures_util::future::join_all;
 use quick_cache::{Weighter, sync::Cache};
 use ruma::{DeviceId, OwnedRoomId, OwnedUserId, RoomId, UserId};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep, timeout, timeout_at},
+};
 use wade_http::{MatrixError, Result};
 use wade_rooms::Rooms;
 use wade_store::{
@@ -133,33 +136,47 @@ impl Poll<'_> {
         since: Option<Cursor>,
         read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (poller, user) = (self.poller, self.user);
-        if since.is_some_and(|since| since.position > poller.store.position()) {
+        // A position that we have not reached is refused at once.
+        let position = self.poller.store.position();
+        if let Some(start) = since.filter(|it| it.position <= position && !self.has_expired()) {
+            let (known, _) = self.poller.rooms_of(self.user).await?;
+            let subscriptions = [&known.subscription, &self.device];
+            let news = self.poller.subscriptions.turn(&subscriptions, start);
+            if let Ok(turn) = timeout_at(self.deadline, news).await {
+                return self.read(turn, since, read).await;
+            }
+        }
+        self.now(since, read).await
+    }
+
+    /// Like [`Self::next`], without waiting for a change.
+    pub async fn now<T: Send + 'static>(
+        &self,
+        since: Option<Cursor>,
+        read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if since.is_some_and(|since| since.position > self.poller.store.position()) {
             return Err(MatrixError::invalid_param("That token is not from this server"));
         }
-        let (known, _) = poller.rooms_of(user).await?;
-        let mut turn = None;
-        if let Some(since) = since.filter(|_| !self.has_expired()) {
-            let subscriptions = [&known.subscription, &self.device];
-            let news = poller.subscriptions.turn(&subscriptions, since);
-            turn = timeout_at(self.deadline, news).await.ok();
-        }
-        let turn = match turn {
-            Some(turn) => turn,
-            None => poller.subscriptions.turn_of(user).await,
-        };
-        let (rooms, cursor) = poller.rooms_of(user).await?;
+        let _subscribed = self.poller.rooms_of(self.user).await?;
+        self.read(self.poller.subscriptions.turn_of(self.user).await, since, read).await
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        turn: OwnedSemaphorePermit,
+        since: Option<Cursor>,
+        read: impl FnOnce(&Store, &Snapshot) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (store, (rooms, cursor)) = (&self.poller.store, self.poller.rooms_of(self.user).await?);
         let changed = since.map_or_else(|| Changed::all(&rooms), |at| self.changed(&rooms, at));
-        let now = poller.store.moment(cursor.position);
-        let snapshot = Snapshot { now, cursor, rooms, changed };
-        poller
-            .store
-            .read(move |store| {
-                // Held by the thread, which runs on even if the client hangs up.
-                let _turn = turn;
-                read(store, &snapshot)
-            })
-            .await
+        let snapshot = Snapshot { now: store.moment(cursor.position), cursor, rooms, changed };
+        let read = move |store: &Store| {
+            // Held by the thread, which runs on even if the client hangs up.
+            let _turn = turn;
+            read(store, &snapshot)
+        };
+        store.read(read).await
     }
 
     fn changed(&self, rooms: &UserRooms, since: Cursor) -> Changed {

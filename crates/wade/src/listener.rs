@@ -159,7 +159,7 @@ impl Connection {
     async fn answer(&self, mut request: http::Request<Incoming>) -> Result<Response, Infallible> {
         request.extensions_mut().insert(self.account.clone());
         // A long poll changes nothing, so there is no need to let it finish.
-        let interruptible = request.method().is_safe();
+        let interruptible = wade_http::is_read_only(request.method(), request.uri().path());
         tokio::select! {
             biased;
             response = self.router.clone().oneshot(request) => response.map(|it| self.until_stopped(it)),

@@ -1,4 +1,4 @@
-//! Installs Synapse, two client libraries and a client under `target/`, and runs the tests that use them.
+//! Installs Synapse, three client libraries and a client under `target/`, and runs the tests that use them.
 
 use std::{
     env, fs,
@@ -22,6 +22,8 @@ pub(crate) fn test(filters: &[String]) -> Result<()> {
 }
 
 pub(crate) fn install() -> Result<()> {
+    let sources = ["rust-sdk/Cargo.toml", "rust-sdk/Cargo.lock", "rust-sdk/src/main.rs"];
+    install_once("rust", &sources, rust_sdk_client)?;
     install_once("python", &["requirements.txt"], python_packages)?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
     link_chromium()
@@ -61,10 +63,20 @@ fn install_once(name: &str, manifests: &[&str], install: fn(&Path) -> Result<()>
     }
     fs::create_dir_all(&folder)?;
     for (source, file) in sources.iter().zip(manifests) {
-        fs::copy(source, folder.join(file))?;
+        let copy = folder.join(file);
+        copy.parent().map(fs::create_dir_all).transpose()?;
+        fs::copy(source, copy)?;
     }
     install(&folder)?;
     Ok(fs::write(receipt, wanted)?)
+}
+
+/// Keeps only the program, since what it is built from takes a gigabyte.
+fn rust_sdk_client(folder: &Path) -> Result<()> {
+    let (sources, program) = (folder.join("rust-sdk"), "rust-sdk-client");
+    run(cargo("build --locked --target-dir target").current_dir(&sources))?;
+    fs::rename(sources.join("target/debug").join(program), folder.join(program))?;
+    Ok(fs::remove_dir_all(sources)?)
 }
 
 fn python_packages(folder: &Path) -> Result<()> {

@@ -55,7 +55,7 @@ pub(crate) async fn list(
 
     let user = session.user_id.clone();
     let poll = poller.poll(&user, None, Duration::ZERO);
-    poll.next(None, move |_, snapshot| {
+    poll.now(None, move |_, snapshot| {
         let mut found = notifications.of(&session.user_id, |it| recent(it, snapshot, is_wanted))?;
         found.sort_unstable_by_key(|(order, ..)| Reverse(*order));
         let next_token = found.get(limit).map(|_| token(found[limit - 1].0));

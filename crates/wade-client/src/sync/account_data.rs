@@ -16,7 +16,7 @@ use super::response::BasicEvent;
 #[derive(Default)]
 pub(super) struct AccountDataUpdate {
     pub global: Vec<BasicEvent>,
-    pub by_room: BTreeMap<OwnedRoomId, Vec<BasicEvent>>,
+    by_room: BTreeMap<OwnedRoomId, Vec<BasicEvent>>,
     is_complete: bool,
 }
 
@@ -51,19 +51,23 @@ impl AccountDataUpdate {
         }
     }
 
-    pub(super) fn take_changes_in(&mut self, room: &RoomId) -> Vec<BasicEvent> {
-        self.by_room.remove(room).unwrap_or_default()
+    pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
+        self.by_room.keys()
+    }
+
+    pub(super) fn changes_in(&self, room: &RoomId) -> Vec<BasicEvent> {
+        self.by_room.get(room).cloned().unwrap_or_default()
     }
 
     /// For a room that is new to the client, which may have been tagged long before.
-    pub(super) fn take_all_in(
-        &mut self,
+    pub(super) fn all_in(
+        &self,
         store: &Store,
         user: &UserId,
         room: &RoomId,
     ) -> Result<Vec<BasicEvent>> {
         if self.is_complete {
-            return Ok(self.take_changes_in(room));
+            return Ok(self.changes_in(room));
         }
         Ok(store.account_data_in(user, Some(room))?.into_iter().map(event).collect())
     }

@@ -1,45 +1,27 @@
-//! Which rooms an answer speaks of, and in which section.
+//! Putting together the answer to `/sync`: which rooms it speaks of, and what goes with them.
 
 use std::collections::BTreeSet;
 
-use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, UserId, api::client::filter::RoomEventFilter, serde::Raw,
-};
-use serde_json::value::{RawValue, to_raw_value};
+use ruma::{RoomId, UserId, api::client::filter::RoomEventFilter};
 use wade_account_data::IgnoredUsers;
 use wade_encryption::PartialRooms;
-use wade_ephemeral::{Presence, Typing};
-use wade_graph::{Membership, Slot};
-use wade_poll::{Snapshot, Source, UserRoom};
-use wade_push::Notifications;
-use wade_rooms::{Mark, MembershipRecord, Outside, Result, View};
+use wade_poll::{Snapshot, UserRoom};
+use wade_rooms::Result;
 use wade_store::{Store, change_index::Kind};
 
 use super::{
-    Ask, Style,
+    Ask, Sources,
     account_data::AccountDataUpdate,
-    encryption::EncryptionSync,
     presence::PresenceUpdate,
     receipts::{self, ReceiptsUpdate},
-    response::{
-        BasicEvent, Events, Extras, Preview, RawFields, Response, RoomEntry, Sections, StateEvents,
-        StateSection, TimelineEvent, TimelineSection, Withdrawn,
-    },
-    room::{self, Joined},
+    response::{BasicEvent, Events, Extras, Preview, Response, Sections},
     sent_members::SentMembers,
     typing,
+    update::{JoinedUpdate, RoomUpdate, has_moved},
 };
 use crate::reading::{Token, allows_room, allows_type};
 
-/// What an answer is made from, beside the store and the rooms.
-#[derive(Clone)]
-pub(crate) struct Sources {
-    pub encryption: EncryptionSync,
-    pub notifications: Notifications,
-    pub presence: Presence,
-    pub typing: Typing,
-}
-
+/// This blocks.
 pub(super) fn answer(
     store: &Store,
     sources: &Sources,
@@ -47,36 +29,32 @@ pub(super) fn answer(
     ask: &Ask,
     sent: &mut SentMembers,
 ) -> Result<Response> {
-    let (user, changed) = (&ask.session.user_id, &snapshot.changed);
+    let (user, since, changed) = (&ask.session.user_id, ask.position(), &snapshot.changed);
     let is_joined = |id: &RoomId| snapshot.rooms.by_id.get(id).is_some_and(UserRoom::is_joined);
-    let mut answer = Answer {
+    let answer = Answer {
         store,
         sources,
         snapshot,
         ask,
-        sent,
         ignored: sources.notifications.ignored_by(user)?,
-        account_data: AccountDataUpdate::read(store, user, ask.position(), changed.user)?,
-        receipts: ReceiptsUpdate::read(store, user, ask.position(), changed, is_joined)?,
-        presence: PresenceUpdate::new(&sources.presence, snapshot, ask),
-        rooms: Sections::default(),
-        to_count: Vec::new(),
+        account_data: AccountDataUpdate::read(store, user, since, changed.user)?,
+        receipts: ReceiptsUpdate::read(store, user, since, changed, is_joined)?,
     };
-    for id in answer.rooms_to_visit() {
-        snapshot.rooms.by_id.get(&id).map(|room| answer.add(room)).transpose()?;
-    }
-    answer.add_unread_counts()?;
+    let mut updates = answer.updates(sent)?;
+    answer.add_unread_counts(&mut updates)?;
+    let mut presence = PresenceUpdate::new(&sources.presence, snapshot, ask);
+    let rooms = answer.sections(updates, presence.as_mut())?;
 
-    let Answer { account_data, presence, ignored, rooms, .. } = answer;
+    let Answer { account_data, ignored, .. } = answer;
     let filter = &ask.filter.account_data;
     let partial_rooms = if ask.is_lazy() { PartialRooms::Shown } else { PartialRooms::Hidden };
     Ok(Response {
-        to_device: sources.encryption.to_device(snapshot, &ask.session, ask.position())?,
-        keys: sources.encryption.keys(snapshot, &ask.session, ask.position(), partial_rooms)?,
         next_batch: Token::Stream(snapshot.now, snapshot.cursor.memory),
         account_data: filtered(account_data.global, filter.types.as_deref(), &filter.not_types),
         presence: presence.map(|presence| presence.events(ask, &ignored)).unwrap_or_default(),
         rooms,
+        to_device: sources.encryption.to_device(snapshot, &ask.session, since)?,
+        keys: sources.encryption.keys(snapshot, &ask.session, since, partial_rooms)?,
     })
 }
 
@@ -85,93 +63,51 @@ struct Answer<'a> {
     sources: &'a Sources,
     snapshot: &'a Snapshot,
     ask: &'a Ask,
-    sent: &'a mut SentMembers,
     ignored: IgnoredUsers,
     account_data: AccountDataUpdate,
     receipts: ReceiptsUpdate,
-    presence: Option<PresenceUpdate<'a>>,
-    rooms: Sections,
-    /// The joined rooms that have an entry, and where each entry ends.
-    to_count: Vec<(View, Mark)>,
 }
 
-impl Answer<'_> {
+type Updates<'a> = Vec<(&'a RoomId, RoomUpdate)>;
+
+impl<'a> Answer<'a> {
     /// The rooms about which there may be something to say.
-    fn rooms_to_visit(&self) -> BTreeSet<OwnedRoomId> {
-        let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = self;
+    fn rooms_to_visit(&self) -> Vec<&'a UserRoom> {
+        let Self { ask, snapshot: Snapshot { rooms, changed, .. }, .. } = *self;
         let mut ids = BTreeSet::from_iter(changed.rooms.keys());
-        ids.extend(self.account_data.by_room.keys().chain(self.receipts.rooms()));
+        ids.extend(self.account_data.rooms().chain(self.receipts.rooms()));
         if ask.full_state || changed.user.has(Kind::Memberships) {
             let is_due = |room: &UserRoom| ask.full_state || has_moved(&room.record, ask);
             ids.extend(rooms.by_id.iter().filter(|(_, room)| is_due(room)).map(|(id, _)| id));
         }
         let (only, not) = (ask.filter.room.rooms.as_deref(), &ask.filter.room.not_rooms);
-        ids.into_iter().filter(|id| allows_room(only, not, id)).cloned().collect()
+        let allowed = ids.into_iter().filter(|id| allows_room(only, not, id));
+        allowed.filter_map(|id| rooms.by_id.get(id)).collect()
     }
 
-    fn add(&mut self, room: &UserRoom) -> Result<()> {
-        let (ask, UserRoom { record, source }) = (self.ask, room);
-        if !is_due(record, ask) && !self.owes_notice(room)? {
-            return Ok(());
-        }
-        let id = record.room_id.clone();
-        match (record.membership, source) {
-            (Membership::Invite, _) => {
-                let events = self.preview(source)?;
-                if !is_from_ignored_user(&events, &self.ignored) {
-                    self.rooms.invite.insert(id, Preview::InviteState { events });
-                }
-            }
-            (Membership::Knock, _) => {
-                let events = self.preview(source)?;
-                self.rooms.knock.insert(id, Preview::KnockState { events });
-            }
-            (Membership::Join, Source::Graph(room)) => {
-                let entry = self.joined(room.view(), record)?;
-                self.rooms.join.extend(entry.map(|entry| (id, entry)));
-            }
-            (_, Source::Graph(room)) => {
-                let view = room.view();
-                self.sent.forget(&view);
-                let mut entry = room::left(&view, ask, record, self.snapshot.now)?;
-                let account_data = self.account_data.take_changes_in(&id);
-                entry.extras.account_data =
-                    filtered_in(&id, account_data, &ask.filter.room.account_data);
-                self.rooms.leave.insert(id, entry);
-            }
-            (_, Source::Outside(outside)) => {
-                self.rooms.leave.insert(id, left_outside(ask, record, outside));
-            }
-        }
-        Ok(())
-    }
-
-    /// `None` if there is nothing to say.
-    fn joined(&mut self, view: View, record: &MembershipRecord) -> Result<Option<RoomEntry>> {
-        let (now, ignored) = (self.snapshot.now, self.ignored.clone());
-        let Some(joined) = Joined::of(&view, self.ask, record, now, ignored)? else {
-            return Ok(None);
+    fn updates(&self, sent: &mut SentMembers) -> Result<Updates<'a>> {
+        let visit = |room: &'a UserRoom| -> Result<_> {
+            let id = &*room.record.room_id;
+            let (now, mut sent) = (self.snapshot.now, sent.in_room(id));
+            let extras = |is_new| self.extras(id, is_new);
+            let update = RoomUpdate::of(room, self.ask, now, &self.ignored, &mut sent, extras)?;
+            Ok(update.map(|update| (id, update, sent)))
         };
-        let (is_new, end) = (joined.is_new(), joined.end());
-        let extras = self.extras(view.id(), is_new)?;
-        let Some(entry) = joined.entry(extras, self.sent)? else { return Ok(None) };
-        match &mut self.presence {
-            Some(presence) if is_new => presence.add_members_of(&view)?,
-            Some(presence) => presence.add(entry.timeline.joiners().map(UserId::to_owned)),
-            None => {}
-        }
-        self.to_count.push((view, end));
-        Ok(Some(entry))
+        let visited = self.store.map_in_parallel(self.rooms_to_visit(), visit)?;
+        let keep_sent = |(id, update, in_room)| {
+            sent.set(id, in_room);
+            (id, update)
+        };
+        Ok(visited.into_iter().flatten().map(keep_sent).collect())
     }
 
-    fn extras(&mut self, id: &RoomId, is_new: bool) -> Result<Extras> {
+    fn extras(&self, id: &RoomId, is_new: bool) -> Result<Extras> {
         let (store, user, filter) = (self.store, &self.ask.session.user_id, &self.ask.filter.room);
         let (account_data, mut receipts) = match is_new {
-            true => (
-                self.account_data.take_all_in(store, user, id)?,
-                self.receipts.take_all_in(store, user, id)?,
-            ),
-            false => (self.account_data.take_changes_in(id), self.receipts.take_changes_in(id)),
+            true => {
+                (self.account_data.all_in(store, user, id)?, self.receipts.all_in(store, user, id)?)
+            }
+            false => (self.account_data.changes_in(id), self.receipts.changes_in(id)),
         };
         receipts.retain(|receipt| !self.ignored.contains(&receipt.user_id));
         let has_new_counts = receipts.iter().any(|receipt| receipt.user_id == *user);
@@ -186,16 +122,12 @@ impl Answer<'_> {
         })
     }
 
-    fn add_unread_counts(&mut self) -> Result<()> {
-        if self.to_count.is_empty() {
-            return Ok(());
-        }
+    fn add_unread_counts(&self, updates: &mut Updates) -> Result<()> {
         self.sources.notifications.of(&self.ask.session.user_id, |recipient| {
-            for (view, end) in &self.to_count {
-                let counts = recipient.counts(view, *end)?;
-                let Some(RoomEntry { extras, .. }) = self.rooms.join.get_mut(view.id()) else {
-                    continue;
-                };
+            for (_, update) in updates {
+                let RoomUpdate::Joined(joined) = update else { continue };
+                let counts = recipient.counts(&joined.view, joined.end)?;
+                let extras = &mut joined.entry.extras;
                 if self.ask.filter.room.timeline.unread_thread_notifications {
                     extras.unread_notifications = Some(counts.main);
                     extras.unread_thread_notifications = counts.threads;
@@ -207,44 +139,42 @@ impl Answer<'_> {
         })
     }
 
-    /// Whether a correction has taken back events from a room that the user has left.
-    fn owes_notice(&self, room: &UserRoom) -> Result<bool> {
-        match (&room.source, self.ask.position()) {
-            (Source::Graph(graph), Some(since)) if room.left_early() => {
-                Ok(!graph.view().withdrawn(since, self.snapshot.now.position)?.is_empty())
-            }
-            _ => Ok(false),
-        }
-    }
-
-    /// What someone who is invited or has knocked may know of a room, with their own member event.
-    fn preview(&self, source: &Source) -> Result<Vec<RawFields>> {
-        match source {
-            Source::Graph(room) => {
-                let (view, now) = (room.view(), self.snapshot.now.position);
-                let state = view.mark(now)?.map_or(view.status().state, |mark| mark.state);
-                let mut events = view.preview(state)?;
-                let (user, state) = (&self.ask.session.user_id, state.known());
-                let own = state.event(&view, Slot::member(user))?;
-                if let Some(invite) = own.as_ref().filter(|own| own.sender() != user) {
-                    events.extend(state.event(&view, Slot::member(invite.sender()))?);
+    /// Also tells `presence` of the members who are new to the client.
+    fn sections(
+        &self,
+        updates: Updates,
+        mut presence: Option<&mut PresenceUpdate>,
+    ) -> Result<Sections> {
+        let mut sections = Sections::default();
+        for (id, update) in updates {
+            match update {
+                RoomUpdate::Joined(joined) => {
+                    let JoinedUpdate { entry, view, is_new, .. } = *joined;
+                    match &mut presence {
+                        Some(presence) if is_new => presence.add_members_of(&view)?,
+                        Some(presence) => {
+                            presence.add(entry.timeline.joiners().map(UserId::to_owned))
+                        }
+                        None => {}
+                    }
+                    sections.join.insert(id.to_owned(), entry);
                 }
-                let events = events.into_iter().chain(own).map(|event| view.shown(event));
-                events.map(|shown| Ok(fields(shown?.event.json(), &STRIPPED))).collect()
-            }
-            Source::Outside(outside) => {
-                let events = outside.stripped_state.iter().map(Raw::json).chain([&*outside.pdu]);
-                Ok(events.map(|event| fields(event, &STRIPPED)).collect())
+                RoomUpdate::Invited(events) => {
+                    sections.invite.insert(id.to_owned(), Preview::InviteState { events });
+                }
+                RoomUpdate::Knocked(events) => {
+                    sections.knock.insert(id.to_owned(), Preview::KnockState { events });
+                }
+                RoomUpdate::Left(mut entry) => {
+                    let filter = &self.ask.filter.room.account_data;
+                    entry.extras.account_data =
+                        filtered_in(id, self.account_data.changes_in(id), filter);
+                    sections.leave.insert(id.to_owned(), *entry);
+                }
             }
         }
+        Ok(sections)
     }
-}
-
-/// `preview` ends with the invite.
-fn is_from_ignored_user(preview: &[RawFields], ignored: &IgnoredUsers) -> bool {
-    let sender =
-        preview.last().and_then(|invite| serde_json::from_str(invite.get("sender")?.get()).ok());
-    sender.is_some_and(|sender: OwnedUserId| ignored.contains(&sender))
 }
 
 fn filtered_in(
@@ -265,51 +195,4 @@ fn filtered(
 ) -> Events<BasicEvent> {
     events.retain(|event| allows_type(types, not_types, &event.event_type));
     Events { events }
-}
-
-/// Whether the user's member event has changed since the token.
-fn has_moved(record: &MembershipRecord, ask: &Ask) -> bool {
-    ask.position().is_some_and(|since| record.position > since)
-}
-
-/// Whether the answer may have to speak of the room.
-fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
-    let wants_all = ask.since.is_none() || ask.full_state;
-    match record.membership {
-        Membership::Join => true,
-        Membership::Invite | Membership::Knock => has_moved(record, ask) || wants_all,
-        Membership::Leave | Membership::Ban => {
-            has_moved(record, ask)
-                || wants_all && ask.filter.room.include_leave && !record.is_forgotten
-        }
-    }
-}
-
-fn left_outside(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> RoomEntry {
-    let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
-    event.extend(to_raw_value(&record.event_id).map(|id| ("event_id".to_owned(), id)));
-    let is_news = ask.position().is_none_or(|since| record.position > since);
-    let is_state = ask.style != Style::StateBefore || !is_news;
-    let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
-    let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));
-    RoomEntry {
-        timeline: TimelineSection { events, limited: false, prev_batch: None },
-        state: StateSection::new(ask.style, state),
-        summary: None,
-        partial_state: None,
-        withdrawn: Withdrawn::default(),
-        extras: Extras::default(),
-    }
-}
-
-const STRIPPED: [&str; 4] = ["type", "state_key", "sender", "content"];
-
-/// Some of an event's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
-fn fields(event: &RawValue, names: &[&str]) -> RawFields {
-    let mut event: RawFields = serde_json::from_str(event.get()).unwrap_or_default();
-    // From version 12 the create event is what proves a room's ID, so it stays whole (MSC4311).
-    if event.get("type").is_none_or(|event_type| event_type.get() != r#""m.room.create""#) {
-        event.retain(|name, _| names.contains(&name.as_str()));
-    }
-    event
 }

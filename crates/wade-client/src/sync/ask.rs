@@ -1,16 +1,20 @@
-//! What a device asks of `/sync`.
+//! What a device asks of `/sync`, or of one room in sliding sync.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::extract::Query;
-use ruma::api::client::{
-    filter::{FilterDefinition, LazyLoadOptions},
-    sync::sync_events::v3::{Filter, Request},
+use ruma::{
+    UInt,
+    api::client::{
+        filter::{FilterDefinition, LazyLoadOptions},
+        sync::sync_events::v3::{Filter, Request},
+    },
 };
 use serde::Deserialize;
 use wade_http::{Incoming, MatrixError, Result};
 use wade_store::{Store, StreamPosition, change_index::Cursor};
 
+use super::required_state::RequiredState;
 use crate::{
     filters::Filters,
     reading::{Format, Token},
@@ -24,6 +28,8 @@ pub(super) struct Ask {
     pub since: Option<Cursor>,
     pub filter: FilterDefinition,
     pub format: Format,
+    /// Only sliding sync narrows the state in this way.
+    pub required_state: Option<Arc<RequiredState>>,
     pub full_state: bool,
     pub style: Style,
     /// How long the answer may wait for news.
@@ -78,9 +84,35 @@ impl Ask {
             format: Format::of(&filter),
             filter,
             full_state: request.full_state,
+            required_state: None,
             style,
             timeout,
         })
+    }
+
+    /// What sliding sync asks about one room.
+    pub(super) fn sliding(
+        session: Session,
+        since: Option<Cursor>,
+        timeline_limit: u64,
+        required_state: Arc<RequiredState>,
+    ) -> Self {
+        let mut filter = match required_state.wants_all_members() {
+            true => FilterDefinition::default(),
+            false => FilterDefinition::with_lazy_loading(),
+        };
+        filter.room.timeline.limit = Some(UInt::new_saturating(timeline_limit));
+        filter.room.include_leave = true;
+        Self {
+            session,
+            since,
+            filter,
+            format: Format::default(),
+            required_state: Some(required_state),
+            full_state: false,
+            style: Style::StateAfter,
+            timeout: Duration::ZERO,
+        }
     }
 
     /// The part of `since` that concerns what is on disk.

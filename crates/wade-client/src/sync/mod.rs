@@ -4,22 +4,28 @@
 //! needs nothing but the token to be right, however many were lost and whatever was restarted.
 //! What is kept in memory only says where to look, so that a sync costs what changed.
 //!
-//! [`wade_poll`] waits for a change. [`answer`] then sorts the changed rooms by membership, and [`room`]
-//! makes one room's entry, from a [`timeline`], a [`state`] and a [`summary`].
+//! [`wade_poll`] waits for a change. [`answer`] then visits the rooms that have changed, [`update`]
+//! sorts each by membership, and [`room`] makes its entry from a [`timeline`], a [`state`] and a
+//! [`summary`]. [`sliding`] sync shares everything from [`update`] down.
 
 mod account_data;
 mod answer;
 mod ask;
 mod encryption;
+mod outside;
 mod presence;
 mod receipts;
+mod required_state;
 mod response;
 mod room;
 mod sent_members;
+pub(crate) mod sliding;
+mod sources;
 mod state;
 mod summary;
 mod timeline;
 mod typing;
+mod update;
 
 use std::sync::Arc;
 
@@ -28,12 +34,12 @@ use wade_http::{Incoming, JsonStream, Result};
 use wade_poll::Poller;
 use wade_store::Store;
 
-pub(crate) use self::{
-    answer::Sources, encryption::EncryptionSync, sent_members::SentMembersCache,
-};
 use self::{
     ask::{Ask, Style},
     sent_members::SentMembers,
+};
+pub(crate) use self::{
+    encryption::EncryptionSync, sent_members::SentMembersCache, sources::Sources,
 };
 use crate::{filters::Filters, session::Session};
 

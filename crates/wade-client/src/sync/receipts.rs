@@ -13,6 +13,7 @@ use super::response::BasicEvent;
 const MAX_PER_ROOM: u32 = 250;
 
 /// The receipts since a token, or all that there are.
+#[derive(Default)]
 pub(super) struct ReceiptsUpdate {
     by_room: BTreeMap<OwnedRoomId, Vec<Receipt>>,
     is_complete: bool,
@@ -33,31 +34,46 @@ impl ReceiptsUpdate {
         if changed.user.has(Kind::Receipts) {
             all.extend(store.receipts_of(user, after)?);
         }
+        Ok(Self::of(all, since.is_none()))
+    }
+
+    /// All the receipts of some rooms.
+    pub(super) fn all(store: &Store, user: &UserId, rooms: &[&RoomId]) -> Result<Self> {
+        let start = StreamPosition::default();
+        let mut all = store.public_receipts(rooms.iter().map(|&id| (id, start)), MAX_PER_ROOM)?;
+        match rooms {
+            [] => {}
+            [room] => all.extend(store.receipts_in(user, room)?),
+            _ => all.extend(store.receipts_of(user, start)?),
+        }
+        Ok(Self::of(all, true))
+    }
+
+    fn of(all: Vec<Receipt>, is_complete: bool) -> Self {
         let mut by_room = BTreeMap::<_, Vec<_>>::new();
         all.into_iter().for_each(|it| by_room.entry(it.room_id.clone()).or_default().push(it));
-        Ok(Self { by_room, is_complete: since.is_none() })
+        Self { by_room, is_complete }
     }
 
     pub(super) fn rooms(&self) -> impl Iterator<Item = &OwnedRoomId> {
         self.by_room.keys()
     }
 
-    pub(super) fn take_changes_in(&mut self, room: &RoomId) -> Vec<Receipt> {
-        self.by_room.remove(room).unwrap_or_default()
+    pub(super) fn changes_in(&self, room: &RoomId) -> Vec<Receipt> {
+        self.by_room.get(room).cloned().unwrap_or_default()
     }
 
     /// For a room that is new to the client.
-    pub(super) fn take_all_in(
-        &mut self,
+    pub(super) fn all_in(
+        &self,
         store: &Store,
         user: &UserId,
         room: &RoomId,
     ) -> Result<Vec<Receipt>> {
         if self.is_complete {
-            return Ok(self.take_changes_in(room));
+            return Ok(self.changes_in(room));
         }
-        let public = store.public_receipts([(room, StreamPosition::default())], MAX_PER_ROOM)?;
-        Ok([public, store.receipts_in(user, room)?].concat())
+        Ok(Self::all(store, user, &[room])?.changes_in(room))
     }
 }
 

@@ -40,15 +40,23 @@ impl Response {
             && self.keys.device_lists.is_empty()
     }
 
-    /// This blocks. The usual answer is a few messages, and not worth a thread of its own.
+    /// This blocks.
     pub(super) fn into_body(self) -> Result<JsonStream> {
         let rooms = self.rooms.join.values().chain(self.rooms.leave.values());
-        let events = rooms.map(|room| room.timeline.events.len() + room.state.len());
-        if events.sum::<usize>() > MAX_EVENTS_AT_ONCE {
-            return Ok(stream(self));
-        }
-        serde_json::to_vec(&self).map(JsonStream::whole).map_err(MatrixError::internal)
+        let events = rooms.map(|room| room.timeline.events.len() + room.state.len()).sum();
+        into_body(self, events)
     }
+}
+
+/// This blocks. The usual answer has a few `events`, and is not worth a thread of its own.
+pub(super) fn into_body(
+    answer: impl Serialize + Send + 'static,
+    events: usize,
+) -> Result<JsonStream> {
+    if events > MAX_EVENTS_AT_ONCE {
+        return Ok(stream(answer));
+    }
+    serde_json::to_vec(&answer).map(JsonStream::whole).map_err(MatrixError::internal)
 }
 
 #[derive(Default, Serialize)]
@@ -134,7 +142,7 @@ impl<T> Events<T> {
 }
 
 /// An event that is in no room's graph: account data, receipts or typing.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(super) struct BasicEvent {
     #[serde(rename = "type")]
     pub event_type: String,
@@ -196,10 +204,12 @@ impl StateSection {
 
     fn len(&self) -> usize {
         let (Self::Before(list) | Self::After(list) | Self::UnstableAfter(list)) = self;
-        match &list.events {
-            StateEvents::Held(listing) => listing.len(),
-            StateEvents::Outside(events) => events.len(),
-        }
+        list.events.len()
+    }
+
+    pub(super) fn into_events(self) -> StateEvents {
+        let (Self::Before(list) | Self::After(list) | Self::UnstableAfter(list)) = self;
+        list.events
     }
 }
 
@@ -213,6 +223,15 @@ pub(super) struct StateList {
 pub(super) enum StateEvents {
     Held(Box<Listing>),
     Outside(Vec<RawFields>),
+}
+
+impl StateEvents {
+    pub(super) fn len(&self) -> usize {
+        match self {
+            Self::Held(listing) => listing.len(),
+            Self::Outside(events) => events.len(),
+        }
+    }
 }
 
 /// What no standard field can say: that an event is taken back, or that a state key is gone.

@@ -10,12 +10,16 @@ use super::{
     response::{
         Extras, RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection, Withdrawn,
     },
-    sent_members::SentMembers,
+    sent_members::SentInRoom,
     state::StateUpdate,
     summary::Summary,
     timeline::Timeline,
 };
 use crate::reading::{Context, Listing, Token, Viewer, allows_event};
+
+/// A state of up to this many events is read now, beside other rooms'. A larger one is read while
+/// the answer is written, so that it does not push everything else out of the cache.
+const MAX_PRELOADED: usize = 256;
 
 /// The stretch of a room's life that an entry covers.
 pub(super) struct Window<'a> {
@@ -103,7 +107,7 @@ impl<'a> Joined<'a> {
     }
 
     /// `None` if there is nothing to say.
-    pub(super) fn entry(self, extras: Extras, sent: &mut SentMembers) -> Result<Option<RoomEntry>> {
+    pub(super) fn entry(self, extras: Extras, sent: &mut SentInRoom) -> Result<Option<RoomEntry>> {
         let Self { window: ref window @ Window { ask, end, .. }, at_since, now } = self;
         if at_since == Some(end) && !ask.full_state && extras.is_empty() {
             return Ok(None);
@@ -147,7 +151,7 @@ pub(super) fn left(
     if let Some(end) = record.departure.filter(|left| is_untold(left) || ask.full_state) {
         window = Window { ask, viewer, start, end };
         timeline = Timeline::of(&window)?;
-        state = StateUpdate::of(&window, &timeline, [], &mut SentMembers::default())?;
+        state = StateUpdate::of(&window, &timeline, [], &mut SentInRoom::default())?;
     } else {
         // An invite or a knock has ended, or a ban has followed a leave.
         let end = Mark { log_end: seen, state: view.status().state, withdrawals: 0 };
@@ -186,6 +190,9 @@ impl Window<'_> {
             Ok(TimelineEvent::InLog(viewer.present(event, Context::InRoom)?.formatted(&ask.format)))
         };
         let events = timeline.entries.into_iter().map(|entry| present(entry.event));
+        if state.events.len() <= MAX_PRELOADED {
+            viewer.view.preload(state.events.iter().copied())?;
+        }
         let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
         let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));
         let withdrawn =

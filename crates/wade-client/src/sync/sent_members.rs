@@ -3,39 +3,62 @@
 //! Forgetting one only makes us send it again, which the specification allows ("Lazy-loading room
 //! members"). So none of this is saved, and all of it is bounded.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{OwnedDeviceId, OwnedUserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
 use wade_graph::EventIndex;
-use wade_rooms::View;
-use wade_store::{change_index::Cursor, rooms::RoomNumber};
+use wade_store::change_index::Cursor;
 
 use crate::session::Session;
 
-/// At eight bytes each, a device takes at most 32 KiB.
-const PER_DEVICE: usize = 4096;
-/// Enough for 10,000 devices with 800 members each.
-const BYTES_IN_ALL: u64 = 64 << 20;
+/// At four bytes each. In a busier room the list starts afresh from time to time.
+const PER_ROOM: usize = 2048;
+/// Enough for 10,000 devices that are each in a busy room and twenty quiet ones.
+const BYTES_IN_ALL: u64 = 128 << 20;
 
-/// A sorted list, which is copied only when a sync adds to it.
+/// A sorted list for one room, which is copied only when a sync adds to it.
 #[derive(Clone, Default)]
-pub(super) struct SentMembers(Arc<Vec<(RoomNumber, EventIndex)>>);
+pub(super) struct SentInRoom(Arc<Vec<EventIndex>>);
 
-impl SentMembers {
+impl SentInRoom {
     /// Whether the member event is new to the device, which has it from now on.
-    pub(super) fn add(&mut self, room: &View, member: EventIndex) -> bool {
-        let entry = (room.number(), member);
-        let Err(at) = self.0.binary_search(&entry) else { return false };
+    pub(super) fn add(&mut self, member: EventIndex) -> bool {
+        let Err(at) = self.0.binary_search(&member) else { return false };
         match self.0.len() {
-            PER_DEVICE => self.0 = vec![entry].into(),
-            _ => Arc::make_mut(&mut self.0).insert(at, entry),
+            PER_ROOM => self.0 = vec![member].into(),
+            _ => Arc::make_mut(&mut self.0).insert(at, member),
         }
         true
     }
 
-    pub(super) fn forget(&mut self, room: &View) {
-        Arc::make_mut(&mut self.0).retain(|(number, _)| *number != room.number());
+    fn weight(&self) -> usize {
+        const ENTRY: usize = 160;
+        ENTRY + self.0.capacity() * size_of::<EventIndex>()
+    }
+}
+
+/// The same for all of a device's rooms. Cheap to clone.
+#[derive(Clone, Default)]
+pub(super) struct SentMembers {
+    rooms: Arc<BTreeMap<Arc<OwnedRoomId>, SentInRoom>>,
+    /// Roughly the bytes of memory that it holds.
+    pub weight: usize,
+}
+
+impl SentMembers {
+    pub(super) fn in_room(&self, id: &RoomId) -> SentInRoom {
+        self.rooms.get(&id.to_owned()).cloned().unwrap_or_default()
+    }
+
+    pub(super) fn set(&mut self, id: &RoomId, sent: SentInRoom) {
+        let id = Arc::new(id.to_owned());
+        if self.rooms.get(&id).map_or(sent.0.is_empty(), |old| Arc::ptr_eq(&old.0, &sent.0)) {
+            return;
+        }
+        self.weight += sent.weight();
+        let old = Arc::make_mut(&mut self.rooms).insert(id, sent);
+        self.weight -= old.map_or(0, |old| old.weight());
     }
 }
 
@@ -72,7 +95,7 @@ struct ByBytes;
 
 impl Weighter<Device, (Cursor, SentMembers)> for ByBytes {
     fn weight(&self, _: &Device, (_, sent): &(Cursor, SentMembers)) -> u64 {
-        const ENTRY: usize = 256;
-        (ENTRY + sent.0.capacity() * size_of::<(RoomNumber, EventIndex)>()) as u64
+        const ENTRY: usize = 512;
+        (ENTRY + sent.weight) as u64
     }
 }

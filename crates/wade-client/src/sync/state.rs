@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use wade_graph::{Change, Entry, EventIndex, Graph, Prefix, RoomState, Slot, State};
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 
-use super::{Style, room::Window, sent_members::SentMembers, timeline::Timeline};
+use super::{Style, room::Window, sent_members::SentInRoom, timeline::Timeline};
 
 #[derive(Default)]
 pub(super) struct StateUpdate {
@@ -20,7 +20,7 @@ impl StateUpdate {
         window: &Window,
         timeline: &Timeline,
         heroes: impl IntoIterator<Item = Slot>,
-        sent: &mut SentMembers,
+        sent: &mut SentInRoom,
     ) -> Result<Self> {
         let mut plan = Plan::new(window, timeline)?;
         let ask = window.ask;
@@ -47,8 +47,9 @@ impl StateUpdate {
                 }
             }
             let mut wanted = Vec::from_iter(heroes);
+            wanted.extend(ask.required_state.iter().flat_map(|required| required.members()));
             if same_stay.is_none() || ask.full_state {
-                sent.forget(plan.view);
+                *sent = SentInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
             }
             plan.add_members(timeline, wanted, sent)?;
@@ -65,7 +66,7 @@ struct Plan<'w> {
     end: RoomState,
     /// The slots that the timeline itself will fill, each with what it held until then.
     in_timeline: HashMap<Slot, Option<EventIndex>>,
-    events: Vec<EventIndex>,
+    events: Vec<(Slot, EventIndex)>,
     removed: BTreeMap<Slot, EventIndex>,
 }
 
@@ -111,7 +112,7 @@ impl<'w> Plan<'w> {
     /// Tells a client that has `old` in `slot` that the room has `new` there.
     fn replace(&mut self, slot: Slot, old: Option<EventIndex>, new: Option<Entry>) {
         match (self.to_tell(slot, new), old) {
-            (Some(told), _) if Some(told) != old => self.events.push(told),
+            (Some(told), _) if Some(told) != old => self.events.push((slot, told)),
             (_, Some(old)) if new.is_none() => drop(self.removed.insert(slot, old)),
             _ => {}
         }
@@ -150,7 +151,7 @@ impl<'w> Plan<'w> {
         &mut self,
         timeline: &Timeline,
         wanted: Vec<Slot>,
-        sent: &mut SentMembers,
+        sent: &mut SentInRoom,
     ) -> Result<()> {
         let senders = timeline.entries.iter().rev().map(|entry| &entry.event);
         let senders = senders.map(|event| (Slot::member(event.sender()), Some(event)));
@@ -165,9 +166,9 @@ impl<'w> Plan<'w> {
                 None => self.to_tell(slot, at_end),
             };
             if let Some(member) = member
-                && (self.removed.remove(&slot).is_some() | sent.add(self.view, member))
+                && (self.removed.remove(&slot).is_some() | sent.add(member))
             {
-                self.events.push(member);
+                self.events.push((slot, member));
             }
         }
         Ok(())
@@ -185,6 +186,12 @@ impl<'w> Plan<'w> {
             Ok((event.type_name().to_owned(), event.state_key().unwrap_or_default().to_owned()))
         };
         let removed = self.removed.values().map(key).collect::<Result<_>>()?;
-        Ok(StateUpdate { events: self.events, removed })
+        let (mut events, required) = (Vec::new(), self.window.ask.required_state.as_ref());
+        for (slot, event) in self.events {
+            if required.map_or(Ok(true), |required| required.wants(self.view, slot, event))? {
+                events.push(event);
+            }
+        }
+        Ok(StateUpdate { events, removed })
     }
 }

@@ -15,9 +15,9 @@ pub(super) struct Summary {
     #[serde(rename = "m.heroes", skip_serializing_if = "Option::is_none")]
     heroes: Option<Vec<OwnedUserId>>,
     #[serde(rename = "m.joined_member_count")]
-    joined: u32,
+    pub joined: u32,
     #[serde(rename = "m.invited_member_count")]
-    invited: u32,
+    pub invited: u32,
 }
 
 impl Summary {

@@ -10,6 +10,7 @@ mod hydrogen;
 mod odd_events;
 mod person;
 mod repair;
+mod sliding_sync;
 mod stories;
 mod synapse;
 

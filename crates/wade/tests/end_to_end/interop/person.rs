@@ -19,6 +19,7 @@ pub(super) enum Library {
     /// A whole client, in Chromium.
     Hydrogen,
     Nio,
+    RustSdk,
 }
 
 impl Library {
@@ -27,6 +28,7 @@ impl Library {
         let (program, script) = match self {
             Self::JsSdk | Self::JsSdkWithEncryption => ("node".into(), "js_sdk_user.cjs"),
             Self::Hydrogen => ("node".into(), "hydrogen_user.cjs"),
+            Self::RustSdk => return Command::new(installed("rust/rust-sdk-client")),
             Self::Nio => (installed("python/bin/python"), "nio_user.py"),
         };
         let mut command = Command::new(program);
@@ -43,6 +45,8 @@ pub(super) struct View {
     pub membership: Option<String>,
     pub name: Option<String>,
     pub topic: Option<String>,
+    /// Only matrix-sdk for Rust reports it.
+    pub joined_count: u32,
     /// In the order shown, with `None` for a redacted one.
     pub messages: Vec<Option<String>>,
 }

@@ -143,6 +143,10 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             (Same, bob.get(&within(&format!("messages?dir=b&limit=2&filter={filter}"))).await)
         }
 
+        "POST /org.matrix.simplified_msc3575/sync" => (
+            Flagged,
+            bob.post(wade_http::SLIDING_SYNC_PATH, json!({ "lists": { "all": {} } })).await,
+        ),
         "GET /notifications" => (Acts, bob.get("/notifications").await),
         "PUT typing/{user_id}" => (Acts, bob.types(room, 0).await),
         "POST receipt/{receipt_type}/{event_id}" => {
@@ -369,9 +373,15 @@ async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_wou
         let is_right = match conduct {
             Refused if status == 404 => body["error"] == "This server is still joining the room",
             Refused => body["errcode"].as_str().is_some_and(|code| code.ends_with("PARTIAL_STATE")),
-            Flagged => [&body, &body["rooms"]["join"][&room], &body["room"], &body["chunk"][0]]
-                .into_iter()
-                .any(is_flagged),
+            Flagged => [
+                &body,
+                &body["rooms"]["join"][&room],
+                &body["rooms"][&room],
+                &body["room"],
+                &body["chunk"][0],
+            ]
+            .into_iter()
+            .any(is_flagged),
             Acts => status == 200,
             Same => {
                 to_compare.push(route);

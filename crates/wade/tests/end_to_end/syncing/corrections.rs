@@ -14,9 +14,10 @@ use wade_graph::{Citations, Draft, RoomVersion};
 use super::{
     follower::{Follower, assert_all_catch_up, sync_all},
     partial::Scene,
+    sliding::Slider,
 };
 use crate::{
-    harness::{Puppet, Server, User, World, eventually},
+    harness::{Puppet, Server, User, World, eventually, texts},
     push::unread,
 };
 
@@ -184,6 +185,12 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     bob.put("/pushrules/global/override/spam", notify).await.ok();
     assert_eq!(unread(&bob, &room).await, [1, 0]);
 
+    let mut slider = Slider::new(&bob, 1);
+    assert_eq!(
+        texts(&slider.now().await["rooms"][&room]["required_state"], "/content/topic"),
+        ["Spam"]
+    );
+
     dan.leave(&room).await;
     let mut departed = Follower::lazy(&dan, &room);
     departed.filter["include_leave"] = true.into();
@@ -203,6 +210,9 @@ async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     }
     bob.event(&room, &topic).await.refused(404, "M_NOT_FOUND");
     assert_eq!(unread(&bob, &room).await, [0, 0]);
+    let notice = &slider.now().await["rooms"][&room]["org.riverbendcommons.withdrawn"];
+    assert!(texts(&notice["events"], "").contains(&topic), "{notice}");
+    assert!(notice["state"].as_array().unwrap().contains(&json!(["m.room.topic", ""])), "{notice}");
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b")).await.ok();
     assert!(!history.to_string().contains("Spam"));
 }

@@ -5,4 +5,5 @@ mod corrections;
 mod filters;
 mod follower;
 mod partial;
+mod sliding;
 mod stream;

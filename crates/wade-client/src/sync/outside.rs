@@ -1,0 +1,83 @@
+//! Rooms as they are shown to a user who is not in them: in stripped state.
+
+use ruma::{OwnedUserId, UserId, serde::Raw};
+use serde_json::value::{RawValue, to_raw_value};
+use wade_graph::Slot;
+use wade_poll::{Source, UserRoom};
+use wade_rooms::{MembershipRecord, Outside, Result};
+use wade_store::StreamPosition;
+
+use super::{
+    Ask, Style,
+    response::{
+        Extras, RawFields, RoomEntry, StateEvents, StateSection, TimelineEvent, TimelineSection,
+        Withdrawn,
+    },
+};
+
+const STRIPPED: [&str; 4] = ["type", "state_key", "sender", "content"];
+
+/// What someone who is invited or has knocked may know of a room, with their own member event.
+pub(super) fn preview(
+    source: &Source,
+    user: &UserId,
+    now: StreamPosition,
+) -> Result<Vec<RawFields>> {
+    match source {
+        Source::Graph(room) => {
+            let view = room.view();
+            let state = view.mark(now)?.map_or(view.status().state, |mark| mark.state);
+            let mut events = view.preview(state)?;
+            let own = state.known().event(&view, Slot::member(user))?;
+            if let Some(invite) = own.as_ref().filter(|own| own.sender() != user) {
+                events.extend(state.known().event(&view, Slot::member(invite.sender()))?);
+            }
+            let events = events.into_iter().chain(own).map(|event| view.shown(event));
+            events.map(|shown| Ok(fields(shown?.event.json(), &STRIPPED))).collect()
+        }
+        Source::Outside(outside) => {
+            let events = outside.stripped_state.iter().map(Raw::json).chain([&*outside.pdu]);
+            Ok(events.map(|event| fields(event, &STRIPPED)).collect())
+        }
+    }
+}
+
+/// Who sent the user's member event.
+pub(super) fn sender(UserRoom { record, source }: &UserRoom) -> Result<Option<OwnedUserId>> {
+    Ok(match (source, &record.event_id) {
+        (Source::Graph(room), Some(id)) => room.view().find(id)?.map(|it| it.sender().to_owned()),
+        (Source::Graph(_), None) => None,
+        (Source::Outside(outside), _) => {
+            let event = fields(&outside.pdu, &["sender"]);
+            event.get("sender").and_then(|sender| serde_json::from_str(sender.get()).ok())
+        }
+    })
+}
+
+/// The end of an invite or a knock, in a room whose graph we do not hold.
+pub(super) fn left(ask: &Ask, record: &MembershipRecord, outside: &Outside) -> RoomEntry {
+    let mut event = fields(&outside.pdu, &[&STRIPPED[..], &["origin_server_ts"]].concat());
+    event.extend(to_raw_value(&record.event_id).map(|id| ("event_id".to_owned(), id)));
+    let is_news = ask.position().is_none_or(|since| record.position > since);
+    let is_state = ask.style != Style::StateBefore || !is_news;
+    let state = StateEvents::Outside(Vec::from_iter(is_state.then(|| event.clone())));
+    let events = Vec::from_iter(is_news.then_some(TimelineEvent::Outside(event)));
+    RoomEntry {
+        timeline: TimelineSection { events, limited: false, prev_batch: None },
+        state: StateSection::new(ask.style, state),
+        summary: None,
+        partial_state: None,
+        withdrawn: Withdrawn::default(),
+        extras: Extras::default(),
+    }
+}
+
+/// Some of an event's fields. They stay as text, since a tree of hostile JSON is a hundred times as large.
+fn fields(event: &RawValue, names: &[&str]) -> RawFields {
+    let mut event: RawFields = serde_json::from_str(event.get()).unwrap_or_default();
+    // From version 12 the create event is what proves a room's ID, so it stays whole (MSC4311).
+    if event.get("type").is_none_or(|event_type| event_type.get() != r#""m.room.create""#) {
+        event.retain(|name, _| names.contains(&name.as_str()));
+    }
+    event
+}

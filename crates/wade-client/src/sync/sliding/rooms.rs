@@ -1,0 +1,324 @@
+//! The entries of the rooms that a request selects.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId,
+    api::{Direction, client::filter::RoomEventFilter},
+};
+use serde::{Deserialize, Serialize};
+use wade_graph::{Membership, Slot};
+use wade_push::Counts;
+use wade_rooms::{Display, LogIndex, Mark, Result, View};
+use wade_store::change_index::{Cursor, Kind};
+
+use super::{
+    Context,
+    connection::{Connection, SentRoom},
+    lists::Selected,
+};
+use crate::{
+    reading::{Scan, Token, Viewer},
+    sync::{
+        ask::Ask,
+        response::{Extras, RawFields, RoomEntry, StateEvents, TimelineEvent, Withdrawn},
+        sent_members::SentInRoom,
+        update::{JoinedUpdate, RoomUpdate},
+    },
+};
+
+/// The events that move a room up in a client's list (MSC4186, `bump_stamp`).
+const BUMPING_TYPES: [&str; 7] = [
+    "m.room.create",
+    "m.room.message",
+    "m.room.encrypted",
+    "m.sticker",
+    "m.call.invite",
+    "m.poll.start",
+    "m.beacon_info",
+];
+/// How many rows of the log are searched for one.
+const MAX_BUMP_SEARCH: u64 = 100;
+
+#[derive(Default, Serialize)]
+pub(super) struct RoomResult {
+    /// Tells the client to drop what it has of the room.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    initial: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_dm: bool,
+    /// A time in milliseconds, so that it can be compared between rooms.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bump_stamp: Option<MilliSecondsSinceUnixEpoch>,
+    /// For a knock as well as for an invite.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    invite_state: Option<Vec<RawFields>>,
+    #[serde(flatten)]
+    events: Option<RoomEvents>,
+    #[serde(flatten)]
+    naming: Option<Naming>,
+    #[serde(flatten)]
+    counts: Option<Counts>,
+}
+
+#[derive(Serialize)]
+struct RoomEvents {
+    required_state: StateEvents,
+    timeline: Vec<TimelineEvent>,
+    limited: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_batch: Option<Token>,
+    /// How many of the timeline's events came after `pos`.
+    num_live: usize,
+    #[serde(
+        rename = "org.riverbendcommons.partial_state",
+        skip_serializing_if = "Option::is_none"
+    )]
+    partial_state: Option<bool>,
+    #[serde(
+        rename = "org.riverbendcommons.withdrawn",
+        skip_serializing_if = "Withdrawn::is_empty"
+    )]
+    withdrawn: Withdrawn,
+}
+
+/// What a client needs in order to show the room in a list. Partial state has no counts (ruling 7).
+#[derive(Serialize)]
+struct Naming {
+    name: Option<String>,
+    avatar: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    heroes: Vec<Hero>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    joined_count: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    invited_count: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct Hero {
+    user_id: OwnedUserId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    displayname: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    avatar_url: Option<String>,
+}
+
+impl RoomResult {
+    pub(super) fn event_count(&self) -> usize {
+        let events = self.events.as_ref().map(|it| it.timeline.len() + it.required_state.len());
+        events.unwrap_or(0)
+    }
+}
+
+/// One room about which there may be something to say.
+struct Visit<'v> {
+    selected: &'v Selected<'v>,
+    ask: Ask,
+    has_new_counts: bool,
+    sent: SentInRoom,
+}
+
+pub(super) fn results(
+    context: &Context,
+    selected: &BTreeMap<&RoomId, Selected>,
+    connection: &mut Connection,
+) -> Result<BTreeMap<OwnedRoomId, RoomResult>> {
+    let read = newly_read(context)?;
+    let visits = selected.values().filter_map(|room| Visit::of(room, context, connection, &read));
+    let visited = context.store.map_in_parallel(visits, |visit| visit.result(context))?;
+    record(context, selected, connection);
+
+    let mut results = BTreeMap::new();
+    context.sources.notifications.of(&context.request.session.user_id, |recipient| {
+        for Visited { id, mut result, joined, sent } in visited.into_iter().flatten() {
+            let counts = joined.map(|(view, end)| recipient.counts(&view, end)).transpose()?;
+            result.counts = counts.map(|counts| counts.total());
+            connection.members.set(&id, sent);
+            results.insert(id, result);
+        }
+        Ok(results)
+    })
+}
+
+/// The rooms whose counts the user's own receipts have changed.
+fn newly_read(context: &Context) -> Result<BTreeSet<OwnedRoomId>> {
+    let since = context.since.filter(|_| context.snapshot.changed.user.has(Kind::Receipts));
+    let user = &context.request.session.user_id;
+    let receipts =
+        since.map(|since| context.store.receipts_of(user, since.position)).transpose()?;
+    Ok(receipts.into_iter().flatten().map(|receipt| receipt.room_id).collect())
+}
+
+/// Notes that the selected rooms are up to date, and where the others dropped out of the window.
+fn record(context: &Context, selected: &BTreeMap<&RoomId, Selected>, connection: &mut Connection) {
+    let mut changes = Vec::new();
+    for (&id, room) in selected {
+        if !connection.rooms.contains_key(id) && is_held_back(room) {
+            continue;
+        }
+        let sent = SentRoom { until: None, required_state: room.wanted.state.fingerprint };
+        changes.extend((connection.rooms.get(id) != Some(&sent)).then(|| (id.to_owned(), sent)));
+    }
+    for (id, sent) in connection.rooms.iter().filter(|(_, sent)| sent.until.is_none()) {
+        let until = context.since.map(|since| since.position);
+        let has_dropped_out = !selected.contains_key(&**id);
+        changes.extend(has_dropped_out.then(|| (id.clone(), SentRoom { until, ..*sent })));
+    }
+    if !changes.is_empty() {
+        Arc::make_mut(&mut connection.rooms).extend(changes);
+    }
+}
+
+/// Whoever asks for all of a room's members gets the room when its state is full (ruling 7).
+fn is_held_back(Selected { room, wanted, .. }: &Selected) -> bool {
+    wanted.state.wants_all_members()
+        && room.joined().is_some_and(|room| room.watch().borrow().state.is_partial())
+}
+
+struct Visited {
+    id: OwnedRoomId,
+    result: RoomResult,
+    joined: Option<(View, Mark)>,
+    sent: SentInRoom,
+}
+
+impl<'v> Visit<'v> {
+    /// `None` if the client is known to be up to date.
+    fn of(
+        selected: &'v Selected,
+        context: &Context,
+        connection: &Connection,
+        newly_read: &BTreeSet<OwnedRoomId>,
+    ) -> Option<Self> {
+        let (record, wanted) = (&selected.room.record, &selected.wanted);
+        let (id, sent) = (&record.room_id, connection.rooms.get(&record.room_id));
+        let pos = context.since.map(|since| since.position);
+        // A forgotten room is never sent whole, but the client must hear that the user has left it.
+        let since = sent.map_or(pos.filter(|_| record.is_forgotten), |sent| sent.until.or(pos));
+        let wants_other_state =
+            sent.is_some_and(|it| it.required_state != wanted.state.fingerprint);
+        let wants_other_state = wants_other_state && record.membership == Membership::Join;
+        let has_new_counts = newly_read.contains(id) || sent.is_some_and(|it| it.until.is_some());
+        let has_changed = since.is_none_or(|since| record.position > since)
+            || context.snapshot.changed.in_room(id).has(Kind::Events);
+        (has_changed || wants_other_state || has_new_counts).then(|| {
+            let since = since.map(|position| Cursor { position, ..Cursor::default() });
+            let session = context.request.session.clone();
+            let mut ask = Ask::sliding(session, since, wanted.timeline_limit, wanted.state.clone());
+            ask.full_state = wants_other_state;
+            Self { selected, ask, has_new_counts, sent: connection.members.in_room(id) }
+        })
+    }
+
+    fn result(self, context: &Context) -> Result<Option<Visited>> {
+        let Self { selected: Selected { room, .. }, ask, has_new_counts, mut sent } = self;
+        let extras = |_| Ok(Extras { has_new_counts, ..Extras::default() });
+        let (id, now) = (room.record.room_id.clone(), context.snapshot.now);
+        let Some(update) = RoomUpdate::of(room, &ask, now, &context.ignored, &mut sent, extras)?
+        else {
+            return Ok(None);
+        };
+        let mut result = RoomResult { is_dm: context.facts.is_direct(&id)?, ..Default::default() };
+        let mut joined = None;
+        match update {
+            RoomUpdate::Invited(state) | RoomUpdate::Knocked(state) => {
+                (result.initial, result.invite_state) = (true, Some(state));
+                result.bump_stamp = Some(MilliSecondsSinceUnixEpoch::now());
+            }
+            RoomUpdate::Left(entry) => {
+                let live = entry.timeline.events.len().min(usize::from(context.since.is_some()));
+                (result.initial, result.events) = (ask.since.is_none(), Some(events(*entry, live)));
+            }
+            RoomUpdate::Joined(update) => {
+                result.initial = update.is_new;
+                result.bump_stamp = bump_stamp(&update, &ask, context)?;
+                result.naming = naming(&update)?;
+                let live = live_events(&update, context)?;
+                let JoinedUpdate { entry, view, end, .. } = *update;
+                (result.events, joined) = (Some(events(entry, live)), Some((view, end)));
+            }
+        }
+        Ok(Some(Visited { id, result, joined, sent }))
+    }
+}
+
+fn events(entry: RoomEntry, num_live: usize) -> RoomEvents {
+    RoomEvents {
+        required_state: entry.state.into_events(),
+        timeline: entry.timeline.events,
+        limited: entry.timeline.limited,
+        prev_batch: entry.timeline.prev_batch,
+        num_live,
+        partial_state: entry.partial_state,
+        withdrawn: entry.withdrawn,
+    }
+}
+
+fn live_events(
+    JoinedUpdate { entry, view, end, .. }: &JoinedUpdate,
+    context: &Context,
+) -> Result<usize> {
+    let Some(since) = context.since else { return Ok(0) };
+    let start = view.mark(since.position)?.map_or(LogIndex::MIN, |mark| mark.log_end);
+    let limit = entry.timeline.events.len();
+    Ok(view.log(start..end.log_end, Direction::Backward, Display::Live, limit)?.len())
+}
+
+/// `None` if the room has not moved. One that is new to the client goes by its last event of any
+/// type, if need be. A sender's clock cannot put a room above those that are still to come.
+fn bump_stamp(
+    JoinedUpdate { view, end, is_new, .. }: &JoinedUpdate,
+    ask: &Ask,
+    context: &Context,
+) -> Result<Option<MilliSecondsSinceUnixEpoch>> {
+    let shown = ask.position().filter(|_| !is_new).map(|since| view.mark(since)).transpose()?;
+    let oldest = LogIndex(end.log_end.0.saturating_sub(MAX_BUMP_SEARCH));
+    let range = shown.flatten().map_or(oldest, |mark| mark.log_end.max(oldest))..end.log_end;
+    let viewer = Viewer::joined(view, ask.session.clone(), context.ignored.clone());
+    let newest = |filter: &RoomEventFilter| -> Result<_> {
+        let scan =
+            Scan { direction: Direction::Backward, display: Display::Live, filter, limit: 1 };
+        Ok(viewer.page(range.clone(), scan)?.entries.pop().map(|it| it.event.origin_server_ts()))
+    };
+    let mut bumping = RoomEventFilter::default();
+    bumping.types = Some(BUMPING_TYPES.map(String::from).into());
+    let time = match newest(&bumping)? {
+        None if *is_new => newest(&RoomEventFilter::default())?,
+        time => time,
+    };
+    Ok(time.map(|time| time.min(MilliSecondsSinceUnixEpoch::now())))
+}
+
+/// `None` if the state has not changed.
+fn naming(JoinedUpdate { entry, view, end, .. }: &JoinedUpdate) -> Result<Option<Naming>> {
+    /// The fields that name things, in whichever event has them.
+    #[derive(Default, Deserialize)]
+    struct Content {
+        name: Option<String>,
+        url: Option<String>,
+        displayname: Option<String>,
+        avatar_url: Option<String>,
+    }
+    if entry.summary.is_none() && entry.partial_state.is_none() {
+        return Ok(None);
+    }
+    let content = |slot| -> Result<Content> {
+        let shown = end.state.known().event(view, slot)?.map(|it| view.shown(it)).transpose()?;
+        Ok(shown.and_then(|shown| shown.event.content_as()).unwrap_or_default())
+    };
+    let heroes = entry.summary.iter().flat_map(|summary| summary.heroes()).map(|user| {
+        let Content { displayname, avatar_url, .. } = content(Slot::member(user))?;
+        Ok(Hero { user_id: user.to_owned(), displayname, avatar_url })
+    });
+    Ok(Some(Naming {
+        name: content(Slot::new("m.room.name", ""))?.name.filter(|name| !name.is_empty()),
+        avatar: content(Slot::new("m.room.avatar", ""))?.url,
+        heroes: heroes.collect::<Result<_>>()?,
+        joined_count: entry.summary.as_ref().map(|summary| summary.joined),
+        invited_count: entry.summary.as_ref().map(|summary| summary.invited),
+    }))
+}

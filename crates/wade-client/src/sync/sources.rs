@@ -1,0 +1,14 @@
+//! What an answer is made from, beside the store and the rooms.
+
+use wade_ephemeral::{Presence, Typing};
+use wade_push::Notifications;
+
+use super::EncryptionSync;
+
+#[derive(Clone)]
+pub(crate) struct Sources {
+    pub encryption: EncryptionSync,
+    pub notifications: Notifications,
+    pub presence: Presence,
+    pub typing: Typing,
+}

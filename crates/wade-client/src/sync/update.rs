@@ -1,0 +1,100 @@
+//! What there is to say about one of a user's rooms, by their membership. Both kinds of sync share it.
+
+use wade_account_data::IgnoredUsers;
+use wade_graph::Membership;
+use wade_poll::{Source, UserRoom};
+use wade_rooms::{Mark, MembershipRecord, Result, View};
+use wade_store::Moment;
+
+use super::{
+    Ask, outside,
+    response::{Extras, RawFields, RoomEntry},
+    room::{self, Joined},
+    sent_members::SentInRoom,
+};
+
+pub(super) enum RoomUpdate {
+    Joined(Box<JoinedUpdate>),
+    Invited(Vec<RawFields>),
+    Knocked(Vec<RawFields>),
+    Left(Box<RoomEntry>),
+}
+
+pub(super) struct JoinedUpdate {
+    pub entry: RoomEntry,
+    pub view: View,
+    pub end: Mark,
+    /// Whether the client did not follow the room before.
+    pub is_new: bool,
+}
+
+impl RoomUpdate {
+    /// `None` if there is nothing to say. `extras` is asked only about a joined room, and is told
+    /// whether that is new to the client.
+    pub(super) fn of(
+        room @ UserRoom { record, source }: &UserRoom,
+        ask: &Ask,
+        now: Moment,
+        ignored: &IgnoredUsers,
+        sent: &mut SentInRoom,
+        extras: impl FnOnce(bool) -> Result<Extras>,
+    ) -> Result<Option<Self>> {
+        if !is_due(record, ask) && !owes_notice(room, ask, now)?
+            || is_ignored_invite(room, ignored)?
+        {
+            return Ok(None);
+        }
+        let preview = || outside::preview(source, &ask.session.user_id, now.position);
+        Ok(Some(match (record.membership, source) {
+            (Membership::Invite, _) => Self::Invited(preview()?),
+            (Membership::Knock, _) => Self::Knocked(preview()?),
+            (Membership::Join, Source::Graph(room)) => {
+                let view = room.view();
+                let Some(joined) = Joined::of(&view, ask, record, now, ignored.clone())? else {
+                    return Ok(None);
+                };
+                let (is_new, end) = (joined.is_new(), joined.end());
+                let Some(entry) = joined.entry(extras(is_new)?, sent)? else { return Ok(None) };
+                Self::Joined(Box::new(JoinedUpdate { entry, view, end, is_new }))
+            }
+            (_, Source::Graph(room)) => {
+                *sent = SentInRoom::default();
+                Self::Left(room::left(&room.view(), ask, record, now)?.into())
+            }
+            (_, Source::Outside(known)) => Self::Left(outside::left(ask, record, known).into()),
+        }))
+    }
+}
+
+pub(super) fn is_ignored_invite(room: &UserRoom, ignored: &IgnoredUsers) -> Result<bool> {
+    Ok(room.record.membership == Membership::Invite
+        && outside::sender(room)?.is_some_and(|sender| ignored.contains(&sender)))
+}
+
+/// Whether the user's member event has changed since the token.
+pub(super) fn has_moved(record: &MembershipRecord, ask: &Ask) -> bool {
+    ask.position().is_some_and(|since| record.position > since)
+}
+
+/// Whether the answer may have to speak of the room.
+fn is_due(record: &MembershipRecord, ask: &Ask) -> bool {
+    let wants_all = ask.since.is_none() || ask.full_state;
+    match record.membership {
+        Membership::Join => true,
+        Membership::Invite | Membership::Knock => has_moved(record, ask) || wants_all,
+        Membership::Leave | Membership::Ban => {
+            has_moved(record, ask)
+                || wants_all && ask.filter.room.include_leave && !record.is_forgotten
+        }
+    }
+}
+
+/// Whether a correction has taken back events from a room that the user has left.
+fn owes_notice(room: &UserRoom, ask: &Ask, now: Moment) -> Result<bool> {
+    match (&room.source, ask.position()) {
+        (Source::Graph(graph), Some(since)) if room.left_early() => {
+            Ok(!graph.view().withdrawn(since, now.position)?.is_empty())
+        }
+        _ => Ok(false),
+    }
+}

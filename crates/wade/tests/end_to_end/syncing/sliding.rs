@@ -1,0 +1,224 @@
+//! Simplified sliding sync.
+
+use serde_json::{Value, json};
+use wade_http::SLIDING_SYNC_PATH;
+
+use super::{follower::PARTIAL, partial::Scene};
+use crate::harness::{Answer, User, World, patiently, texts};
+
+/// One connection, which repeats `body` with each request.
+pub(super) struct Slider<'u> {
+    user: &'u User,
+    body: Value,
+    pos: Option<String>,
+}
+
+impl<'u> Slider<'u> {
+    /// One list of the `rooms` most recent rooms, with their topics and lazily loaded members.
+    pub(super) fn new(user: &'u User, rooms: usize) -> Self {
+        let state = json!([["m.room.topic", ""], ["m.room.member", "$LAZY"]]);
+        let list =
+            json!({ "ranges": [[0, rooms - 1]], "required_state": state, "timeline_limit": 5 });
+        Self { user, body: json!({ "lists": { "all": list } }), pos: None }
+    }
+
+    async fn ask(&self, timeout_ms: u32) -> Answer {
+        let pos = self.pos.as_ref().map(|pos| format!("&pos={pos}")).unwrap_or_default();
+        self.user
+            .post(&format!("{SLIDING_SYNC_PATH}?timeout={timeout_ms}{pos}"), self.body.clone())
+            .await
+    }
+
+    async fn sync(&mut self, timeout_ms: u32) -> Value {
+        let answer = self.ask(timeout_ms).await.ok();
+        self.pos = answer["pos"].as_str().map(str::to_owned);
+        if let Some(token) = answer.pointer("/extensions/to_device/next_batch") {
+            self.body["extensions"]["to_device"]["since"] = token.clone();
+        }
+        answer
+    }
+
+    pub(super) async fn now(&mut self) -> Value {
+        self.sync(0).await
+    }
+
+    /// Waits for longer than a test may, so the answer must come of a wake-up.
+    async fn wait(&mut self) -> Value {
+        self.sync(600_000).await
+    }
+
+    async fn until(&mut self, room: &str, is_it: impl Fn(&Value) -> bool) -> Value {
+        let waiting = async {
+            loop {
+                if let Some(entry) = self.wait().await["rooms"].get(room).filter(|it| is_it(it)) {
+                    return entry.clone();
+                }
+            }
+        };
+        patiently("the room has what is expected", waiting).await
+    }
+}
+
+fn rooms(answer: &Value) -> Vec<&str> {
+    answer["rooms"].as_object().unwrap().keys().map(String::as_str).collect()
+}
+
+fn bodies(entry: &Value) -> Vec<String> {
+    texts(&entry["timeline"], "/content/body")
+}
+
+#[tokio::test]
+async fn a_room_that_comes_back_into_the_window_goes_on_from_where_it_left() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let (old, new) = (ada.create_public_room().await, ada.create_public_room().await);
+    let mut slider = Slider::new(&ada, 1);
+    let first = slider.now().await;
+    assert_eq!((rooms(&first), &first["lists"]["all"]["count"]), (vec![&*new], &json!(2)));
+
+    let (second, _) = tokio::join!(slider.wait(), ada.say(&old, "Up you come"));
+    let entry = &second["rooms"][&old];
+    assert_eq!(
+        (rooms(&second), &entry["initial"], &entry["num_live"]),
+        (vec![&*old], &json!(true), &json!(1))
+    );
+    assert!(entry["bump_stamp"].as_u64() >= first["rooms"][&new]["bump_stamp"].as_u64());
+
+    ada.say(&new, "Unseen").await;
+    ada.set_topic(&new, "Unseen too").await;
+    ada.say(&old, "Still on top").await;
+    assert_eq!(rooms(&slider.now().await), [&old]);
+    slider.body["lists"]["all"]["ranges"] = json!([[0, 9]]);
+    let entry = &slider.wait().await["rooms"][&new];
+    assert_eq!((bodies(entry), entry.get("initial")), (vec!["Unseen".to_owned()], None));
+    assert_eq!(texts(&entry["required_state"], "/content/topic"), ["Unseen too"]);
+    assert_eq!((&entry["limited"], &entry["num_live"]), (&json!(false), &json!(0)));
+    assert!(rooms(&slider.now().await).is_empty());
+}
+
+#[tokio::test]
+async fn a_lost_answer_is_repeated_and_a_restart_loses_no_departure() {
+    let mut server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    let (kept, left) = (ada.create_public_room().await, ada.create_public_room().await);
+    let mut slider = Slider::new(&ada, 1);
+    slider.now().await;
+    ada.say(&left, "Once").await;
+    let lost = slider.ask(0).await.ok();
+    let repeated = slider.now().await;
+    assert_eq!([&lost, &repeated].map(|it| bodies(&it["rooms"][&left])), [["Once"], ["Once"]]);
+
+    ada.leave(&left).await;
+    ada.post(&format!("/rooms/{left}/forget"), json!({})).await.ok();
+    server.crash_and_restart().await;
+    let rooms = &slider.now().await["rooms"];
+    assert_eq!(texts(&rooms[&left]["timeline"], "/content/membership"), ["leave"]);
+    assert_eq!(rooms[&kept]["initial"], true);
+    slider.pos = Some("1.s999999_1".to_owned());
+    slider.ask(0).await.refused(400, "M_UNKNOWN_POS");
+}
+
+#[tokio::test]
+async fn required_state_and_filters_select_what_they_name() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let space = ada.create_room(json!({ "creation_content": { "type": "m.space" } })).await;
+    let direct = ada.create_room(json!({ "invite": [bob.id] })).await;
+    let invited = bob.create_room(json!({ "invite": [ada.id] })).await;
+    let child = format!("m.space.child/{direct}");
+    ada.set_state(&space, &child, json!({ "via": [server.name()] })).await;
+    ada.set_state(&direct, "m.room.encryption", json!({ "algorithm": "x" })).await;
+    let own = |path: &str| format!("/user/{}/{path}", ada.id);
+    ada.put(&own("account_data/m.direct"), json!({ &bob.id: [direct] })).await.ok();
+    ada.put(&own(&format!("rooms/{space}/tags/m.favourite")), json!({})).await.ok();
+
+    for (filters, room) in [
+        (json!({ "is_dm": true }), &direct),
+        (json!({ "is_encrypted": true }), &direct),
+        (json!({ "spaces": [space] }), &direct),
+        (json!({ "is_invite": true }), &invited),
+        (json!({ "is_invite": false, "room_types": [null] }), &direct),
+        (json!({ "not_room_types": [null] }), &space),
+        (json!({ "tags": ["m.favourite"] }), &space),
+    ] {
+        let mut slider = Slider::new(&ada, 9);
+        slider.body["lists"]["all"]["filters"] = filters.clone();
+        assert_eq!(rooms(&slider.now().await), [room], "{filters}");
+    }
+
+    let mut slider = Slider::new(&ada, 1);
+    let mut state = async |room: &str, required: Value| {
+        slider.body = json!({ "room_subscriptions": { room: { "required_state": required } } });
+        let entry = slider.now().await["rooms"][room].take();
+        (texts(&entry["required_state"], "/state_key"), entry)
+    };
+    assert_eq!(state(&space, json!([["m.space.child", "*"]])).await.0, [&*direct]);
+    assert_eq!(state(&space, json!([["m.room.member", "$ME"]])).await.0, [&*ada.id]);
+    let (keys, entry) = state(&direct, json!([["*", "*"], ["m.room.member", bob.id]])).await;
+    assert!(keys.contains(&bob.id) && !keys.contains(&ada.id) && keys.len() > 4, "{keys:?}");
+    assert_eq!(entry["heroes"], json!([{ "user_id": bob.id, "displayname": "bob" }]));
+    assert_eq!([&entry["joined_count"], &entry["invited_count"]], [1, 1]);
+}
+
+#[tokio::test]
+async fn each_extension_wakes_a_waiting_client() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = &ada.create_public_room().await;
+    bob.join(room, server.name()).await;
+    let message = bob.say(room, "Hello").await;
+    let mut slider = Slider::new(&ada, 9);
+    for name in ["to_device", "e2ee", "account_data", "receipts", "typing"] {
+        slider.body["extensions"][name] = json!({ "enabled": true });
+    }
+    let first = slider.now().await;
+    assert_eq!(first["rooms"][room]["notification_count"], 1);
+    assert_eq!(texts(&first["extensions"]["account_data"]["global"], "/type"), ["m.push_rules"]);
+
+    let (answer, _) = tokio::join!(slider.wait(), bob.types(room, 60_000));
+    assert_eq!(
+        answer["extensions"]["typing"]["rooms"][room]["content"]["user_ids"],
+        json!([bob.id])
+    );
+    let (answer, _) =
+        tokio::join!(slider.wait(), ada.reads(room, "m.read.private", &message, json!({})));
+    assert!(answer["extensions"]["receipts"]["rooms"][room]["content"][&message].is_object());
+    assert_eq!(answer["rooms"][room]["notification_count"], 0);
+    let tag = format!("/user/{}/rooms/{room}/tags/m.favourite", ada.id);
+    let (answer, _) = tokio::join!(slider.wait(), ada.put(&tag, json!({})));
+    assert_eq!(texts(&answer["extensions"]["account_data"]["rooms"][room], "/type"), ["m.tag"]);
+
+    let messages = json!({ "messages": { &ada.id: { "*": { "n": 1 } } } });
+    let (answer, _) =
+        tokio::join!(slider.wait(), bob.put("/sendToDevice/org.example.ping/1", messages));
+    assert_eq!(texts(&answer["extensions"]["to_device"]["events"], "/sender"), [&*bob.id]);
+    let rename = format!("/devices/{}", bob.device_id);
+    let (answer, _) =
+        tokio::join!(slider.wait(), bob.put(&rename, json!({ "display_name": "Phone" })));
+    assert_eq!(answer["extensions"]["e2ee"]["device_lists"]["changed"], json!([bob.id]));
+    assert_eq!(answer["extensions"]["to_device"]["events"], json!([]));
+}
+
+#[tokio::test]
+async fn a_partial_room_is_flagged_and_kept_from_whoever_asks_for_all_its_members() {
+    let Scene { hub, gate, newcomer: _running, room, cat, bob, .. } = Scene::new(600).await;
+    let (mut lazy, mut eager) = (Slider::new(&bob, 9), Slider::new(&bob, 9));
+    eager.body["conn_id"] = "eager".into();
+    eager.body["lists"]["all"]["required_state"] = json!([["m.room.member", "*"]]);
+    bob.join(&room, hub.name()).await;
+    let entry = &lazy.now().await["rooms"][&room];
+    assert_eq!((&entry[PARTIAL], &entry["name"]), (&json!(true), &json!("Weir")));
+    assert!(entry.get("joined_count").is_none() && rooms(&eager.now().await).is_empty());
+
+    cat.say(&room, "Hello").await;
+    let entry = lazy.until(&room, |entry| bodies(entry) == ["Hello"]).await;
+    assert_eq!(texts(&entry["required_state"], "/state_key"), [&*cat.id]);
+    gate.release();
+    let entry = lazy.until(&room, |entry| entry[PARTIAL] == false).await;
+    assert_eq!((&entry["joined_count"], bodies(&entry)), (&json!(3), vec![]));
+    let entry = eager.until(&room, |_| true).await;
+    assert_eq!(
+        (&entry["initial"], texts(&entry["required_state"], "/type").len()),
+        (&json!(true), 3)
+    );
+}
