@@ -9,6 +9,8 @@
 //! them. Nothing is saved, and no backlog is streamed: that is pulled, once, by [`crate::repair`].
 
 mod driver;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod intake;
 mod link;
 mod neighbours;

@@ -14,6 +14,8 @@ mod bulk_query;
 mod disputes;
 mod document;
 mod first_hand;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod held;
 mod key;
 mod need;

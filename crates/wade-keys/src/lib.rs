@@ -11,6 +11,8 @@ pub mod verify;
 mod way_in;
 pub mod witnesses;
 
+#[cfg(any(test, fuzzing))]
+pub use self::key_ring::fuzzing;
 pub use self::{
     key_ring::{Announced, BulkQuery, Dispute, KeyNeed, KeyQuery, KeyRing},
     verify::Refused,

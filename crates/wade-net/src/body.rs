@@ -93,7 +93,7 @@ pub(crate) async fn next_chunk(body: &mut Incoming) -> Result<Option<Bytes>, Err
 }
 
 /// Holds a body to its limit both before and after decompression.
-struct Decoder<W: Write> {
+pub(crate) struct Decoder<W: Write> {
     /// Counts the bytes as they arrive. A compressed body can go on for ever and expand to nothing.
     received: Capped<io::Sink>,
     coding: Coding<W>,
@@ -106,7 +106,7 @@ enum Coding<W: Write> {
 }
 
 impl<W: Write> Decoder<W> {
-    fn new(headers: &HeaderMap, sink: W, max_bytes: u64) -> Result<Self, Error> {
+    pub(crate) fn new(headers: &HeaderMap, sink: W, max_bytes: u64) -> Result<Self, Error> {
         let capped = Capped { sink, room: max_bytes };
         let coding = match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
             None | Some(b"identity") => Ok(Coding::Identity(capped)),
@@ -122,7 +122,7 @@ impl<W: Write> Decoder<W> {
         Ok(Self { received: Capped { sink: io::sink(), room: max_bytes }, coding })
     }
 
-    fn write(&mut self, chunk: &[u8]) -> Result<(), Error> {
+    pub(crate) fn write(&mut self, chunk: &[u8]) -> Result<(), Error> {
         self.received.write_all(chunk).map_err(blame)?;
         match &mut self.coding {
             Coding::Identity(capped) => capped.write_all(chunk),
@@ -140,7 +140,7 @@ impl<W: Write> Decoder<W> {
         }
     }
 
-    fn finish(self) -> Result<W, Error> {
+    pub(crate) fn finish(self) -> Result<W, Error> {
         match self.coding {
             Coding::Identity(capped) => Ok(capped.sink),
             Coding::Gzip(gzip) => Ok(gzip.finish().map_err(blame)?.sink),

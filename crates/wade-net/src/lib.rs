@@ -14,6 +14,8 @@ mod connect;
 mod discovery;
 mod dns;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod network;
 mod pool;
 #[cfg(any(test, feature = "testing"))]

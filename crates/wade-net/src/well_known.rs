@@ -125,7 +125,7 @@ async fn get(connector: &Connector, url: &Url) -> Result<Response<Incoming>, Err
     connector.connect(route).await?.send(request).await
 }
 
-fn lifetime(headers: &HeaderMap) -> Duration {
+pub(crate) fn lifetime(headers: &HeaderMap) -> Duration {
     let stated = headers
         .get_all(header::CACHE_CONTROL)
         .iter()

@@ -25,6 +25,8 @@ use wade_rooms::Room;
 use wade_store::Store;
 
 pub(crate) use self::question::STEPS_BEFORE_ASKING_FOR_ALL;
+#[cfg(any(test, fuzzing))]
+pub(crate) use self::state_ids::Answer as StateIdsAnswer;
 use self::{backlogs::Backlogs, overload::Overload};
 pub use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},

@@ -35,6 +35,9 @@ mod send_gate;
 mod status;
 #[cfg(test)]
 mod tests;
+#[cfg(all(fuzzing, not(test)))]
+#[path = "tests/fuzzing.rs"]
+mod tests;
 mod unproven;
 mod view;
 mod writer;
@@ -43,6 +46,8 @@ pub use wade_store::rooms::{
     ClientTransaction, Display, LogIndex, Mark, MembershipRecord, OutboxIndex, Outside, PackedEvent,
 };
 
+#[cfg(all(fuzzing, not(test)))]
+pub use self::tests::play_random_room;
 pub use self::{
     destinations::Destinations,
     engine::{

@@ -96,7 +96,7 @@ impl<'a> Text<'a> {
 }
 
 impl Index {
-    pub(super) fn of(answer: impl Read) -> serde_json::Result<Self> {
+    pub(crate) fn of(answer: impl Read) -> serde_json::Result<Self> {
         let (mut index, mut json) = (Self::default(), Scanner::new(answer));
         json.object(|json, name| index.add_member(json, name))?;
         json.end()?;
@@ -113,7 +113,7 @@ impl Index {
         self.places.len()
     }
 
-    pub(super) fn keys(&self) -> Vec<KeyNeed> {
+    pub(crate) fn keys(&self) -> Vec<KeyNeed> {
         let keys =
             self.keys.iter().flat_map(|(server, ids)| ids.iter().map(move |id| (server, id)));
         keys.map(|(server, (id, &at))| KeyNeed::new(server, [&**id], at)).collect()

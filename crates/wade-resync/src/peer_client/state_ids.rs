@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::File,
+    io::Read,
     sync::Arc,
     time::Duration,
 };
@@ -169,14 +169,14 @@ fn full_state_near(
 }
 
 #[derive(Default)]
-struct Answer {
+pub(crate) struct Answer {
     pdu_ids: Option<BTreeSet<EventHash>>,
     difference: Option<Difference<Id>>,
-    manifest: Option<Manifest>,
+    pub(crate) manifest: Option<Manifest>,
 }
 
 impl Answer {
-    fn read(file: File) -> serde_json::Result<Self> {
+    pub(crate) fn read(file: impl Read) -> serde_json::Result<Self> {
         let (mut answer, mut json) = (Self::default(), Scanner::new(file));
         json.object(|json, name| match name {
             "pdu_ids" => {

@@ -25,9 +25,16 @@ pub(super) struct Case {
     pub(super) store: Store,
     left_out: BTreeSet<u32>,
     steps: Cell<u32>,
+    /// Two bytes for each step, which change its random numbers.
+    choices: Vec<u8>,
 }
 
 impl Case {
+    pub(super) fn chosen(seed: u64, choices: &[u8]) -> Self {
+        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
+        Self { seed, store, left_out: [].into(), steps: Cell::new(0), choices: choices.to_vec() }
+    }
+
     pub(super) fn rng(&self) -> StdRng {
         self.rng_of(self.reserve(1).start)
     }
@@ -41,7 +48,9 @@ impl Case {
     }
 
     fn rng_of(&self, step: u32) -> StdRng {
-        StdRng::seed_from_u64(self.seed << 16 | u64::from(step))
+        let choice = self.choices.as_chunks().0.get(step as usize).copied().unwrap_or_default();
+        let choice = u64::from(u16::from_le_bytes(choice));
+        StdRng::seed_from_u64(choice << 48 | self.seed << 16 | u64::from(step))
     }
 }
 
@@ -66,8 +75,7 @@ pub(super) fn for_seeds(usual: u64, test: impl Fn(&Case) + Sync) {
 /// `None` if the seed passes. Otherwise leaves out every step that the failure does not need.
 fn shrunk(seed: u64, test: &impl Fn(&Case)) -> Option<String> {
     let failure = |left_out: &BTreeSet<u32>| {
-        let store = Store::new(Sqlite::in_memory().unwrap()).unwrap().within(Limits::TINY);
-        let case = Case { seed, store, left_out: left_out.clone(), steps: Cell::new(0) };
+        let case = Case { left_out: left_out.clone(), ..Case::chosen(seed, &[]) };
         let panic = catch_unwind(AssertUnwindSafe(|| test(&case))).err()?;
         let text = panic.downcast_ref::<&str>().map(|&text| text.to_owned());
         let why = text.or_else(|| panic.downcast_ref::<String>().cloned()).unwrap_or_default();

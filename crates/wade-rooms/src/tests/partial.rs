@@ -8,7 +8,7 @@ use serde_json::json;
 use wade_store::StreamPosition;
 
 use super::{
-    cases::for_seeds,
+    cases::{Case, for_seeds},
     model::{FOUNDER, Model, draft, member, message},
     random,
     server::{Server, Urgency},
@@ -19,98 +19,95 @@ const ADA: &str = "@ada:newcomer";
 
 #[test]
 fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
-    join_late(1500, 80, Peers::Supply);
+    for_seeds(1500, |case| join_late(case, 80, Peers::Supply));
 }
 
 #[test]
 fn so_they_do_if_some_states_are_denied_for_a_while() {
-    join_late(300, 240, Peers::SupplyOrDeny);
+    for_seeds(300, |case| join_late(case, 240, Peers::SupplyOrDeny));
 }
 
 #[test]
 fn so_they_do_if_messages_are_shown_while_their_states_are_awaited() {
-    join_late(300, 200, Peers::AreSlow);
+    for_seeds(300, |case| join_late(case, 200, Peers::AreSlow));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Peers {
+pub(super) enum Peers {
     Supply,
     SupplyOrDeny,
     /// They supply or deny, and meanwhile messages are shown early.
     AreSlow,
 }
 
-fn join_late(seeds: u64, steps: u32, peers: Peers) {
-    for_seeds(seeds, |case| {
-        let (store, rng) = (&case.store, &mut case.rng());
-        let mut model = random::room(case);
-        let Some(join) = ragged_join(&mut model, rng) else { return };
-        let mut server = Server::new(store, "newcomer", &model);
-        server.join(&model, &join);
+pub(super) fn join_late(case: &Case, steps: u32, peers: Peers) {
+    let (store, rng) = (&case.store, &mut case.rng());
+    let mut model = random::room(case);
+    let Some(join) = ragged_join(&mut model, rng) else { return };
+    let mut server = Server::new(store, "newcomer", &model);
+    server.join(&model, &join);
 
-        server.urgency = [Urgency::UntilIdle, Urgency::OneTurn][rng.random_range(0..2)];
-        let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
-        for (step, mut rng) in case.steps(steps).enumerate() {
-            let rng = &mut rng;
-            let status = server.engine.status();
-            match rng.random_range(0..12) {
-                0..5 => in_flight.push(random::grow(&mut model, rng, 0)),
-                5..8 if !in_flight.is_empty() => {
-                    server
-                        .push(&model, &in_flight.swap_remove(rng.random_range(0..in_flight.len())));
+    server.urgency = [Urgency::UntilIdle, Urgency::OneTurn][rng.random_range(0..2)];
+    let (mut in_flight, mut own, mut synced) = (Vec::new(), Vec::new(), Vec::new());
+    for (step, mut rng) in case.steps(steps).enumerate() {
+        let rng = &mut rng;
+        let status = server.engine.status();
+        match rng.random_range(0..12) {
+            0..5 => in_flight.push(random::grow(&mut model, rng, 0)),
+            5..8 if !in_flight.is_empty() => {
+                server.push(&model, &in_flight.swap_remove(rng.random_range(0..in_flight.len())));
+            }
+            8 => server.fetch_all(&model),
+            9 => own.extend(server.send(&mut model, message(ADA, &step.to_string())).ok()),
+            10 if step > steps as usize * 3 / 8 && !status.boundary_events.is_empty() => {
+                let boundary_event =
+                    *Vec::from_iter(status.boundary_events.keys()).choose(rng).unwrap();
+                if peers != Peers::Supply && rng.random_bool(0.5) {
+                    server.engine.set_aside(boundary_event).unwrap();
+                    server.run();
+                } else {
+                    server.supply_state(&model, boundary_event);
                 }
-                8 => server.fetch_all(&model),
-                9 => own.extend(server.send(&mut model, message(ADA, &step.to_string())).ok()),
-                10 if step > steps as usize * 3 / 8 && !status.boundary_events.is_empty() => {
-                    let boundary_event =
-                        *Vec::from_iter(status.boundary_events.keys()).choose(rng).unwrap();
-                    if peers != Peers::Supply && rng.random_bool(0.5) {
-                        server.engine.set_aside(boundary_event).unwrap();
-                        server.run();
-                    } else {
-                        server.supply_state(&model, boundary_event);
-                    }
-                }
-                11 if rng.random_bool(0.3) => server.restart(),
-                _ => {}
             }
-            if rng.random_bool(0.3) {
-                server.take_a_turn();
-            }
-            if peers == Peers::AreSlow && rng.random_bool(0.5) {
-                server.wait_a_moment();
-            }
-            let new = server.shown(Display::Live).into_iter().filter(|id| !synced.contains(id));
-            synced.extend(Vec::from_iter(new));
+            11 if rng.random_bool(0.3) => server.restart(),
+            _ => {}
         }
-        in_flight.iter().for_each(|id| server.push(&model, id));
-        // Something must cite the heads from before the join, or we would never hear of them.
-        while model.heads().len() > 20 {
-            let merge = model.add_after(message(FOUNDER, "all at once"), &model.heads()[..20], &[]);
-            server.push(&model, &merge);
-            if !model[&merge].accepted {
-                return;
-            }
+        if rng.random_bool(0.3) {
+            server.take_a_turn();
         }
-        let last = model.add(message(FOUNDER, "the end"));
-        server.push(&model, &last);
-        server.resync(&model);
-        if !model[&last].accepted {
+        if peers == Peers::AreSlow && rng.random_bool(0.5) {
+            server.wait_a_moment();
+        }
+        let new = server.shown(Display::Live).into_iter().filter(|id| !synced.contains(id));
+        synced.extend(Vec::from_iter(new));
+    }
+    in_flight.iter().for_each(|id| server.push(&model, id));
+    // Something must cite the heads from before the join, or we would never hear of them.
+    while model.heads().len() > 20 {
+        let merge = model.add_after(message(FOUNDER, "all at once"), &model.heads()[..20], &[]);
+        server.push(&model, &merge);
+        if !model[&merge].accepted {
             return;
         }
-        server.assert_agrees(&model);
+    }
+    let last = model.add(message(FOUNDER, "the end"));
+    server.push(&model, &last);
+    server.resync(&model);
+    if !model[&last].accepted {
+        return;
+    }
+    server.assert_agrees(&model);
 
-        let shown = server.shown(Display::Quiet);
-        assert_eq!(shown.len(), HashSet::<_>::from_iter(&shown).len(), "an event is shown twice");
-        assert!(shown.iter().all(|id| model[id].accepted));
-        let withdrawn = server.view().withdrawn(StreamPosition(0), store.position()).unwrap();
-        assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
-        // What was set aside comes back, but our own never goes.
-        let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
-        assert!(back.all(|id| peers != Peers::Supply && !own.contains(id)));
-        // Nobody bans Ada, so nothing that she was told is saved may be lost.
-        assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
-    });
+    let shown = server.shown(Display::Quiet);
+    assert_eq!(shown.len(), HashSet::<_>::from_iter(&shown).len(), "an event is shown twice");
+    assert!(shown.iter().all(|id| model[id].accepted));
+    let withdrawn = server.view().withdrawn(StreamPosition(0), store.position()).unwrap();
+    assert!(synced.iter().all(|id| shown.contains(id) || withdrawn.contains(id)));
+    // What was set aside comes back, but our own never goes.
+    let mut back = synced.iter().filter(|id| shown.contains(id) && withdrawn.contains(id));
+    assert!(back.all(|id| peers != Peers::Supply && !own.contains(id)));
+    // Nobody bans Ada, so nothing that she was told is saved may be lost.
+    assert!(own.iter().all(|id| shown.contains(id) || !is_in(&model, id)));
 }
 
 /// Whether Ada's join counts in the state before her event: it can lose to a new join rule.
