@@ -51,6 +51,15 @@ pub enum Refused {
     KeyUnavailable { event: Box<Unverified>, needs: Vec<KeyNeed> },
 }
 
+impl WayIn {
+    fn logged(&self, event: &Unverified, why: Refused) -> Refused {
+        if !matches!(why, Refused::KeyUnavailable { .. }) {
+            tracing::debug!(origin = %self.origin, "{:?} refuses {}: {why}", self.route, event.id());
+        }
+        why
+    }
+}
+
 /// What became of one event.
 pub type Outcome = Result<Verified, Refused>;
 
@@ -82,7 +91,7 @@ impl Verifier {
     #[expect(clippy::disallowed_methods, reason = "this is the one way in")]
     pub fn check(&self, way: &WayIn, events: Vec<Unverified>) -> Vec<Outcome> {
         if way.is_banned() {
-            return events.iter().map(|_| Err(Refused::Banned)).collect();
+            return events.iter().map(|event| Err(way.logged(event, Refused::Banned))).collect();
         }
         let (key_use, asker) = (way.route.key_use(), way.asker());
         let key = |event: &Unverified, server: &ServerName, id: &str| {
@@ -111,7 +120,7 @@ impl Verifier {
             match outcome {
                 Ok(event) if second_hand.is_empty() || second_hand_proves(&claim) => Ok(event),
                 Ok(_) => Ok(claim.take_without_proof()),
-                Err((event, error)) => Err(refusal(event, error, second_hand)),
+                Err((event, error)) => Err(way.logged(&claim, refusal(event, error, second_hand))),
             }
         };
         let outcomes = usual.into_iter().map(|outcome| outcome.or_else(verify_fully));

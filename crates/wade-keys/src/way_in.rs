@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
-use wade_rooms::Room;
+use wade_rooms::{Room, Rooms};
 
 use crate::{
     Witnesses,
@@ -96,7 +96,7 @@ pub struct WayIn {
     pub(crate) room_id: OwnedRoomId,
     /// `None` for a room that we are not in.
     room: Option<Room>,
-    origin: OwnedServerName,
+    pub(crate) origin: OwnedServerName,
     /// When its events stop waiting for keys.
     pub(crate) deadline: Instant,
 }
@@ -111,6 +111,11 @@ impl WayIn {
     pub fn outside(route: Route, room: &RoomId, origin: &ServerName) -> Self {
         let (room_id, origin) = (room.to_owned(), origin.to_owned());
         Self { route, room_id, room: None, origin, deadline: Instant::now() + route.key_timeout() }
+    }
+
+    /// For a room that we may or may not be in.
+    pub fn among(route: Route, rooms: &Rooms, room: &RoomId, origin: &ServerName) -> Self {
+        Self { room: rooms.get(room), ..Self::outside(route, room, origin) }
     }
 
     /// The same, with more time for keys than its route gives.

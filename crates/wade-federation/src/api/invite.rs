@@ -43,10 +43,7 @@ pub(crate) async fn invite(
     if event.target.server_name() != identity.server_name {
         return Err(MatrixError::invalid_param("The invited user is not on this server"));
     }
-    let way = match rooms.get(room) {
-        Some(room) => WayIn::new(Route::Handshake, &room, &origin),
-        None => WayIn::outside(Route::Handshake, room, &origin),
-    };
+    let way = WayIn::among(Route::Handshake, &rooms, room, &origin);
     let preview = stripped_state(request.invite_room_state);
     let (user, room) = (event.target.clone(), room.to_owned());
     let size = size_of(&request.event, &preview);

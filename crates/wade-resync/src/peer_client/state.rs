@@ -69,9 +69,7 @@ impl PeerClient {
         precedent: &Precedent,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        let is_at_join = self.room.status().resync.is_some_and(|resync| {
-            resync.join == event || resync.join_parents.iter().any(|parent| parent == event)
-        });
+        let is_at_join = self.is_at_join(event);
         let source = self.by(if is_at_join { Route::StateAtJoin } else { Route::State });
         let ids = source.state_ids(event, timeout).await?;
         if is_at_join {
@@ -98,9 +96,20 @@ impl PeerClient {
         state: &Arc<StateIds>,
         timeout: Duration,
     ) -> Result<Result<FullState, Lacking>> {
-        self.by(Route::State)
-            .supply(event, state, timeout, || self.room.assemble(state.clone()))
-            .await
+        let source = self.by(Route::State);
+        let state =
+            source.supply(event, state, timeout, || self.room.assemble(state.clone())).await?;
+        if let (Ok(state), true) = (&state, self.is_at_join(event)) {
+            self.room.list_unproven(*state).await?;
+        }
+        Ok(state)
+    }
+
+    /// Whether the state before `event` is the one that a resync is after.
+    fn is_at_join(&self, event: &EventId) -> bool {
+        self.room.status().resync.is_some_and(|resync| {
+            resync.join == event || resync.join_parents.iter().any(|parent| parent == event)
+        })
     }
 
     /// `second_hand` on the state before `event`, with what this server's word proves it to lack. The

@@ -71,6 +71,9 @@ impl Remote {
             let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });
-        Some(Prefetch { keys, feed: Feed::open(self.peer_clients.clone(), join.clone()) })
+        Some(Prefetch {
+            keys,
+            feed: Feed::open(self.peer_clients.clone(), self.rooms.clone(), join.clone()),
+        })
     }
 }

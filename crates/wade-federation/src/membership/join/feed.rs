@@ -11,15 +11,15 @@ use tokio::{
     sync::oneshot,
     time::{self, Instant},
 };
-use wade_graph::Verified;
+use wade_graph::{RoomVersion, Verified};
 use wade_keys::{
     Route, WayIn,
-    verify::{joined, parse, usable},
+    verify::{Verifier, joined, usable},
 };
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Arrival, History, Room};
+use wade_rooms::{Arrival, History, Room, Rooms};
 
 use crate::membership::handshake::Signed;
 
@@ -44,11 +44,12 @@ struct Checked {
 }
 
 impl Feed {
-    pub(super) fn open(peer_clients: PeerClients, join: Signed) -> Self {
+    pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed) -> Self {
         let (sender, room) = oneshot::channel();
         tokio::spawn(async move {
             let check = |page| {
-                let work = check(peer_clients.clone(), join.clone(), page);
+                let way = WayIn::among(Route::JoinFeed, &rooms, join.event.room_id(), &join.server);
+                let work = check(peer_clients.verifier.clone(), way, join.version, page);
                 joined(tokio::spawn(work))
             };
             let mut pages = Box::pin(pages(&peer_clients, &join).map(check).buffered(PAGES_AHEAD));
@@ -97,14 +98,10 @@ fn pages<'a>(peer_clients: &'a PeerClients, join: &'a Signed) -> impl Stream<Ite
     stream::unfold(0, next)
 }
 
-async fn check(peer_clients: PeerClients, join: Signed, page: Page) -> Checked {
-    let verifier = peer_clients.verifier;
-    let way = WayIn::outside(Route::JoinFeed, join.event.room_id(), &join.server);
+async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page) -> Checked {
     let verified = async |events: Vec<Box<RawValue>>| {
-        let (version, room) = (join.version, join.event.room_id().to_owned());
-        let events = verifier.map(events, move |json| usable(parse(version, &room, &json))).await;
-        let outcomes = verifier.verify(&way, events.into_iter().flatten().collect()).await;
-        outcomes.into_iter().filter_map(usable).collect()
+        let outcomes = verifier.parse_and_verify(&way, version, events).await;
+        outcomes.into_iter().filter_map(|(_, outcome)| usable(outcome)).collect()
     };
     let (news, support) = tokio::join!(verified(page.news), verified(page.support));
     Checked { news, support, history: History { events: page.history, disowned: page.rejected } }

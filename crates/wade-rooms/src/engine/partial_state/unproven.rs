@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use wade_graph::{Body, EventIndex, Graph, Pdu, Verified};
+use wade_graph::{Body, Event, EventIndex, Graph, Pdu, Verified};
 
 use crate::{Authenticity, Result, engine::Engine};
 
@@ -55,5 +55,14 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether `event`, which passed its auth events, has just lost one in that way.
+    pub(crate) fn rests_on_rejected(&mut self, event: &Event) -> Result<bool> {
+        if self.unproven.unlisted.is_empty() {
+            return Ok(false);
+        }
+        self.reassess(event)?;
+        Ok(self.buffer.meta(event.index)?.fails_auth_events)
     }
 }

@@ -93,7 +93,10 @@ impl Engine {
             match self.check_at(mode, event, &event.auth, before)? {
                 Ok(Cites::Others) if mode == AuthMode::Full => {
                     self.find_unconfirmed_auth(event, before)?;
-                    Verdict::Accepted
+                    match self.rests_on_rejected(event)? {
+                        true => Verdict::Rejected,
+                        false => Verdict::Accepted,
+                    }
                 }
                 Ok(_) => Verdict::Accepted,
                 Err(why) => {

@@ -1,4 +1,7 @@
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, Weak},
+};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -36,6 +39,7 @@ struct Proxy {
     held: watch::Sender<Vec<String>>,
     shut_out: watch::Sender<Vec<String>>,
     seen: watch::Sender<Vec<String>>,
+    waiting: watch::Sender<Vec<Weak<String>>>,
     lies: watch::Sender<Vec<(String, Lie)>>,
     to_lose: watch::Sender<Option<String>>,
 }
@@ -108,6 +112,11 @@ impl Gate {
         self.proxy.seen.borrow().clone()
     }
 
+    /// The requests that are being held.
+    pub(crate) fn waiting(&self) -> Vec<Arc<String>> {
+        self.proxy.waiting.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+
     /// Waits for a request that contains `pattern`, unless there has been one, and returns it.
     pub(crate) async fn is_asked(&self, pattern: &str) -> String {
         let find = |seen: &Vec<String>| seen.iter().find(|line| line.contains(pattern)).cloned();
@@ -140,6 +149,7 @@ impl Proxy {
             held: watch::Sender::default(),
             shut_out: watch::Sender::default(),
             seen: watch::Sender::default(),
+            waiting: watch::Sender::default(),
             lies: watch::Sender::default(),
             to_lose: watch::Sender::default(),
         }
@@ -170,7 +180,10 @@ impl Proxy {
         let line = format!("{} {}", request.method(), request.uri());
         self.seen.send_modify(|seen| seen.push(line.clone()));
         let mut held = self.held.subscribe();
+        let waiter = Arc::new(line.clone());
+        self.waiting.send_modify(|waiting| waiting.push(Arc::downgrade(&waiter)));
         held.wait_for(|held| !held.iter().any(|pattern| line.contains(pattern))).await?;
+        drop(waiter);
 
         let stream = TcpStream::connect(self.server).await?;
         stream.set_nodelay(true)?;

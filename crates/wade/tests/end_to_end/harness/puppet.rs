@@ -46,6 +46,8 @@ struct Inbox {
     stream: String,
     /// Every request for an event, and every one that it does not serve, with its body.
     requests: Vec<String>,
+    is_stream_paused: bool,
+    serves_no_events: bool,
 }
 
 impl Puppet {
@@ -53,7 +55,9 @@ impl Puppet {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
-        let stream = async |State(it): State<watch::Sender<Inbox>>| it.borrow().stream.clone();
+        let stream = async |State(it): State<watch::Sender<Inbox>>| {
+            it.subscribe().wait_for(|inbox| !inbox.is_stream_paused).await.unwrap().stream.clone()
+        };
         let router = Router::new()
             .route(STREAM, get(stream).with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
@@ -138,6 +142,16 @@ impl Puppet {
         let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
         let server = server.try_into().unwrap();
         self.transport.listen(server, request, PATIENCE, PATIENCE).await.unwrap()
+    }
+
+    /// From now on it denies having the events that it was pushed.
+    pub(crate) fn serve_no_events(&self) {
+        self.inbox.send_modify(|inbox| inbox.serves_no_events = true);
+    }
+
+    /// While its stream is paused, whoever asks for it has to wait.
+    pub(crate) fn pause_stream(&self, is_paused: bool) {
+        self.inbox.send_modify(|inbox| inbox.is_stream_paused = is_paused);
     }
 
     /// Signs the `event` of an answer to `make_join` or its like.
@@ -238,7 +252,9 @@ async fn show(
         Unverified::parse(RoomVersion::V12, &to_raw_value(event).unwrap())
             .is_ok_and(|it| *it.id() == *id)
     };
-    let event = inbox.borrow().events.iter().find(is_it).cloned().ok_or(StatusCode::NOT_FOUND)?;
+    let Inbox { events, serves_no_events, .. } = &*inbox.borrow();
+    let event =
+        events.iter().find(is_it).filter(|_| !serves_no_events).ok_or(StatusCode::NOT_FOUND)?;
     Ok(Json(json!({ "origin": "puppet", "origin_server_ts": 0, "pdus": [event] })))
 }
 

@@ -37,3 +37,28 @@ async fn the_key_that_serde_json_reserves_is_hashed_and_signed_as_synapse_does_i
         assert_eq!(reader.sees(&room, &sent).await["content"], content);
     }
 }
+
+/// With any other value under that key, Synapse signs something else than the event that it keeps.
+#[tokio::test]
+#[ignore = "run by `cargo xtask interop`"]
+async fn an_event_that_synapse_has_itself_signed_wrongly_is_left_out_and_the_room_turns_full() {
+    let world = World::new();
+    let (wade, (synapse, gate)) = tokio::join!(world.wade(), Synapse::start(&world));
+    let (olive, reg, gus) = tokio::join!(
+        User::register(synapse.client(), "olive"),
+        User::register(synapse.client(), "reg"),
+        wade.user("gus")
+    );
+    let room = olive.create_room(json!({ "preset": "public_chat", "name": "Odd" })).await;
+    reg.join(&room, &gate.address().to_string()).await;
+    let member = format!("m.room.member/{}", escape(&reg.id));
+    reg.set_state(&room, &member, json!({ ESCAPED: "1", "membership": "join" })).await;
+    reg.set_state(&room, &member, json!({ "displayname": "Later", "membership": "join" })).await;
+    olive.say(&room, "Welcome").await;
+
+    gus.join(&room, &gate.address().to_string()).await;
+
+    let mut expected = olive.state(&room).await;
+    expected.remove(&("m.room.member".to_owned(), reg.id.clone()));
+    assert_eq!(gus.state(&room).await, expected);
+}

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use wade_protocol::feed;
 
 use super::{converge, public_room};
@@ -71,7 +71,7 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
         |gate| {
             gate.falsify(".feed/", |page| {
                 let news = page["news"].as_array_mut().unwrap();
-                news.iter_mut().for_each(|event| event["depth"] = 999.into());
+                news.iter_mut().for_each(forge);
                 page["support"] = json!([{}, 7]);
             });
         },
@@ -88,6 +88,13 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
         converge(&bob, &ada, &room).await;
         assert_eq!(super::scroll_back(&bob, &room).await, ["Beside", "After"]);
     }
+}
+
+/// Gives a message other words and the right hash for them, so that only its signature is wrong.
+fn forge(event: &mut Value) {
+    event["content"]["body"] = json!("Forged");
+    let hash = ruma::signatures::content_hash(&serde_json::from_value(event.clone()).unwrap());
+    event["hashes"]["sha256"] = json!(hash.unwrap().encode());
 }
 
 #[tokio::test]

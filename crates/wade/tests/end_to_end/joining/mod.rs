@@ -47,6 +47,26 @@ pub(crate) struct Pen<'a> {
 }
 
 impl<'a> Pen<'a> {
+    /// Signs with any key, in the name of `sender`, whose membership `member` can see.
+    pub(crate) async fn forging(
+        identity: &'a Identity,
+        sender: &str,
+        member: &User,
+        room: &str,
+    ) -> Self {
+        let state = member.state(room).await;
+        let cites = [("m.room.power_levels", ""), ("m.room.member", sender)];
+        let cites = cites.iter().filter_map(|&(kind, key)| state.get(&(kind.into(), key.into())));
+        let (sender, room) = (sender.to_owned(), room.to_owned());
+        Self { identity, sender, room, auth_events: cites.cloned().collect(), depth: 1000 }
+    }
+
+    /// Cites `event` in place of the power levels.
+    pub(crate) fn under_levels(mut self, event: &Verified) -> Self {
+        self.auth_events[0] = event.id().to_string();
+        self
+    }
+
     /// Joins the puppet's user to the room.
     pub(crate) async fn of(puppet: &'a Puppet, hub: &Server, member: &User, room: &str) -> Self {
         puppet.join(room, hub.name()).await;
@@ -56,7 +76,7 @@ impl<'a> Pen<'a> {
         Self { identity: &puppet.identity, sender, room: room.to_owned(), auth_events, depth: 1000 }
     }
 
-    fn at_depth(self, depth: u64) -> Self {
+    pub(crate) fn at_depth(self, depth: u64) -> Self {
         Self { depth, ..self }
     }
 

@@ -3,8 +3,11 @@
 pub(crate) mod attacker;
 mod credentials;
 mod invites;
+mod key_queries;
 mod lookups;
 mod odd_events;
+mod planted_keys;
 mod rates;
 mod slow_readers;
 mod unauthenticated;
+mod ways_in;

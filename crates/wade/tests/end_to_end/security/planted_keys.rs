@@ -1,0 +1,257 @@
+//! Nobody gets to speak in another server's name, whether by planting a key or by doing without one.
+
+use axum::{
+    Json, Router,
+    routing::{get, post},
+};
+use serde_json::json;
+use wade_graph::{Identity, Verified};
+
+use crate::{
+    harness::{
+        Gate, Puppet, Server, Speaks, User, Victim, World, escape, eventually, key_document,
+    },
+    joining::{Pen, converge, pdu, promote, push},
+};
+
+/// A key that `server` has never had.
+fn invented_for(server: &Server) -> Identity {
+    Identity::from_seed(server.name().parse().unwrap(), "invented".into(), &[9; 32])
+}
+
+/// Has the server behind `gate` say that these are all the keys that it knows.
+fn vouch_for(gate: &Gate, keys: &[&Identity]) {
+    let documents = json!(Vec::from_iter(keys.iter().map(|key| key_document(key))));
+    gate.falsify("/key/v2/query", move |answer| answer["server_keys"] = documents.clone());
+}
+
+/// Pushes forged events, and then an honest one whose arrival shows that they have had their chance.
+async fn assert_not_taken(
+    from: &Puppet,
+    to: &Server,
+    reader: &User,
+    room: &str,
+    forged: &[Verified],
+) {
+    push(from, to, &Vec::from_iter(forged.iter().map(pdu))).await.ok();
+    reader.sees(room, &reader.say(room, "Still mine").await).await;
+    for event in forged {
+        reader.event(room, &escape(event.id().as_str())).await.refused(404, "M_NOT_FOUND");
+    }
+}
+
+/// Mallory's server answers `make_join` with hints that name its second name as a moderator, vouches
+/// for invented keys under both, and refuses the join.
+#[tokio::test]
+async fn a_resident_that_refuses_a_join_leaves_no_key_behind() {
+    let victim = Victim::new().await;
+    let Victim { world, server, ada, bobs_server: hub, bob, .. } = &victim;
+    let (room, mallory) = (bob.create_public_room().await, Puppet::new(world).await);
+    let keys = [invented_for(hub), invented_for(server)];
+    let documents = json!({ "server_keys": keys.each_ref().map(key_document) });
+    let vouching = Router::new().route("/_matrix/key/v2/query", post(Json(documents)));
+    let mut offer = mallory.make_join(&room, hub.name()).await.ok();
+    (offer["event"]["sender"], offer["event"]["state_key"]) = (json!(ada.id), json!(ada.id));
+    offer["org.riverbendcommons.outlook"] = json!({
+        "signers": keys.each_ref().map(|key| json!([key.server_name, [key.key_id()], 1])),
+        "moderators": [world.site(vouching.clone()).await],
+        "speakers": [],
+    });
+    let make_join = "/_matrix/federation/v1/make_join/{room}/{user}";
+    let resident = world.site(vouching.route(make_join, get(Json(offer)))).await;
+
+    let attack = async {
+        ada.try_join(&room, &format!("{resident}&via={}", hub.name())).await.ok();
+        converge(ada, bob, &room).await;
+        let (parent, mut forged) = (ada.say(&room, "Hello").await, Vec::new());
+        for (key, user) in keys.iter().zip([bob, ada]) {
+            forged.push(Pen::forging(key, &user.id, ada, &room).await.message("Forged", &parent));
+        }
+        mallory.join(&room, server.name()).await;
+        assert_not_taken(&mallory, server, ada, &room, &forged).await;
+    };
+    victim.withstands(attack).await;
+}
+
+#[tokio::test]
+async fn two_moderators_cannot_speak_for_the_creator_or_for_a_server_that_is_down() {
+    let world = World::new();
+    let (home, mut third, first, second) =
+        tokio::join!(world.wade(), world.wade(), world.gated_wade(), world.gated_wade());
+    let (ada, tess) = tokio::join!(home.user("ada"), third.user("tess"));
+    let room = ada.create_public_room().await;
+    tess.join(&room, home.name()).await;
+    let keys = [invented_for(&home), invented_for(&third)];
+    for (server, gate) in [&first, &second] {
+        let moderator = server.user("mallory").await;
+        moderator.join(&room, home.name()).await;
+        promote(&ada, &room, &moderator.id).await;
+        vouch_for(gate, &keys.each_ref());
+    }
+    third.kill();
+
+    let (parent, mut forged) = (ada.say(&room, "Hello").await, Vec::new());
+    for (key, user) in keys.iter().zip([&ada, &tess]) {
+        forged.push(Pen::forging(key, &user.id, &ada, &room).await.message("Forged", &parent));
+    }
+    assert_not_taken(&Puppet::in_place_of(&world, &first.0), &home, &ada, &room, &forged).await;
+}
+
+/// Ada's room, in which Mallory's server is a member and can be joined through.
+struct Scene {
+    world: World,
+    room: String,
+    hub: Server,
+    ada: User,
+    liar: Server,
+    lies: Gate,
+    mallory: User,
+    /// Power levels in Ada's name that make Mallory an administrator, under a key that nobody has.
+    levels: Verified,
+    _hubs_gate: Gate,
+}
+
+impl Scene {
+    async fn new(hub_speaks: Speaks) -> Self {
+        let world = World::new();
+        let ((hub, _hubs_gate), (liar, lies)) =
+            tokio::join!(world.gated(hub_speaks), world.gated(Speaks::PlainMatrix));
+        let (ada, mallory) = tokio::join!(hub.user("ada"), liar.user("mallory"));
+        let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+        mallory.join(&room, hub.name()).await;
+        converge(&mallory, &ada, &room).await;
+        let parent = ada.say(&room, "Welcome").await;
+        mallory.sees(&room, &parent).await;
+        let (key, content) = (invented_for(&hub), json!({ "users": { &mallory.id: 100 } }));
+        let pen = Pen::forging(&key, &ada.id, &ada, &room).await;
+        let levels = pen.event("m.room.power_levels", Some(""), content, &parent);
+        Self { world, room, hub, ada, liar, lies, mallory, levels, _hubs_gate }
+    }
+}
+
+/// The forged event is held, since its key might be a dead server's. Then the join fails.
+#[tokio::test]
+async fn what_came_without_proof_in_a_failed_join_can_be_cited_to_no_effect() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, hub, ada, liar, lies, mallory, levels, .. } = &scene;
+    let forged = pdu(levels);
+    lies.falsify("/send_join/", move |answer| {
+        let state = answer["state"].take();
+        answer["auth_chain"].as_array_mut().unwrap().extend(state.as_array().unwrap().clone());
+        answer["state"] = json!([forged]);
+    });
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    bob.try_join(room, &format!("{}&via={}", liar.name(), hub.name())).await.ok();
+    converge(&bob, ada, room).await;
+    let honest = bob.content(room, "m.room.power_levels").await.ok();
+
+    let (identity, parent) = (liar.identity(), bob.say(room, "Hello").await);
+    let pen = Pen::forging(&identity, &mallory.id, ada, room).await;
+    let as_parent = pen.message("On top of it", levels.id().as_str());
+    // On a fork, state resolution would find it in the auth chain of Mallory's own membership.
+    let pen = pen.under_levels(levels).citing_join_rules(ada).await;
+    let renamed = json!({ "membership": "join", "displayname": "Administrator" });
+    let as_auth = pen.event("m.room.member", Some(&mallory.id), renamed, &parent);
+    bob.say(room, "A fork").await;
+    push(&Puppet::in_place_of(world, liar), &newcomer, &[pdu(&as_parent), pdu(&as_auth)])
+        .await
+        .ok();
+    bob.say(room, "A merge").await;
+
+    let settled = async || (bob.state(room).await == ada.state(room).await).then_some(());
+    eventually("nothing rests on the forgery", settled).await;
+    assert_eq!(bob.content(room, "m.room.power_levels").await.ok(), honest);
+    bob.event(room, &escape(levels.id().as_str())).await.refused(404, "M_NOT_FOUND");
+}
+
+/// Puts `forged` into every state that the server behind `gate` supplies, in place of any topic.
+fn list_in_state(gate: &Gate, forged: &Verified) {
+    for (request, list) in [("/send_join/", "state"), ("/state/", "pdus")] {
+        let copy = pdu(forged);
+        gate.falsify(request, move |answer| {
+            answer[list].as_array_mut().unwrap().push(copy.clone())
+        });
+    }
+    let id = json!(forged.id());
+    gate.falsify("/state_ids/", move |answer| {
+        answer["pdu_ids"].as_array_mut().unwrap().push(id.clone())
+    });
+}
+
+#[tokio::test]
+async fn a_resident_cannot_put_an_event_into_the_state_by_signing_it_with_a_key_that_nobody_has() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, hub, ada, liar, lies, levels, .. } = &scene;
+    let key = invented_for(hub);
+    let pen = Pen::forging(&key, &ada.id, ada, room).await;
+    let topic = json!({ "topic": "Forged" });
+    list_in_state(
+        lies,
+        &pen.event("m.room.topic", Some(""), topic, levels.prev_events()[0].as_str()),
+    );
+    vouch_for(lies, &[&key]);
+
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    bob.join(room, liar.name()).await;
+
+    // The hub is a witness because Ada made the room, and the first full state is the right one.
+    assert!(!bob.state(room).await.contains_key(&("m.room.topic".into(), String::new())));
+    converge(&bob, ada, room).await;
+}
+
+#[tokio::test]
+async fn an_event_that_was_taken_while_its_owner_was_slow_is_checked_when_the_key_has_come() {
+    let world = World::new();
+    let ((hub, lies), (slow, its_keys), newcomer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.gated_wade(), world.wade());
+    let (ada, sam, bob) = tokio::join!(hub.user("ada"), slow.user("sam"), newcomer.user("bob"));
+    let levels = json!({ "state_default": 0 });
+    let room = ada
+        .create_room(json!({ "preset": "public_chat", "power_level_content_override": levels }))
+        .await;
+    sam.join(&room, hub.name()).await;
+    let version = slow.identity().key_pair.version().to_owned();
+    let key = Identity::from_seed(slow.name().parse().unwrap(), version, &[9; 32]);
+    let (pen, parent) =
+        (Pen::forging(&key, &sam.id, &ada, &room).await, ada.say(&room, "Hi").await);
+    list_in_state(&lies, &pen.event("org.example.note", Some(""), json!({}), &parent));
+    its_keys.hold("/key/v2/server");
+    lies.hold("/state_ids/");
+
+    bob.join(&room, hub.name()).await;
+    its_keys.release();
+    lies.release();
+
+    converge(&bob, &ada, &room).await;
+}
+
+#[tokio::test]
+async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_knows_their_key() {
+    let world = World::new();
+    let (hub, (witness, lies), mut doomed, newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
+    let (ada, mallory, dan, bob) = tokio::join!(
+        hub.user("ada"),
+        witness.user("mallory"),
+        doomed.user("dan"),
+        newcomer.user("bob")
+    );
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for user in [&dan, &mallory] {
+        user.join(&room, hub.name()).await;
+    }
+    mallory.sees(&room, &promote(&ada, &room, &mallory.id).await).await;
+    converge(&mallory, &ada, &room).await;
+    doomed.kill();
+    let hidden = json!([ada.state(&room).await[&("m.room.member".into(), dan.id.clone())]]);
+    lies.falsify("/state_ids/", move |answer| {
+        *answer = json!({ "org.riverbendcommons.difference": { "removed": hidden, "added": [] } });
+    });
+
+    bob.join(&room, hub.name()).await;
+
+    converge(&bob, &ada, &room).await;
+    lies.is_asked("/state_ids/").await;
+}
