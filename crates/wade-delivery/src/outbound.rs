@@ -198,12 +198,14 @@ impl Driver {
         let (queued, latest) = oneshot::channel();
         let earlier = OptionFuture::from(self.last_queued.replace(latest));
         self.consignments.push_back(tokio::spawn(async move {
-            let stretch = sender.stretches.get(&room, consignment.range.clone()).await;
+            let stretch = sender.stretches.for_delegates(&room, consignment.range.clone()).await;
             earlier.await;
             let fates = match stretch {
-                Ok(stretch) => Some(delegates.consign(&room, &stretch, &consignment).await),
-                // The peers are then pushed to directly, which reports the failure.
-                Err(_) => None,
+                Ok(stretch) if !stretch.events.is_empty() => {
+                    Some(delegates.consign(&room, &stretch, &consignment).await)
+                }
+                // The peers are then pushed to directly, which reports any failure.
+                Ok(_) | Err(_) => None,
             };
             drop(queued);
             let fates = OptionFuture::from(fates).await.unwrap_or_default();

@@ -3,7 +3,7 @@
 use http::StatusCode;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 use wade_http::MatrixError;
-use wade_rooms::{Error, Removal, Room, Rooms, View};
+use wade_rooms::{Access, Error, Removal, Room, Rooms, View};
 
 /// Unstable, but the only one that Synapse sends and expects.
 const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
@@ -50,12 +50,9 @@ pub(crate) async fn read_as_member<T: Send + 'static>(
     server: &ServerName,
     read: impl FnOnce(&View, &ServerName) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let read = move |view: &View, server: &ServerName| {
-        if !view.status().destinations.contains(server) {
-            return Err(outsider(view));
-        }
-        check_acl(view, server)?;
-        read(view, server)
+    let read = move |view: &View, server: &ServerName| match view.access(server)? {
+        Access::Member => read(view, server),
+        access => Err(refusal(view, &access)),
     };
     read_as_anyone(rooms, room, server, read).await
 }
@@ -67,13 +64,10 @@ pub(crate) async fn read_until_removal<T: Send + 'static>(
     server: &ServerName,
     read: impl FnOnce(&View, &ServerName, Option<Removal>) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let read = move |view: &View, server: &ServerName| {
-        let removal = view.removal(server)?;
-        if removal.is_none() && !view.status().destinations.contains(server) {
-            return Err(outsider(view));
-        }
-        check_acl(view, server)?;
-        read(view, server, removal)
+    let read = move |view: &View, server: &ServerName| match view.access(server)? {
+        Access::Member => read(view, server, None),
+        Access::Removed(removal) => read(view, server, Some(removal)),
+        access => Err(refusal(view, &access)),
     };
     read_as_anyone(rooms, room, server, read).await
 }
@@ -114,35 +108,33 @@ async fn read_as_anyone<T: Send + 'static>(
     room.read(move |view| read(view, &server)).await
 }
 
-fn outsider(view: &View) -> Denial {
-    let is_unsure = view.status().state.is_partial();
-    if is_unsure { Error::PartialState.into() } else { not_a_member() }
+fn refusal(view: &View, access: &Access) -> Denial {
+    match access {
+        Access::Denied => banned(),
+        _ if view.status().state.is_partial() => Error::PartialState.into(),
+        _ => not_a_member(),
+    }
 }
 
-fn not_a_member() -> Denial {
+fn banned() -> Denial {
+    MatrixError::forbidden("Your server is banned from the room").into()
+}
+
+pub(crate) fn not_a_member() -> Denial {
     MatrixError::forbidden("Your server is not in the room").into()
 }
 
 /// A room that `server` may enter or leave through us. The 404 sends it to its next resident.
-pub(crate) async fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
+pub(crate) fn as_resident(rooms: &Rooms, room: &RoomId, server: &ServerName) -> Result<Room> {
     let room = rooms.get(room).filter(|room| room.status().local_members > 0);
     let room = room.ok_or_else(|| MatrixError::not_found("This server is not in the room"))?;
     if room.status().state.is_partial() {
         return Err(MatrixError::not_found("This server is still joining the room").into());
     }
-    apply_acl(&room, server).await?;
+    apply_acl(&room, server)?;
     Ok(room)
 }
 
-pub(crate) async fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
-    let server = server.to_owned();
-    room.read(move |view| check_acl(view, &server)).await
-}
-
-fn check_acl(view: &View, server: &ServerName) -> Result<()> {
-    if view.status().acl.allows(server) {
-        Ok(())
-    } else {
-        Err(MatrixError::forbidden("Your server is banned from the room").into())
-    }
+pub(crate) fn apply_acl(room: &Room, server: &ServerName) -> Result<()> {
+    if room.watch().borrow().acl.allows(server) { Ok(()) } else { Err(banned()) }
 }

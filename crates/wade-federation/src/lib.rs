@@ -6,6 +6,7 @@
 mod api;
 mod features;
 mod gate;
+mod handshake_event;
 mod membership;
 mod preview;
 mod restricted;

@@ -10,8 +10,8 @@ use wade_rooms::View;
 
 /// Our own preview of a room, for another server.
 pub(crate) fn of(view: &View) -> wade_rooms::Result<Vec<RawStrippedState>> {
-    let events = view.preview(view.status().state)?.into_iter();
-    events.map(|it| Ok(RawStrippedState::Pdu(view.shown(it)?.event.json().to_owned()))).collect()
+    let events = view.preview_for_outsiders()?;
+    Ok(events.iter().map(|event| RawStrippedState::Pdu(event.json().to_owned())).collect())
 }
 
 /// Another server's preview, as clients are given it. Events that are malformed, or that do not fit

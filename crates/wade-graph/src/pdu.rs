@@ -165,6 +165,11 @@ impl Pdu {
         &self.0.json
     }
 
+    /// The length of its JSON.
+    pub fn size(&self) -> usize {
+        self.json().get().len()
+    }
+
     pub fn to_object(&self) -> CanonicalJsonObject {
         let object = Object::parse(self.0.json.get()).and_then(|object| object.to_tree());
         object.expect("it was canonical when it was checked")

@@ -75,6 +75,11 @@ pub struct Unverified {
 }
 
 impl Unverified {
+    /// An event that we hold, in the form in which its signatures can be looked at again.
+    pub fn of_stored(version: RoomVersion, event: &Pdu) -> Result<Self, Malformed> {
+        Self::parse(version, event.json())
+    }
+
     /// Checks the format, derives the ID, and redacts the event if its content hash is wrong.
     pub fn parse(version: RoomVersion, json: &RawValue) -> Result<Self, Malformed> {
         match Object::parse(json.get()) {

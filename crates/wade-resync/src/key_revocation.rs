@@ -92,7 +92,7 @@ async fn audit(peer_clients: &PeerClients, room: &Room, signer: &ServerName) -> 
 }
 
 fn is_in_doubt(verifier: &Verifier, view: &View, pdu: &Pdu, signer: &ServerName) -> bool {
-    Unverified::parse(view.version(), pdu.json()).is_ok_and(|event| {
+    Unverified::of_stored(view.version(), pdu).is_ok_and(|event| {
         event.required_signatures().iter().any(|by| by.server() == signer)
             && !verifier.still_verifies(pdu.room_id(), &event)
     })

@@ -63,6 +63,7 @@ pub use self::{
     status::{MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
     unproven::Unproven,
     view::{
-        CommonDescendant, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed, Shown, StateIds, View,
+        Access, CommonDescendant, Disclosed, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed,
+        Outgoing, Shown, StateAccess, StateIds, View,
     },
 };

@@ -11,6 +11,7 @@ use std::{
 };
 
 use ruma::ServerName;
+use wade_graph::Pdu;
 
 /// Between this many events and twice as many are remembered: ten seconds and more at the peak.
 const GENERATION: usize = 3500;
@@ -24,6 +25,11 @@ pub(super) struct Print(u64);
 impl Print {
     pub(super) fn of(json: &str) -> Self {
         Self(HASHER.hash_one(json))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "only a hash is taken")]
+    pub(super) fn of_event(event: &Pdu) -> Self {
+        Self::of(event.json().get())
     }
 
     fn of_server(server: &ServerName) -> Self {

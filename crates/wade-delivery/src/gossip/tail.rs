@@ -10,7 +10,7 @@ use wade_graph::Event;
 use wade_keys::KeyRing;
 use wade_protocol::Extension;
 use wade_resync::peer_client::MAX_HEADS;
-use wade_rooms::{LogIndex, Result, Room, View};
+use wade_rooms::{LogIndex, Outgoing, Result, Room, View};
 
 use super::{
     seen::{Print, Seen},
@@ -106,7 +106,7 @@ impl Tail {
             let (status, mut portions) = (view.status(), Vec::new());
             let news = news(view, start..status.log_end, &keys, &seen)?;
             for (server, is_behind) in readers {
-                let is_last = !status.destinations.contains(&server) || !status.acl.allows(&server);
+                let is_last = !view.is_open_to(&server)?;
                 let frame = match news.as_deref().filter(|_| !is_behind) {
                     Some(news) if is_last => {
                         frame(view, up_to_exit(news, &server), &server, &seen)?
@@ -135,8 +135,7 @@ impl Tail {
 /// An event to pass on.
 struct Item {
     print: Print,
-    event: Arc<Event>,
-    is_for_all: bool,
+    news: Outgoing,
 }
 
 /// `None` if there is too much.
@@ -155,23 +154,24 @@ fn news(
         origin == view.status().us
             || event.membership().is_some()
             || keys.shares(origin, Extension::Gossip)
-            || seen.lock().contains(Print::of(event.json().get()))
+            || seen.lock().contains(Print::of_event(event))
     };
     let (mut items, mut from_elsewhere) = (Vec::new(), 0);
-    for (event, is_for_all) in view.to_pass_on(range, is_gossiped)? {
-        let print = Print::of(event.json().get());
-        let is_ours = event.sender().server_name() == view.status().us;
+    for news in view.to_pass_on(range, is_gossiped)? {
+        let print = Print::of_event(news.event());
+        let is_ours = news.event().sender().server_name() == view.status().us;
         from_elsewhere += usize::from(seen.lock().note(print).is_empty() && !is_ours);
-        items.push(Item { print, event, is_for_all });
+        items.push(Item { print, news });
     }
-    let size: usize = items.iter().map(|item| item.event.json().get().len()).sum();
+    let size: usize = items.iter().map(|item| item.news.event().size()).sum();
     Ok(Some(items).filter(|_| size <= MAX_BYTES && from_elsewhere <= MAX_FROM_ELSEWHERE))
 }
 
 /// A server that has been put out of the room hears of that, and of nothing later. If the first
 /// event that may have done it did not, it is pushed the rest or pulls it.
 fn up_to_exit<'a>(news: &'a [Item], server: &ServerName) -> &'a [Item] {
-    let is_exit = |Item { event, .. }: &Item| {
+    let is_exit = |item: &Item| {
+        let event = item.news.event();
         event.target().is_some_and(|user| user.server_name() == server)
             || *event.kind() == TimelineEventType::RoomServerAcl
     };
@@ -180,9 +180,9 @@ fn up_to_exit<'a>(news: &'a [Item], server: &ServerName) -> &'a [Item] {
 
 fn frame(view: &View, news: &[Item], reader: &ServerName, seen: &Mutex<Seen>) -> Result<Vec<u8>> {
     let mut frame = Vec::new();
-    for Item { print, event, is_for_all } in news {
+    for Item { print, news } in news {
         let has_it = seen.lock().came_from(*print, reader);
-        if !has_it && (*is_for_all || view.server_may_see(reader, event)?) {
+        if !has_it && let Some(event) = view.news_for(reader, news)? {
             Message::Pdu(event.json().get()).write(&mut frame);
         }
     }

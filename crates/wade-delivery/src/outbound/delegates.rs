@@ -50,7 +50,7 @@ use super::{
     load::{self, Payload},
     machine::Input,
     outbox::{DelegateUse, DelegatedRange},
-    stretches::Stretch,
+    stretches::Delegable,
 };
 use crate::roster::{Roster, Rosters, Servers};
 
@@ -130,12 +130,12 @@ impl Delegates {
     pub(super) async fn consign(
         &self,
         room: &Room,
-        stretch: &Stretch,
+        stretch: &Delegable,
         DelegatedRange { range, peers }: &DelegatedRange,
     ) -> BoxFuture<'static, Vec<Fate>> {
         let (roster, status) = (self.rosters.of(room), room.status());
         let is_entitled = |server: &ServerName| {
-            stretch.acl.allows(server)
+            stretch.readers.contains(server)
                 && status.destinations.owed(server, range.clone()).as_ref() == Some(range)
         };
         let entitled = only(&roster.wade, is_entitled);
@@ -160,7 +160,7 @@ impl Delegates {
             // We broadcast a peer's joins and leaves for it, and it has those already.
             let known = |peer: &OwnedServerName| match peer {
                 _ if peer == sender => Some(Fate::Taken),
-                _ => (!stretch.acl.allows(peer)).then_some(Fate::Missed),
+                _ => (!stretch.readers.contains(peer)).then_some(Fate::Missed),
             };
             let known = Vec::from_iter(peers.iter().map(known));
             let rest = peers.iter().zip(&known).filter(|(_, fate)| fate.is_none());

@@ -1,16 +1,13 @@
 //! Turning events or EDUs into a transaction, and the peer's answer into an outcome.
 
-use std::sync::Arc;
-
 use http::StatusCode;
 use ruma::{OwnedServerName, ServerName};
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use wade_edus::{Bundle, EduQueue};
-use wade_graph::Event;
 use wade_net::{Refusal, Transport};
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::Rooms;
+use wade_rooms::{Disclosed, Rooms};
 
 use super::{
     link::{Batch, Outcome},
@@ -127,11 +124,11 @@ impl Sender {
         Outcome::Taken
     }
 
-    async fn load(&self, peer: &ServerName, batch: Batch) -> wade_rooms::Result<Vec<Arc<Event>>> {
+    async fn load(&self, peer: &ServerName, batch: Batch) -> wade_rooms::Result<Vec<Disclosed>> {
         let mut events = Vec::new();
         for (room, range) in batch {
             let Some(room) = self.rooms.get(&room) else { continue };
-            events.extend(self.stretches.allowed(&room, range, peer).await?);
+            events.extend(self.stretches.for_peer(&room, range, peer).await?);
         }
         Ok(events)
     }

@@ -1,12 +1,11 @@
 //! Reading a stretch of an outbox once for all the peers that are owed it.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{OwnedRoomId, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, ServerName};
 use tokio::{sync::Semaphore, time::Instant};
-use wade_graph::{Event, ServerAcl};
-use wade_rooms::{OutboxIndex, Result, Room, View};
+use wade_rooms::{Disclosed, OutboxIndex, Outgoing, Result, Room, Status, View};
 
 const MAX_KEPT_BYTES: u64 = 4 << 20;
 
@@ -22,9 +21,23 @@ pub(super) struct Stretches {
 /// The number is the second in which it was read, so that a redaction or a new ACL soon counts.
 type Key = (OwnedRoomId, Range<OutboxIndex>, u64);
 
-pub(super) struct Stretch {
-    pub(super) events: Vec<Arc<Event>>,
-    pub(super) acl: Arc<ServerAcl>,
+struct Stretch {
+    events: Vec<Outgoing>,
+    status: Status,
+}
+
+impl Stretch {
+    /// `None` unless `peer` is a member and all of it is for every member, as it nearly always is.
+    fn for_member(&self, peer: &ServerName) -> Option<Vec<Disclosed>> {
+        self.events.iter().map(|event| event.for_member(&self.status, peer)).collect()
+    }
+}
+
+/// A stretch that delegates are to pass on, and the members that may read all of it.
+#[derive(Default)]
+pub(super) struct Delegable {
+    pub(super) events: Vec<Disclosed>,
+    pub(super) readers: HashSet<OwnedServerName>,
 }
 
 #[derive(Clone)]
@@ -32,7 +45,7 @@ struct BySize;
 
 impl Weighter<Key, Arc<Stretch>> for BySize {
     fn weight(&self, _: &Key, stretch: &Arc<Stretch>) -> u64 {
-        stretch.events.iter().map(|event| 2 * event.json().get().len() as u64).sum()
+        stretch.events.iter().map(|news| 2 * news.event().size() as u64).sum()
     }
 }
 
@@ -42,38 +55,55 @@ impl Stretches {
         Self { kept, readers: Semaphore::new(MAX_READERS), began: Instant::now() }
     }
 
-    pub(super) async fn get(&self, room: &Room, range: Range<OutboxIndex>) -> Result<Arc<Stretch>> {
-        let key = (room.id().to_owned(), range.clone(), self.began.elapsed().as_secs());
-        let read = move |view: &View| {
-            let shown = view.outbox(range)?.into_iter().map(|event| Ok(view.shown(event)?.event));
-            let acl = view.status().acl.clone();
-            Ok(Arc::new(Stretch { events: shown.collect::<Result<_>>()?, acl }))
-        };
-        self.kept.get_or_insert_async(&key, self.read(room, read)).await
-    }
-
-    /// A server that the ACL shuts out hears of that, as of a kick, and the rest is passed over.
-    pub(super) async fn allowed(
+    /// As much of `range` as `peer` may have.
+    pub(super) async fn for_peer(
         &self,
         room: &Room,
         range: Range<OutboxIndex>,
         peer: &ServerName,
-    ) -> Result<Vec<Arc<Event>>> {
+    ) -> Result<Vec<Disclosed>> {
         let stretch = self.get(room, range).await?;
-        if stretch.acl.allows(peer) {
-            return Ok(stretch.events.clone());
+        if let Some(events) = stretch.for_member(peer) {
+            return Ok(events);
         }
         let peer = peer.to_owned();
         let sift = move |view: &View| {
-            let mut events = Vec::new();
-            for event in &stretch.events {
-                let Some(then) = view.meta(event.index)?.state_before() else { continue };
-                events
-                    .extend(ServerAcl::in_state(view, then)?.allows(&peer).then(|| event.clone()));
-            }
-            Ok(events)
+            let copies = stretch.events.iter().map(|news| view.news_or_redacted_for(&peer, news));
+            copies.filter_map(Result::transpose).collect()
         };
         self.read(room, sift).await
+    }
+
+    pub(super) async fn for_delegates(
+        &self,
+        room: &Room,
+        range: Range<OutboxIndex>,
+    ) -> Result<Delegable> {
+        let stretch = self.get(room, range).await?;
+        let sift = move |view: &View| {
+            let mut delegable = Delegable::default();
+            for server in view.status().destinations.servers() {
+                let copies = stretch.events.iter().map(|news| view.news_for(server, news));
+                if let Some(events) = copies.collect::<Result<_>>()? {
+                    delegable.events = events;
+                    delegable.readers.insert(server.clone());
+                }
+            }
+            Ok(delegable)
+        };
+        room.read(sift).await
+    }
+
+    async fn get(&self, room: &Room, range: Range<OutboxIndex>) -> Result<Arc<Stretch>> {
+        let key = (room.id().to_owned(), range.clone(), self.began.elapsed().as_secs());
+        let read = move |view: &View| {
+            let events = view.outbox(range)?.into_iter().map(|event| view.news(event));
+            Ok(Arc::new(Stretch {
+                events: events.collect::<Result<_>>()?,
+                status: view.status().clone(),
+            }))
+        };
+        self.kept.get_or_insert_async(&key, self.read(room, read)).await
     }
 
     async fn read<T: Send + 'static>(

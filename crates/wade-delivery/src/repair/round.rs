@@ -8,14 +8,16 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time;
-use wade_graph::{Event, EventHash, Graph, Pdu, Verified};
+use wade_graph::{Event, EventHash, Graph, Verified};
 use wade_keys::{Route, Witnesses};
 use wade_protocol::Extension;
 use wade_resync::{
     failure::{Failure, Result},
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
-use wade_rooms::{Arrival, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View};
+use wade_rooms::{
+    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View,
+};
 
 use super::{
     Shared,
@@ -121,13 +123,16 @@ impl Round {
             if !view.is_open_to(&peer)? {
                 return Ok(Vec::new());
             }
-            let mut events = view.members_on(&peer, MAX_REMINDED)?;
+            let mut events = Vec::new();
+            for join in view.members_on(&peer, MAX_REMINDED)? {
+                events.extend(view.copy_for(&peer, join)?);
+            }
             for &head in view.status().heads.iter().rev().take(MAX_PDUS as usize - MAX_REMINDED) {
                 events.extend(view.copy_for(&peer, view.event(head)?)?);
             }
             Ok(events)
         };
-        self.send(&pdus(self.room.read(list).await?)).await
+        self.send(&self.room.read(list).await?).await
     }
 
     /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
@@ -284,7 +289,7 @@ impl Round {
             }
             Ok(copies)
         };
-        self.send(&pdus(self.room.read(list).await?)).await?;
+        self.send(&self.room.read(list).await?).await?;
         self.room.mark_removal_shown(self.peer.clone()).await?;
         Ok(Outcome::Level)
     }
@@ -313,7 +318,7 @@ impl Round {
             };
             let Missed { events, end, has_more } = self.room.read(find).await?;
             if !events.is_empty() {
-                self.send(&pdus(events)).await?;
+                self.send(&events).await?;
                 outcome = Outcome::Assisted(end);
             }
             if !has_more {
@@ -324,7 +329,7 @@ impl Round {
         Ok(outcome)
     }
 
-    async fn send(&self, events: &[Pdu]) -> Result<()> {
+    async fn send(&self, events: &[Disclosed]) -> Result<()> {
         if events.is_empty() {
             return Ok(());
         }
@@ -347,8 +352,4 @@ impl Round {
     fn source(&self, server: &OwnedServerName) -> PeerClient {
         self.shared.peer_clients.source(&self.room, server.clone())
     }
-}
-
-fn pdus(events: Vec<Arc<Event>>) -> Vec<Pdu> {
-    events.iter().map(|event| event.pdu.clone()).collect()
 }

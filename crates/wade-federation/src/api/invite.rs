@@ -21,6 +21,7 @@ use super::{
     offer::Offer,
     peer::Peer,
 };
+use crate::handshake_event;
 use crate::preview::stripped_state;
 
 pub(crate) async fn invite(
@@ -36,7 +37,7 @@ pub(crate) async fn invite(
     let (room, id) = (&*request.room_id, &*request.event_id);
     // An ACL that we saw before we left may long have been lifted.
     if let Some(room) = rooms.get(room).filter(|room| room.status().is_live()) {
-        apply_acl(&room, &origin).await?;
+        apply_acl(&room, &origin)?;
     }
     let offer = Offer { origin: &origin, room, id, membership: Membership::Invite };
     let event = offer.parse(version, &request.event)?;
@@ -50,7 +51,7 @@ pub(crate) async fn invite(
     store.read(move |store| check_quota(store, &user, &room, &origin, size)).await?;
     let event = event.countersign(&identity)?.verify(&verifier, &way).await?;
     rooms.record_outside(&event, preview).await.map_err(Denial::from)?;
-    Ok(invite::Response::new(event.json().to_owned()))
+    Ok(invite::Response::new(handshake_event::json(&event).to_owned()))
 }
 
 /// Refuses an invite for nobody, and one of `size` bytes for a user who has too many unanswered.

@@ -124,7 +124,7 @@ fn survey(view: &View) -> Result<KeyHints> {
     }
     let mut latest = BTreeMap::new();
     for event in by_server.into_values().flatten() {
-        let Some(event) = usable(Unverified::parse(view.version(), event.json())) else { continue };
+        let Some(event) = usable(Unverified::of_stored(view.version(), &event)) else { continue };
         for by in event.required_signatures() {
             let keys = (by.server().to_owned(), Vec::from_iter(by.key_ids().map(str::to_owned)));
             let at = latest.entry(keys).or_insert(event.origin_server_ts());

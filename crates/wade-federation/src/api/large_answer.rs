@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wade_graph::EventIndex;
 use wade_http::{JsonStream, Progress};
 use wade_limits::{Exceeded, members};
-use wade_rooms::View;
+use wade_rooms::StateAccess;
 
 use super::pace::UploadRate;
 
@@ -150,7 +150,7 @@ async fn take(turns: Arc<Semaphore>) -> OwnedSemaphorePermit {
 pub(super) fn write_events(
     out: &mut dyn Write,
     name: &str,
-    view: &View,
+    access: &StateAccess,
     events: impl IntoIterator<Item = EventIndex>,
 ) -> Result<(), Interrupted> {
     let mut separator = "";
@@ -158,8 +158,8 @@ pub(super) fn write_events(
     let mut events = events.into_iter().peekable();
     while events.peek().is_some() {
         let some = events.by_ref().take(EVENTS_AT_A_TIME);
-        view.visit_shown(some, |shown| -> Result<(), Interrupted> {
-            write!(out, "{separator}{}", shown.event.json())?;
+        access.visit(some, |event| -> Result<(), Interrupted> {
+            write!(out, "{separator}{}", event.json())?;
             separator = ",";
             Ok(())
         })?;

@@ -77,7 +77,7 @@ pub(crate) async fn make_leave(
     Peer(origin): Peer,
     request: make_leave::Request,
 ) -> wade_http::Result<make_leave::Response> {
-    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id)?;
     let template = resident.template(&room, &request.user_id, Membership::Leave, [].into()).await?;
     Ok(make_leave::Response::new(Some(room.version().id()), template))
 }
@@ -87,7 +87,7 @@ pub(crate) async fn make_knock(
     Peer(origin): Peer,
     request: make_knock::Request,
 ) -> wade_http::Result<make_knock::Response> {
-    let room = resident.room_for(&origin, &request.room_id, &request.user_id).await?;
+    let room = resident.room_for(&origin, &request.room_id, &request.user_id)?;
     check_version(&room, &request.ver)?;
     let template = resident.template(&room, &request.user_id, Membership::Knock, [].into()).await?;
     Ok(make_knock::Response::new(room.version().id(), template))
@@ -154,11 +154,11 @@ pub(crate) async fn send_knock(
 }
 
 impl Resident {
-    async fn room_for(&self, origin: &ServerName, room: &RoomId, user: &UserId) -> Result<Room> {
+    fn room_for(&self, origin: &ServerName, room: &RoomId, user: &UserId) -> Result<Room> {
         if user.server_name() != origin {
             return Err(MatrixError::forbidden("That user is not on your server").into());
         }
-        as_resident(&self.rooms, room, origin).await
+        as_resident(&self.rooms, room, origin)
     }
 
     async fn join_template(
@@ -167,13 +167,14 @@ impl Resident {
         request: &make_join::Request,
     ) -> Result<fast_join::Offer> {
         let (user, us) = (&request.user_id, &self.identity.server_name);
-        let room = self.room_for(origin, &request.room_id, user).await?;
+        let room = self.room_for(origin, &request.room_id, user)?;
         check_version(&room, &request.ver)?;
         let content = restricted::vouch_for(&self.rooms, &room, user, us).await?;
         let event = self.template(&room, user, Membership::Join, content).await?;
         Ok(fast_join::Offer { room_version: Some(room.version().id()), event, key_hints: None })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a template is in no room")]
     async fn template(
         &self,
         room: &Room,
@@ -192,7 +193,7 @@ impl Resident {
 
     /// Checks a user's own change of membership, saves it, and queues it for the rest of the room.
     async fn admit(&self, offer: Offer<'_>, json: &RawValue) -> Result<(Room, Arc<Event>)> {
-        let room = as_resident(&self.rooms, offer.room, offer.origin).await?;
+        let room = as_resident(&self.rooms, offer.room, offer.origin)?;
         let way = WayIn::new(Route::Handshake, &room, offer.origin);
         let is_join = offer.membership == Membership::Join;
         let mut event = offer.parse(room.version(), json)?;

@@ -17,11 +17,11 @@ use wade_protocol::{
     states::{self, SharedState},
 };
 use wade_resync::{snapshot::Snapshots, state_digest::difference_since};
-use wade_rooms::{Error, Rooms, View};
+use wade_rooms::{Error, Rooms, StateAccess, View};
 
 use super::{
     Streams,
-    gate::{Result, read_as_member, read_event},
+    gate::{Result, not_a_member, read_as_member, read_event},
     large_answer::{Interrupted, Length, write_events},
     peer::{Asker, Peer, PeerAt},
     read_limiter::{ReadKind, ReadLimiter},
@@ -32,13 +32,14 @@ pub(crate) async fn state(
     Peer(origin): Peer,
     request: state::Request,
 ) -> wade_http::Result<JsonStream> {
-    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let (access, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
     let write = move |out: &mut dyn Write| {
-        let events = events_of(&view, state)?;
+        let view = access.view();
+        let events = events_of(view, state)?;
         write!(out, "{{")?;
-        write_events(out, "auth_chain", &view, view.auth_chain(events.iter().copied())?)?;
+        write_events(out, "auth_chain", &access, view.auth_chain(events.iter().copied())?)?;
         write!(out, ",")?;
-        write_events(out, "pdus", &view, events)?;
+        write_events(out, "pdus", &access, events)?;
         Ok(write!(out, "}}")?)
     };
     Ok(streams.turn(&request.room_id, &origin, Length::WholeState).await.answer(write))
@@ -49,7 +50,8 @@ pub(crate) async fn state_ids(
     Asker { peer: PeerAt(Peer(origin), landmark), wants_manifest }: Asker,
     request: state_ids::Request,
 ) -> wade_http::Result<JsonStream> {
-    let (view, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let (access, state) = state_for(&rooms, &request.room_id, &origin, request.event_id).await?;
+    let view = access.view().clone();
     // The short cuts lead to events and chunks that a removed server may not have.
     let is_member = view.status().destinations.contains(&origin);
     if let Some(landmark) = landmark.filter(|_| is_member) {
@@ -117,12 +119,12 @@ pub(crate) async fn event_auth(
     Peer(origin): Peer,
     request: event_auth::Request,
 ) -> wade_http::Result<JsonStream> {
-    let find = |view: &View, _: &_, id: &_| Ok((view.clone(), held(view, id)?.index));
-    let (view, event) =
+    let find = |view: &View, server: &_, id: &_| access_at(view, server, id);
+    let (access, event) =
         read_event(&rooms, &request.room_id, &origin, request.event_id, find).await?;
     let write = move |out: &mut dyn Write| {
         write!(out, "{{")?;
-        write_events(out, "auth_chain", &view, view.auth_chain([event])?)?;
+        write_events(out, "auth_chain", &access, access.view().auth_chain([event])?)?;
         Ok(write!(out, "}}")?)
     };
     Ok(streams.turn(&request.room_id, &origin, Length::AuthChain).await.answer(write))
@@ -133,10 +135,17 @@ async fn state_for(
     room: &RoomId,
     origin: &ServerName,
     event: OwnedEventId,
-) -> Result<(View, FullState)> {
-    let read =
-        |view: &View, _: &_, id: &_| Ok((view.clone(), state_before(view, held(view, id)?.index)?));
+) -> Result<(StateAccess, FullState)> {
+    let read = |view: &View, server: &_, id: &_| {
+        let (access, event) = access_at(view, server, id)?;
+        Ok((access, state_before(view, event)?))
+    };
     read_event(rooms, room, origin, event, read).await
+}
+
+fn access_at(view: &View, server: &ServerName, id: &EventId) -> Result<(StateAccess, EventIndex)> {
+    let event = held(view, id)?.index;
+    Ok((view.state_access(server, Some(event))?.ok_or_else(not_a_member)?, event))
 }
 
 pub(super) fn held(view: &View, id: &EventId) -> Result<Arc<Event>> {

@@ -5,11 +5,11 @@ use std::{collections::BTreeSet, io::Write, sync::Arc};
 use ruma::{OwnedServerName, events::StateEventType};
 use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
 use wade_http::JsonStream;
-use wade_rooms::{Room, View};
+use wade_rooms::{Room, StateAccess};
 
 use super::{
     Streams,
-    gate::Result,
+    gate::{Result, not_a_member},
     large_answer::{Interrupted, Length, write_events},
     state::{events_of, state_before},
 };
@@ -19,7 +19,7 @@ const HEROES: usize = 5;
 
 /// The answer to `send_join`.
 pub(super) struct Welcome {
-    view: View,
+    access: StateAccess,
     join: Arc<Event>,
     before: FullState,
 }
@@ -27,17 +27,19 @@ pub(super) struct Welcome {
 impl Welcome {
     pub(super) async fn prepare(room: &Room, join: Arc<Event>) -> Result<Self> {
         room.read(|view| {
-            Ok(Self { view: view.clone(), before: state_before(view, join.index)?, join })
+            let access = view.state_access_by_join(&join)?.ok_or_else(not_a_member)?;
+            Ok(Self { access, before: state_before(view, join.index)?, join })
         })
         .await
     }
 
     pub(super) async fn in_full(self, streams: &Streams) -> wade_http::Result<JsonStream> {
         let joiner = self.join.sender().server_name();
-        let turn = streams.turn(self.view.id(), joiner, Length::WholeState).await;
+        let turn = streams.turn(self.access.view().id(), joiner, Length::WholeState).await;
         let write = move |out: &mut dyn Write| {
-            let state = events_of(&self.view, self.before)?;
-            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            let state = events_of(self.access.view(), self.before)?;
+            let chain =
+                self.access.view().auth_chain(state.iter().copied().chain([self.join.index]))?;
             write!(out, r#"{{"members_omitted":false,"#)?;
             self.finish(out, chain, state.iter().copied())
         };
@@ -50,10 +52,11 @@ impl Welcome {
         us: OwnedServerName,
     ) -> wade_http::Result<JsonStream> {
         let joiner = self.join.sender().server_name();
-        let turn = streams.turn(self.view.id(), joiner, Length::Modest).await;
+        let turn = streams.turn(self.access.view().id(), joiner, Length::Modest).await;
         let write = move |out: &mut dyn Write| {
             let state = self.essentials()?;
-            let chain = self.view.auth_chain(state.iter().copied().chain([self.join.index]))?;
+            let chain =
+                self.access.view().auth_chain(state.iter().copied().chain([self.join.index]))?;
             write!(out, r#"{{"members_omitted":true,"servers_in_room":"#)?;
             serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
             write!(out, ",")?;
@@ -68,10 +71,12 @@ impl Welcome {
         auth_chain: impl Iterator<Item = EventIndex>,
         state: impl Iterator<Item = EventIndex>,
     ) -> Result<(), Interrupted> {
-        write!(out, r#""event":{},"#, self.join.json())?;
-        write_events(out, "auth_chain", &self.view, auth_chain)?;
+        self.access.visit([self.join.index], |join| -> Result<(), Interrupted> {
+            Ok(write!(out, r#""event":{},"#, join.json())?)
+        })?;
+        write_events(out, "auth_chain", &self.access, auth_chain)?;
         write!(out, ",")?;
-        write_events(out, "state", &self.view, state)?;
+        write_events(out, "state", &self.access, state)?;
         Ok(write!(out, "}}")?)
     }
 
@@ -82,14 +87,15 @@ impl Welcome {
         us: &'a OwnedServerName,
     ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
         let joiner = self.join.sender().server_name();
-        let was_in = self.before.0.tally(&self.view, Prefix::server(joiner))?.joined > 0;
-        let others = self.view.status().destinations.servers().filter(|&s| was_in || s != joiner);
+        let was_in = self.before.0.tally(self.access.view(), Prefix::server(joiner))?.joined > 0;
+        let others =
+            self.access.view().status().destinations.servers().filter(|&s| was_in || s != joiner);
         Ok(others.chain([us]).collect())
     }
 
     /// Everything but the members, and those members that the joiner cannot do without.
     fn essentials(&self) -> wade_rooms::Result<BTreeSet<EventIndex>> {
-        let (view, state) = (&self.view, self.before.0);
+        let (view, state) = (self.access.view(), self.before.0);
         let mut events = BTreeSet::new();
         for entry in state.entries(view, Prefix::NOT_MEMBERS) {
             events.insert(entry?.event);
@@ -105,7 +111,7 @@ impl Welcome {
     }
 
     fn heroes(&self) -> wade_rooms::Result<Vec<EventIndex>> {
-        let present = self.before.some_present(&self.view, HEROES + 1)?.into_iter();
+        let present = self.before.some_present(self.access.view(), HEROES + 1)?.into_iter();
         let others = present.filter(|entry| Some(entry.slot) != self.join.slot());
         Ok(others.take(HEROES).map(|entry| entry.event).collect())
     }

@@ -252,6 +252,7 @@ pub(super) fn countersigned(
         .try_fold(&copy, |within, name| within.as_object()?.get(name))
         .filter(|signatures| signatures.is_object())
         .ok_or_else(|| format!("{signer} has not signed the event"))?;
+    #[expect(clippy::disallowed_methods, reason = "the event stays here")]
     let mut object = event.to_object();
     if let Some(CanonicalJsonValue::Object(signatures)) = object.get_mut("signatures") {
         signatures.insert(signer.to_string(), theirs.clone());

@@ -8,6 +8,7 @@ use wade_resync::failure::{Failure, RemoteError};
 use wade_rooms::{Error, Room};
 
 use super::{Remote, handshake::countersigned};
+use crate::handshake_event;
 use crate::preview;
 
 impl Remote {
@@ -19,7 +20,7 @@ impl Remote {
         let server = invitee.server_name();
         let shown = room.read(preview::of).await?;
 
-        let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+        let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
         let request =
             create_invite::v2::Request::new(room.id().into(), id, room.version().id(), pdu, shown);
         let answer = self

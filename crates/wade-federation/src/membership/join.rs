@@ -35,6 +35,7 @@ use super::{
     Remote,
     handshake::{MembershipRequest, Signed, countersigned},
 };
+use crate::handshake_event;
 
 /// A resident that will not omit the members of a huge room needs minutes to gather them.
 const FIRST_BYTE: Duration = Duration::from_secs(300);
@@ -130,7 +131,7 @@ impl Remote {
         tracing::debug!(resident = %signed.server, "sending the join");
         let (is_brief, prefetch) = (signed.key_hints.is_some(), self.look_ahead(&mut signed));
         let (join, bulk) = (&signed.event, &self.peer_clients.bulk);
-        let (id, pdu) = (join.id().to_owned(), join.json().to_owned());
+        let (id, pdu) = (join.id().to_owned(), handshake_event::json(join).to_owned());
         let mut request = create_join_event::v2::Request::new(join.room_id().to_owned(), id, pdu);
         request.omit_members = true;
         let begun = bulk.begin(&signed.server, request, FIRST_BYTE).await?;
@@ -209,7 +210,7 @@ impl Remote {
         }
         let Some(content) = join.content_as::<Restricted>() else { return Ok(join) };
         let signer = content.join_authorised_via_users_server.server_name();
-        let copy = answer.index.event.as_deref().unwrap_or(join.json());
+        let copy = answer.index.event.as_deref().unwrap_or(handshake_event::json(&join));
         let event = countersigned(version, &join, copy, signer);
         let event = event.map_err(|why| Failure::bad_answer(resident, why))?;
         let way = WayIn::outside(Route::Handshake, join.room_id(), resident);

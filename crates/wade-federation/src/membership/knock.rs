@@ -14,6 +14,7 @@ use super::{
     Remote,
     handshake::{MembershipRequest, Signed, sent_singly},
 };
+use crate::handshake_event;
 use crate::preview::stripped_state;
 
 impl Remote {
@@ -41,7 +42,7 @@ impl Remote {
             })
         };
         let send = |Signed { server, event, .. }| async move {
-            let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+            let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
             let request = create_knock_event::v1::Request::new(room.into(), id, pdu);
             let answer = transport
                 .send_within(&server, request, Limits::up_to(sizes::EVENT_ANSWER))

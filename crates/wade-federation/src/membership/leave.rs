@@ -15,6 +15,7 @@ use super::{
     Remote,
     handshake::{MembershipRequest, Signed, sent_singly},
 };
+use crate::handshake_event;
 
 /// The user gets their way whatever the answer, so it is not worth a long wait.
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 1 << 20 };
@@ -40,7 +41,7 @@ impl Remote {
             Ok(Offer { room_version: answer.room_version, event: answer.event, key_hints: None })
         };
         let send = |Signed { server, event, .. }| async move {
-            let (id, pdu) = (event.id().to_owned(), event.json().to_owned());
+            let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
             let request = create_leave_event::v2::Request::new(room.into(), id, pdu);
             transport.send_within(&server, request, LIMITS).await.map_err(Failure::at(&server))?;
             Ok(self.rooms.record_outside(&event, Vec::new()).await?)

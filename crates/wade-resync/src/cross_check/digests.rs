@@ -15,13 +15,12 @@ use quick_cache::unsync::Cache;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use wade_graph::Event;
 use wade_keys::KeyRing;
 use wade_protocol::{
     Extension,
     digest::{EncodedDigest, Landmark},
 };
-use wade_rooms::{Result, Room, Rooms, View};
+use wade_rooms::{Disclosed, Result, Room, Rooms, View};
 
 use super::CrossChecks;
 use crate::state_digest::digest_of;
@@ -57,7 +56,7 @@ impl Digests {
     }
 
     /// What to name beside a transaction of `events`, if a comparison with `peer` is due.
-    pub async fn landmark_for(&self, peer: &ServerName, events: &[Arc<Event>]) -> Option<Landmark> {
+    pub async fn landmark_for(&self, peer: &ServerName, events: &[Disclosed]) -> Option<Landmark> {
         if !self.keys.shares(peer, Extension::StateDigests) {
             return None;
         }

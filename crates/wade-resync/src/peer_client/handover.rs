@@ -4,7 +4,7 @@ use ruma::{
     MilliSecondsSinceUnixEpoch, TransactionId,
     api::federation::transactions::send_transaction_message::v1 as send,
 };
-use wade_graph::{EventIndex, Graph};
+use wade_graph::EventIndex;
 use wade_rooms::View;
 
 use super::PeerClient;
@@ -19,9 +19,9 @@ impl PeerClient {
         }
         let (us, now) = (self.room.status().us, MilliSecondsSinceUnixEpoch::now());
         let mut request = send::Request::new(TransactionId::new(), us, now);
-        let copies = move |view: &View| -> wade_rooms::Result<_> {
-            let copy = |index| Ok(view.shown(view.event(index)?)?.event.json().to_owned());
-            events.into_iter().map(copy).collect()
+        let server = self.server.clone();
+        let copies = move |view: &View| {
+            view.state_access(&server, None)?.map_or(Ok(Vec::new()), |it| it.copies(events))
         };
         request.pdus = self.room.read(copies).await?;
         self.send(request).await.map(drop)

@@ -108,6 +108,6 @@ impl PeerClient {
 
 /// Each of `events` beside the copy that a peer would send of it.
 fn as_received(view: &View, events: Vec<Arc<Event>>) -> Vec<(Arc<Event>, Unverified)> {
-    let copy = |event: &Event| usable(Unverified::parse(view.version(), event.json()));
+    let copy = |event: &Event| usable(Unverified::of_stored(view.version(), event));
     events.into_iter().filter_map(|event| copy(&event).map(|copy| (event, copy))).collect()
 }

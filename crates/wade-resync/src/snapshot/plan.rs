@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::Instant;
-use wade_graph::{Change, Digest, EventIndex, FullState, Graph, Prefix, Subtree};
+use wade_graph::{Change, Digest, EventIndex, FullState, Prefix, Subtree};
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{PackedEvent, Result, View};
 
@@ -72,8 +72,7 @@ impl Plan {
         let roots = Vec::from_iter(new().map(|entry| entry.event));
         let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
         let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
-        let json =
-            |event: PackedEvent| Ok(view.shown(view.event(event.index)?)?.event.json().to_owned());
+        let Some(access) = view.state_access(&asker, None)? else { return Ok(None) };
         Ok(Some(Manifest {
             id: self.id,
             key_id,
@@ -82,7 +81,7 @@ impl Plan {
             removed: old().map(|entry| entry.hash.event_id()).collect(),
             added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
             redacted: view.members_redacted_since(self.cut_after)?,
-            pdus: events.into_iter().map(json).collect::<Result<_>>()?,
+            pdus: access.copies(events.iter().map(|event| event.index))?,
         }))
     }
 
@@ -103,6 +102,10 @@ impl Plan {
     }
 
     /// `roots` and what they cite, as far as the spine and the `known`.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "chunks are packed once, and served only to members"
+    )]
     fn with_chains(
         &self,
         view: &View,

@@ -8,10 +8,10 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Event, EventIndex, Graph, HistoryVisibility};
+use wade_graph::{Event, EventIndex, Graph};
 use wade_store::rooms::{Display, EventMeta, LogIndex};
 
-use crate::{JoinBoundary, Result, View};
+use crate::{Disclosed, JoinBoundary, Outgoing, Result, View};
 
 /// How many of a peer's events are traced back at first. That doubles while what it lacks cites
 /// something earlier still, as when it spoke at length on its own side of a partition.
@@ -39,7 +39,7 @@ pub struct LaggingPeer<'a> {
 /// The oldest of the events that a peer lacks, parents first.
 #[derive(Default)]
 pub struct Missed {
-    pub events: Vec<Arc<Event>>,
+    pub events: Vec<Disclosed>,
     /// Just past the last row that was looked at.
     pub end: LogIndex,
     pub has_more: bool,
@@ -187,12 +187,11 @@ impl View {
     }
 
     /// The events of a short stretch of the log that are `wanted` and fit to pass on, parents first.
-    /// With each, whether every server in the room [may see](Self::server_may_see) it.
     pub fn to_pass_on(
         &self,
         range: Range<LogIndex>,
         wanted: impl Fn(&Event) -> bool,
-    ) -> Result<Vec<(Arc<Event>, bool)>> {
+    ) -> Result<Vec<Outgoing>> {
         let (room, length) = (self.cache.number, range.end.0.saturating_sub(range.start.0));
         let (mut events, mut last) = (Vec::new(), None);
         for row in self.cache.store.log(
@@ -214,10 +213,10 @@ impl View {
             let Some(state) = state.filter(|_| is_fit) else { continue };
             let visibility = match last {
                 Some((same, visibility)) if same == state => visibility,
-                _ => HistoryVisibility::in_state(self, state)?,
+                _ => self.visibility_in(state)?,
             };
             last = Some((state, visibility));
-            events.push((self.shown(event)?.event, visibility >= HistoryVisibility::Shared));
+            events.push(self.outgoing(event, visibility)?);
         }
         Ok(events)
     }
@@ -259,12 +258,11 @@ impl View {
         &self,
         index: EventIndex,
         peer: &LaggingPeer<'_>,
-    ) -> Result<Option<Arc<Event>>> {
+    ) -> Result<Option<Disclosed>> {
         let (event, meta) = (self.event(index)?, self.meta(index)?);
         let is_worth = !peer.join_boundary.is_after(&event)
             && !self.is_history(&event, &meta)
-            && !meta.is_rejected()
-            && self.server_may_see(peer.server, &event)?;
-        is_worth.then(|| Ok(self.shown(event)?.event)).transpose()
+            && !meta.is_rejected();
+        if is_worth { self.readable_copy_for(peer.server, event) } else { Ok(None) }
     }
 }

@@ -1,6 +1,7 @@
 //! Reading a room. Everything here blocks, and sees only what is on disk.
 
 mod chains;
+mod disclosure;
 mod heads;
 mod moderators;
 mod peer_state;
@@ -27,6 +28,7 @@ use wade_store::{
 pub use self::heads::{HeadStatus, LaggingPeer, Missed};
 pub(crate) use self::peer_state::Reconciled;
 pub use self::{
+    disclosure::{Access, Disclosed, Outgoing, StateAccess},
     peer_state::{Lacking, StateIds},
     redaction::Shown,
     supplied::CommonDescendant,

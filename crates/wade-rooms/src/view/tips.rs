@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, OwnedEventId, ServerName, events::StateEventType};
+use ruma::{OwnedEventId, ServerName, events::StateEventType};
 use wade_graph::{Event, EventHash, HistoryVisibility, Membership, Pdu, Slot};
 
-use crate::{HeadStatus, JoinBoundary, Result, View};
+use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;
@@ -14,11 +14,12 @@ const MAX_CHANGES: usize = 16;
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
     /// A later comer would have to ask for the state at each.
-    pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Pdu>> {
+    pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
         let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
         for tip in tips {
             let copy = self.find_copy_for(server, &tip.event_id())?;
-            let was_there = |tip: &Pdu| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
+            let was_there =
+                |tip: &Disclosed| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
             owed.extend(copy.filter(was_there));
         }
         Ok(owed)
@@ -34,17 +35,6 @@ impl View {
             }
         }
         Ok(lacking)
-    }
-
-    /// [`Self::copy_for`] by ID, which also finds an event that waits for its auth events.
-    pub fn find_copy_for(&self, server: &ServerName, id: &EventId) -> Result<Option<Pdu>> {
-        if let Some(event) = self.find(id)? {
-            return Ok(self.copy_for(server, event)?.map(|copy| copy.pdu.clone()));
-        }
-        let pending =
-            EventHash::of(id).map(|hash| self.cache.store.pending_event(self.cache.number, hash));
-        let Some(record) = pending.transpose()?.flatten() else { return Ok(None) };
-        Ok(self.may_see_without_state(server, &record.event)?.then(|| record.event.into_pdu()))
     }
 
     /// Whether history has been shared, or `server` has been in the room, since before `event`.

@@ -1,14 +1,13 @@
-//! History visibility: which users and servers may see an event.
+//! History visibility: which of our users may see an event.
 
 use std::sync::Arc;
 
 use ruma::{
     OwnedUserId, ServerName, UserId,
-    api::Direction::Forward,
     events::{StateEventType, TimelineEventType},
 };
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
-use wade_store::rooms::{Display, LogIndex, MembershipRecord};
+use wade_store::rooms::{LogIndex, MembershipRecord};
 
 use crate::{LogEntry, Result, View, engine::is_dummy};
 
@@ -76,11 +75,6 @@ impl View {
             || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
     }
 
-    /// Whether `server` is in the room and allowed by its ACL.
-    pub fn is_open_to(&self, server: &ServerName) -> Result<bool> {
-        Ok(self.status.destinations.contains(server) && self.status.acl.allows(server))
-    }
-
     /// One of the users of `server` who are known to be joined.
     pub fn a_member_on(&self, server: &ServerName) -> Result<Option<OwnedUserId>> {
         Ok(self.members_on(server, 1)?.pop().map(|join| join.sender().to_owned()))
@@ -92,61 +86,6 @@ impl View {
         let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
         let joined = entries.filter(|entry| entry.as_ref().map_or(true, is_joined)).take(limit);
         joined.map(|entry| self.event(entry?.event)).collect()
-    }
-
-    /// The event as `server` may have it. What it may not read it gets redacted, so that its graph
-    /// has no hole. A message that we have no state for yet is withheld instead, since the server
-    /// may turn out to be entitled to it, and would keep the redacted copy.
-    pub fn copy_for(&self, server: &ServerName, event: Arc<Event>) -> Result<Option<Arc<Event>>> {
-        if self.removal(server)?.is_some_and(|removal| !removal.covers(event.index)) {
-            return Ok(None);
-        } else if self.server_may_see(server, &event)? {
-            return Ok(Some(self.shown(event)?.event));
-        }
-        let meta = self.meta(event.index)?;
-        let is_decided =
-            meta.log_index.is_some() || meta.supplied_state.is_some() || meta.is_rejected();
-        Ok(is_decided.then(|| self.redacted_copy(&event)))
-    }
-
-    /// Whether a server that is or was in the room may have the event's content, or only its redacted form.
-    pub fn server_may_see(&self, server: &ServerName, event: &Event) -> Result<bool> {
-        if event.sender().server_name() == server
-            || event.target().is_some_and(|user| user.server_name() == server)
-        {
-            return Ok(true);
-        }
-        if let Some(removal) = self.removal(server)?
-            && !self.is_from_before(&removal, server, event)?
-        {
-            return Ok(false);
-        }
-        let meta = self.meta(event.index)?;
-        let row = meta.log_index.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
-        let backfilled = row.transpose()?.into_iter().flatten().find(LogEntry::is_backfilled);
-        let state = match (meta.state_before(), backfilled) {
-            (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
-            // We do not know who else was in the room then.
-            (_, Some(entry)) => {
-                return Ok(self.visibility_at(event, entry.state)? >= HistoryVisibility::Shared);
-            }
-            // An outlier is in some state or auth chain, which `/state` gives to every member.
-            (None, None) => {
-                return Ok(
-                    event.state_key().is_some() || self.may_see_without_state(server, event)?
-                );
-            }
-        };
-        let (visibility, members) =
-            (self.visibility_at(event, state)?, state.known_on(self, server)?);
-        // A partial state may omit the server's members. If we pushed the event to it, it may see it.
-        let is_presumed_in = state.is_partial()
-            && self.status.destinations.contains(server)
-            && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some();
-        Ok(visibility >= HistoryVisibility::Shared
-            || members.joined > 0
-            || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))
-            || is_presumed_in)
     }
 
     /// A change of visibility is itself visible under the more open of its two sides.

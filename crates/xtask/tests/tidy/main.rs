@@ -3,6 +3,7 @@
 mod cited_tests;
 mod import_cycles;
 mod links;
+mod lints;
 
 use std::{
     fs,

@@ -14,7 +14,6 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::watch, time};
-use wade_graph::HistoryVisibility;
 use wade_http::MatrixError;
 use wade_keys::Route;
 use wade_protocol::delegation::Report;
@@ -191,14 +190,11 @@ impl DelegateService {
         payload: Payload,
     ) -> wade_rooms::Result<HashSet<OwnedServerName>> {
         let read = move |view: &View| {
-            let (acl, members) = (&view.status().acl, view.status().destinations.servers());
-            let mut entitled = HashSet::from_iter(members.filter(|it| acl.allows(it)).cloned());
+            let mut entitled = HashSet::from_iter(view.status().destinations.servers().cloned());
             for (hash, _) in payload.iter() {
                 let Some(event) = view.find(&hash.event_id())? else { continue };
-                let state = view.meta(event.index)?.state_before().unwrap_or(view.status().state);
-                if HistoryVisibility::in_state(view, state)? < HistoryVisibility::Shared {
-                    entitled.retain(|it| view.server_may_see(it, &event).unwrap_or(false));
-                }
+                let news = view.news(event)?;
+                entitled.retain(|server| matches!(view.news_for(server, &news), Ok(Some(_))));
             }
             Ok(entitled)
         };

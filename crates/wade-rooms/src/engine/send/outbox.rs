@@ -82,6 +82,13 @@ impl Engine {
             };
             let is_in = new.known_on(&self.buffer, server)?.joined > 0;
             if is_in && !self.outbox.destinations.contains(server) {
+                // A provisional join may be a banned user's, so it earns nothing that a stranger
+                // could not have by joining (ruling 11). The end of the resync adds the honest ones.
+                if let Some(confirmed) = self.join.confirmed_state()
+                    && !(self.is_public_in(confirmed)? && self.is_public_in(new.known())?)
+                {
+                    continue;
+                }
                 // During partial state it may have been here all along, unlisted.
                 let is_owed_all = self.join.is_partial() && self.history_is_shared()?;
                 let start = if is_owed_all { self.outbox.floor() } else { self.outbox.end() };

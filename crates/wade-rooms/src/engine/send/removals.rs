@@ -11,7 +11,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot};
+use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot, State};
 use wade_store::{Batch, rooms::LogIndex};
 
 use crate::{
@@ -181,7 +181,10 @@ impl Engine {
         let earlier = Removal::read(self.cache(), &server)?;
         // Anybody who was ever let in can make such events for ever. So they earn newer heads only
         // where their server could see those anyway, by joining under another name.
-        if sign == Sign::JoinedOnABranch && !self.join.is_partial() && self.is_public()? {
+        if sign == Sign::JoinedOnABranch
+            && !self.join.is_partial()
+            && self.is_public_in(self.current.state())?
+        {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
             let waiting = Waiting { since: self.log.end(), readable_until };
             self.removals.waiting.insert(server, waiting);
@@ -232,9 +235,8 @@ impl Engine {
         Ok(members > 0)
     }
 
-    fn is_public(&self) -> Result<bool> {
-        let rules =
-            self.current.state().event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
+    pub(crate) fn is_public_in(&self, state: State) -> Result<bool> {
+        let rules = state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
         let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
         Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
     }

@@ -52,6 +52,15 @@ struct Inbox {
 
 impl Puppet {
     pub(crate) async fn new(world: &World) -> Self {
+        Self::on_host(world, "127.0.0.1").await
+    }
+
+    /// One that an ACL can tell from all the others, though ACLs ignore ports.
+    pub(crate) async fn on_another_host(world: &World) -> Self {
+        Self::on_host(world, "localhost").await
+    }
+
+    async fn on_host(world: &World, host: &str) -> Self {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
@@ -66,7 +75,7 @@ impl Puppet {
             .fallback_service(any(record).with_state(inbox.clone()));
         let certificate = CertificateDer::from_pem_file(world.certificate()).unwrap();
         let key = PrivateKeyDer::from_pem_file(world.private_key()).unwrap();
-        let name = Site::open(certificate, key, router).await.address.to_string();
+        let name = format!("{host}:{}", Site::open(certificate, key, router).await.port());
 
         let identity = Identity::from_seed(name.parse().unwrap(), "1".into(), &rand::random());
         keys.set(key_document(&identity)).unwrap();
@@ -203,6 +212,11 @@ impl Puppet {
     /// What it has been asked, other than for its key, for its stream and to take a transaction.
     pub(crate) fn requests(&self) -> Vec<String> {
         self.inbox.borrow().requests.clone()
+    }
+
+    /// Every event that has been pushed to it so far.
+    pub(crate) fn pushed(&self) -> Vec<Value> {
+        self.inbox.borrow().events.clone()
     }
 
     pub(crate) fn come_back(&self) {

@@ -114,9 +114,10 @@ impl Wire {
     }
 
     pub(crate) async fn read_to_end(&mut self) -> String {
-        let mut text = String::new();
-        patiently("the server hangs up", self.0.read_to_string(&mut text)).await.unwrap();
-        text
+        let mut bytes = Vec::new();
+        // A server that hangs up without ending the TLS session has still said all it had to.
+        patiently("the server hangs up", self.0.read_to_end(&mut bytes)).await.ok();
+        String::from_utf8_lossy(&bytes).into_owned()
     }
 }
 

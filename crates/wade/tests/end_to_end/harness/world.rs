@@ -55,7 +55,7 @@ impl World {
         let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
         // Servers are named by address and port, so one certificate serves them all.
         let key = KeyPair::generate().unwrap();
-        let params = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        let params = CertificateParams::new(["127.0.0.1", "localhost"].map(String::from)).unwrap();
         fs::write(world.authority(), authority.pem()).unwrap();
         fs::write(world.certificate(), params.signed_by(&key, &authority).unwrap().pem()).unwrap();
         fs::write(world.private_key(), key.serialize_pem()).unwrap();

@@ -81,6 +81,16 @@ impl Member {
         Self { server, join, rules: [of("m.room.power_levels"), of("m.room.join_rules")] }
     }
 
+    /// Another join, which cites the first whatever has happened since.
+    pub(crate) fn join_again(&self, room: &str, parent: &str) -> Signed {
+        let fields = json!({
+            "type": "m.room.member", "state_key": self.server.user(),
+            "content": { "membership": "join" },
+            "auth_events": [self.join, self.rules[0], self.rules[1]], "prev_events": [parent],
+        });
+        event(&self.server, room, fields)
+    }
+
     /// A message that passes its auth events.
     pub(crate) fn message(&self, room: &str, parents: &[String], body: &str) -> Signed {
         let (auth, content) = ([&self.join, &self.rules[0]], json!({ "body": body }));

@@ -11,3 +11,4 @@ mod rates;
 mod slow_readers;
 mod unauthenticated;
 mod ways_in;
+mod ways_out;

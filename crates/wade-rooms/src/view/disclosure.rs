@@ -1,0 +1,349 @@
+//! The one way out: what of a room another server may have.
+//!
+//! Every event that leaves for a peer is a [`Disclosed`], and only this module makes one, after
+//! checking the server's membership, the room's ACL and its history visibility. The crates that
+//! talk to peers are forbidden, by a lint, to take the JSON of a stored event in any other way.
+//!
+//! During partial state a provisional event may be a banned user's forgery, and a disclosure cannot
+//! be withdrawn. So the ACL and the history visibility must then allow it both as they seem to be
+//! and as they were last confirmed.
+
+use std::{ops::Deref, sync::Arc};
+
+use ruma::{
+    EventId, ServerName,
+    api::Direction::Forward,
+    events::{StateEventType, TimelineEventType},
+};
+use serde_json::value::RawValue;
+use wade_graph::{
+    Event, EventHash, EventIndex, HistoryVisibility, Membership, Pdu, RoomState, ServerAcl, Slot,
+};
+use wade_store::rooms::Display;
+
+use crate::{LogEntry, Removal, Result, Status, View};
+
+/// An event in the form in which one server may have it.
+#[derive(Clone, Debug)]
+pub struct Disclosed(Pdu);
+
+impl Disclosed {
+    pub fn json(&self) -> &RawValue {
+        self.0.json()
+    }
+}
+
+impl Deref for Disclosed {
+    type Target = Pdu;
+
+    fn deref(&self) -> &Pdu {
+        &self.0
+    }
+}
+
+/// Where a server stands with a room.
+#[derive(Clone, Debug)]
+pub enum Access {
+    Member,
+    /// It was in the room, and may still have what leads up to its removal.
+    Removed(Removal),
+    /// It is or was in the room, and the ACL shuts it out.
+    Denied,
+    /// As far as we know it was never in the room. During partial state it may well be.
+    Outsider,
+}
+
+/// A new event that is to go to many servers, with the part of the check that they all share done once.
+pub struct Outgoing {
+    event: Arc<Event>,
+    /// With any redaction applied.
+    copy: Disclosed,
+    is_for_all_members: bool,
+}
+
+impl Outgoing {
+    pub fn event(&self) -> &Pdu {
+        &self.copy
+    }
+
+    /// Decides the usual case without reading the disk. For any other, ask [`View::news_for`].
+    pub fn for_member(&self, status: &Status, server: &ServerName) -> Option<Disclosed> {
+        let is_member = status.destinations.contains(server) && status.acl.allows(server);
+        (self.is_for_all_members && is_member).then(|| self.copy.clone())
+    }
+}
+
+/// Proof that a server may have the events of a state and of its auth chain. History visibility
+/// does not apply to those, since no server can take part in a room without them.
+pub struct StateAccess(View);
+
+impl StateAccess {
+    pub fn view(&self) -> &View {
+        &self.0
+    }
+
+    /// Visits `events` in no particular order. A message is in no state, and is passed over.
+    pub fn visit<E: From<crate::Error>>(
+        &self,
+        events: impl IntoIterator<Item = EventIndex>,
+        mut visit: impl FnMut(Disclosed) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.0.visit_shown(events, |shown| match shown.event.state_key() {
+            Some(_) => visit(Disclosed(shown.event.pdu.clone())),
+            None => Ok(()),
+        })
+    }
+
+    /// In the order of `events`.
+    pub fn copies(
+        &self,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<Vec<Box<RawValue>>> {
+        let mut copies = Vec::new();
+        for event in events {
+            self.visit([event], |copy| -> Result<()> {
+                copies.push(copy.json().to_owned());
+                Ok(())
+            })?;
+        }
+        Ok(copies)
+    }
+}
+
+/// How much of one event a server may have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Share {
+    Nothing,
+    Redacted,
+    All,
+}
+
+impl View {
+    pub fn access(&self, server: &ServerName) -> Result<Access> {
+        let standing = self.standing(server)?;
+        let is_denied = !matches!(standing, Access::Outsider) && !self.acl_allows(server)?;
+        Ok(if is_denied { Access::Denied } else { standing })
+    }
+
+    /// Whether `server` is in the room and allowed by its ACL.
+    pub fn is_open_to(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.destinations.contains(server) && self.acl_allows(server)?)
+    }
+
+    /// The event as `server` may have it. What it may not read it gets redacted, so that its graph
+    /// has no hole.
+    pub fn copy_for(&self, server: &ServerName, event: Arc<Event>) -> Result<Option<Disclosed>> {
+        Ok(match self.share(server, &event)? {
+            Share::Nothing => None,
+            Share::Redacted => Some(Disclosed(event.redacted(self.version()))),
+            Share::All => Some(self.whole(event)?),
+        })
+    }
+
+    /// The event, if `server` may read it. For ways on which a redacted copy would be of no use.
+    pub fn readable_copy_for(
+        &self,
+        server: &ServerName,
+        event: Arc<Event>,
+    ) -> Result<Option<Disclosed>> {
+        (self.share(server, &event)? == Share::All).then(|| self.whole(event)).transpose()
+    }
+
+    /// [`Self::copy_for`] by ID, which also finds an event that waits for its auth events.
+    pub fn find_copy_for(&self, server: &ServerName, id: &EventId) -> Result<Option<Disclosed>> {
+        if let Some(event) = self.find(id)? {
+            return self.copy_for(server, event);
+        }
+        let store = &self.cache.store;
+        let pending = EventHash::of(id).map(|hash| store.pending_event(self.cache.number, hash));
+        let Some(record) = pending.transpose()?.flatten() else { return Ok(None) };
+        let may_see =
+            self.is_open_to(server)? && self.may_see_without_state(server, &record.event)?;
+        Ok(may_see.then(|| Disclosed(record.event.into_pdu())))
+    }
+
+    /// Prepares `event` for [`Self::news_for`].
+    pub fn news(&self, event: Arc<Event>) -> Result<Outgoing> {
+        let before = self.meta(event.index)?.state_before();
+        let visibility = before.map(|state| self.visibility_in(state)).transpose()?;
+        self.outgoing(event, visibility.unwrap_or(HistoryVisibility::Joined))
+    }
+
+    /// A new event, if `server` may read it. A member may read every change of state, as it could
+    /// through `/state`, and a server may read whatever is done to its own users.
+    pub fn news_for(&self, server: &ServerName, news: &Outgoing) -> Result<Option<Disclosed>> {
+        let may_read = news.for_member(&self.status, server).is_some()
+            || news.event.state_key().is_some() && self.is_open_to(server)?
+            || is_about(server, &news.event) && self.acl_allowed(server, &news.event)?
+            || self.share(server, &news.event)? == Share::All;
+        Ok(may_read.then(|| news.copy.clone()))
+    }
+
+    /// [`Self::news_for`], or else the redacted copy that `server` may have.
+    pub fn news_or_redacted_for(
+        &self,
+        server: &ServerName,
+        news: &Outgoing,
+    ) -> Result<Option<Disclosed>> {
+        match self.news_for(server, news)? {
+            None => self.copy_for(server, news.event.clone()),
+            readable => Ok(readable),
+        }
+    }
+
+    /// The right of `server` to the state at the event `at`, or to any state if that is `None`.
+    pub fn state_access(
+        &self,
+        server: &ServerName,
+        at: Option<EventIndex>,
+    ) -> Result<Option<StateAccess>> {
+        let may_have = match self.access(server)? {
+            Access::Member => true,
+            Access::Removed(removal) => at.is_some_and(|event| removal.covers(event)),
+            Access::Denied | Access::Outsider => false,
+        };
+        Ok(may_have.then(|| StateAccess(self.clone())))
+    }
+
+    /// The right of a server whose `join` we have just accepted. It does not wait for the current
+    /// state to count that join, which in the middle of a costly merge takes a while.
+    pub fn state_access_by_join(&self, join: &Event) -> Result<Option<StateAccess>> {
+        let may_have = join.membership() == Some(Membership::Join)
+            && !self.meta(join.index)?.is_rejected()
+            && self.acl_allows(join.sender().server_name())?;
+        Ok(may_have.then(|| StateAccess(self.clone())))
+    }
+
+    /// The few events that tell a server what room its user is invited to, or has knocked at.
+    pub fn preview_for_outsiders(&self) -> Result<Vec<Disclosed>> {
+        self.preview(self.status.state)?.into_iter().map(|event| self.whole(event)).collect()
+    }
+
+    /// `visibility` is that of the state before `event`.
+    pub(super) fn outgoing(
+        &self,
+        event: Arc<Event>,
+        visibility: HistoryVisibility,
+    ) -> Result<Outgoing> {
+        let is_for_all_members = (visibility >= HistoryVisibility::Shared
+            || event.state_key().is_some())
+            && self.displaced_acl()?.is_none();
+        Ok(Outgoing { copy: self.whole(event.clone())?, event, is_for_all_members })
+    }
+
+    /// The history visibility in `state`, no more open than it is confirmed to be.
+    pub(super) fn visibility_in(&self, state: RoomState) -> Result<HistoryVisibility> {
+        let visibility = HistoryVisibility::in_state(self, state)?;
+        if !state.is_partial() {
+            return Ok(visibility);
+        }
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let confirmed = self.status.confirmed_state.event(self, slot)?;
+        Ok(confirmed.map_or(visibility, |it| visibility.min(HistoryVisibility::set_by(&it))))
+    }
+
+    /// The check itself.
+    fn share(&self, server: &ServerName, event: &Event) -> Result<Share> {
+        let meta = self.meta(event.index)?;
+        let (may_have, was_there) = match self.standing(server)? {
+            Access::Member => (true, true),
+            Access::Removed(removal) => {
+                (removal.covers(event.index), self.is_from_before(&removal, server, event)?)
+            }
+            // We may have lost sight of it since, by leaving and coming back.
+            Access::Denied | Access::Outsider => {
+                let then = meta.state_before().filter(|state| !state.is_partial());
+                let then = then.map(|state| state.known_on(self, server)).transpose()?;
+                (then.is_some_and(|members| members.joined > 0), true)
+            }
+        };
+        // A message that has no state yet is withheld and not redacted. The server may turn out to
+        // be entitled to it, and would keep the redacted copy.
+        let is_decided =
+            meta.log_index.is_some() || meta.supplied_state.is_some() || meta.is_rejected();
+        Ok(if !may_have || !self.acl_allowed(server, event)? {
+            Share::Nothing
+        } else if is_about(server, event) || was_there && self.is_visible_to(server, event)? {
+            Share::All
+        } else if is_decided {
+            Share::Redacted
+        } else {
+            Share::Nothing
+        })
+    }
+
+    /// [`Self::access`], whatever the ACL says.
+    fn standing(&self, server: &ServerName) -> Result<Access> {
+        if self.status.destinations.contains(server) {
+            return Ok(Access::Member);
+        }
+        Ok(Removal::read(&self.cache, server)?.map_or(Access::Outsider, Access::Removed))
+    }
+
+    fn acl_allows(&self, server: &ServerName) -> Result<bool> {
+        Ok(self.status.acl.allows(server)
+            && self.displaced_acl()?.is_none_or(|it| ServerAcl::set_by(&it).allows(server)))
+    }
+
+    /// A server that the ACL shuts out is still sent what came before, and so hears of that.
+    fn acl_allowed(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        if self.acl_allows(server)? {
+            return Ok(true);
+        }
+        let Some(then) = self.meta(event.index)?.state_before() else { return Ok(false) };
+        Ok(ServerAcl::in_state(self, then)?.allows(server)
+            && self.displaced_acl()?.is_none_or(|it| ServerAcl::set_by(&it).allows(server)))
+    }
+
+    /// The confirmed ACL, if a provisional one has replaced it.
+    fn displaced_acl(&self) -> Result<Option<Arc<Event>>> {
+        if !self.status.state.is_partial() {
+            return Ok(None);
+        }
+        let slot = Slot::of(StateEventType::RoomServerAcl);
+        let current = self.status.state.known().get(self, slot)?.map(|entry| entry.event);
+        let confirmed = self.status.confirmed_state.event(self, slot)?;
+        Ok(confirmed.filter(|confirmed| Some(confirmed.index) != current))
+    }
+
+    /// The rules of history visibility, for a server (Client-Server API, "Room History Visibility").
+    fn is_visible_to(&self, server: &ServerName, event: &Event) -> Result<bool> {
+        let meta = self.meta(event.index)?;
+        let row = meta.log_index.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
+        let backfilled = row.transpose()?.into_iter().flatten().find(LogEntry::is_backfilled);
+        // A change of visibility is itself visible under the more open of its two sides.
+        let visibility_in = |state| -> Result<_> {
+            let is_change = *event.kind() == TimelineEventType::RoomHistoryVisibility
+                && event.state_key() == Some("");
+            let new = is_change.then(|| HistoryVisibility::set_by(event));
+            Ok(self.visibility_in(state)?.max(new.unwrap_or(HistoryVisibility::Joined)))
+        };
+        let state = match (meta.state_before(), backfilled) {
+            (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
+            // We do not know who else was in the room then.
+            (_, Some(entry)) => return Ok(visibility_in(entry.state)? >= HistoryVisibility::Shared),
+            // An outlier is in some state or auth chain, which `/state` gives to every member.
+            (None, None) if event.state_key().is_some() => return Ok(true),
+            (None, None) => return self.may_see_without_state(server, event),
+        };
+        let (visibility, members) = (visibility_in(state)?, state.known_on(self, server)?);
+        // A partial state may omit the server's members, so our own users' events go to all on the list.
+        let is_presumed_in = state.is_partial()
+            && self.status.destinations.contains(server)
+            && self.cache.store.transaction_of_event(self.cache.number, event.index)?.is_some();
+        Ok(visibility >= HistoryVisibility::Shared
+            || members.joined > 0
+            || members.invited > 0 && visibility.shows_to(Some(Membership::Invite))
+            || is_presumed_in)
+    }
+
+    fn whole(&self, event: Arc<Event>) -> Result<Disclosed> {
+        Ok(Disclosed(self.shown(event)?.event.pdu.clone()))
+    }
+}
+
+/// Whether one of the server's own users sent the event, or is its target.
+fn is_about(server: &ServerName, event: &Pdu) -> bool {
+    event.sender().server_name() == server
+        || event.target().is_some_and(|user| user.server_name() == server)
+}
