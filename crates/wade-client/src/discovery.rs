@@ -28,6 +28,8 @@ const FEATURES: &[&str] = &[
     "org.matrix.msc2285.stable",
     // Filtering the public directory by the type of room.
     "org.matrix.msc3827.stable",
+    // Authenticated media.
+    "org.matrix.msc3916.stable",
     // `state_after` in a sync.
     "org.matrix.msc4222",
     // Simplified sliding sync (MSC4186).

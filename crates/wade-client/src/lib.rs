@@ -11,6 +11,7 @@ mod discovery;
 mod encryption;
 mod filters;
 mod lookups;
+mod media;
 mod presence;
 mod profile;
 mod push;

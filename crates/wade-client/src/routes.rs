@@ -7,8 +7,8 @@ use http::Method;
 use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
-    account, account_data, devices, directory, discovery, encryption, filters, presence, profile,
-    push, receipts, rooms, services::Services, sync, third_party, typing, voip,
+    account, account_data, devices, directory, discovery, encryption, filters, media, presence,
+    profile, push, receipts, rooms, services::Services, sync, third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -22,6 +22,7 @@ pub(crate) fn all(services: Services) -> Api {
         discovery,
         encryption,
         filters,
+        media,
         presence,
         profile,
         push,
@@ -120,6 +121,21 @@ fn encryption(routes: Api) -> Api {
 
 fn filters(routes: Api) -> Api {
     routes.serve(filters::create).serve(filters::get)
+}
+
+fn media(routes: Api) -> Api {
+    routes
+        .serve_with_unread_body(media::upload)
+        .serve(media::reserve)
+        .serve_with_unread_body(media::upload_reserved)
+        .serve(media::config)
+        .serve(media::download)
+        .serve(media::download_as)
+        .serve(media::thumbnail)
+        .serve(media::deprecated::config)
+        .serve(media::deprecated::download)
+        .serve(media::deprecated::download_as)
+        .serve(media::deprecated::thumbnail)
 }
 
 fn presence(routes: Api) -> Api {

@@ -9,6 +9,7 @@ use wade_directory::Directory;
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
+use wade_media::Media;
 use wade_net::WebClient;
 use wade_poll::Poller;
 use wade_push::{Notifications, Push, PushRules, Pushers};
@@ -53,6 +54,7 @@ services! {
     one_time_keys: OneTimeKeys,
     filters: Filters,
     limiters: Arc<Limiters>,
+    media: Media,
     memberships: Memberships,
     nonces: Arc<Nonces>,
     notifications: Notifications,
@@ -84,8 +86,9 @@ impl Services {
         features: Features,
         push_gateways: WebClient,
     ) -> Self {
-        let Features { directory, encryption, openid_tokens, edu_queue, edu_handlers, .. } =
-            features;
+        let Features {
+            directory, encryption, media, openid_tokens, edu_queue, edu_handlers, ..
+        } = features;
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         let accounts = Accounts::new(us.clone(), store.clone());
         let lookups = Lookups::new(remote.clone());
@@ -123,6 +126,7 @@ impl Services {
             one_time_keys: encryption.one_time_keys,
             filters: Filters::new(store.clone()),
             limiters,
+            media,
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
             patience,

@@ -30,7 +30,9 @@ impl Api {
         let store = Store::open_in(folder.path()).unwrap();
         let rooms = Rooms::open(store.clone(), identity.clone()).await.unwrap();
         let transport = Transport::new(identity.clone(), Default::default()).unwrap();
-        let features = Features::start(&server_name, &store, &rooms, &transport).await.unwrap();
+        let media = wade_media::Settings { folder: folder.path().into(), ..Default::default() };
+        let features =
+            Features::start(&server_name, &store, &rooms, &transport, media).await.unwrap();
         let (spool, conduct) = (folder.path(), Default::default());
         let federation = Federation::start(
             identity,

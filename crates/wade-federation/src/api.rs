@@ -18,6 +18,7 @@ mod invite;
 mod key_hints;
 mod keys;
 mod large_answer;
+mod media;
 mod membership;
 mod offer;
 mod openid;
@@ -40,6 +41,7 @@ use wade_directory::Directory;
 use wade_edus::EduHandlers;
 use wade_encryption::{IdentityKeys, OneTimeKeys};
 use wade_keys::{KeyRing, verify::Verifier};
+use wade_media::Media;
 use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
@@ -82,6 +84,7 @@ parts! {
     directory: Directory,
     edu_handlers: EduHandlers,
     identity_keys: IdentityKeys,
+    media: Media,
     one_time_keys: OneTimeKeys,
     openid_tokens: OpenIdTokens,
     callers: Callers,
@@ -148,6 +151,9 @@ impl Api {
             .serve(directory::list)
             .serve(directory::search)
             .serve(encryption::devices)
+            .serve(media::download)
+            .serve(media::thumbnail)
+            .serve_raw(Method::GET, media::OLD_DOWNLOAD, media::old_download)
             .serve(openid::user_info)
             .with_body_limit(sizes::KEY_QUERY, |routes| {
                 routes.serve(encryption::claim).serve(encryption::query)

@@ -5,6 +5,7 @@ use wade_accounts::OpenIdTokens;
 use wade_directory::Directory;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_encryption::Encryption;
+use wade_media::Media;
 use wade_net::Transport;
 use wade_rooms::Rooms;
 use wade_store::{Result, Store};
@@ -16,6 +17,7 @@ pub struct Features {
     pub edu_handlers: EduHandlers,
     pub directory: Directory,
     pub encryption: Encryption,
+    pub media: Media,
     pub openid_tokens: OpenIdTokens,
 }
 
@@ -25,6 +27,7 @@ impl Features {
         store: &Store,
         rooms: &Rooms,
         transport: &Transport,
+        media: wade_media::Settings,
     ) -> Result<Self> {
         let (edu_queue, edu_handlers) =
             (EduQueue::open(store.clone()).await?, EduHandlers::default());
@@ -43,6 +46,7 @@ impl Features {
                 edu_queue.clone(),
                 &edu_handlers,
             ),
+            media: Media::new(us.to_owned(), store.clone(), transport.clone(), media),
             openid_tokens: OpenIdTokens::default(),
             edu_queue,
             edu_handlers,

@@ -190,6 +190,7 @@ impl Federation {
         Ok(Self {
             api: Api {
                 directory: features.directory,
+                media: features.media,
                 openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,
                 identity_keys: features.encryption.identity_keys,

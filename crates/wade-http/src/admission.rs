@@ -41,11 +41,16 @@ pub(crate) async fn admit<S, C: Caller<S>>(
 ) -> Result<Admitted<C>> {
     let outcome = try_admit(state, connection, request, &mut body, body_limit).await;
     if outcome.is_err() {
-        // Closing a socket with unread data in it resets it, and the caller would lose our answer.
-        let discard = async { while let Some(Ok(_)) = body.frame().await {} };
-        time::timeout(DISCARD_TIMEOUT, discard).await.ok();
+        discard(&mut body).await;
     }
     outcome
+}
+
+/// Reads what is left of a refused body. Closing a socket with unread data in it resets it, and the
+/// caller would lose our answer.
+pub(crate) async fn discard(body: &mut Body) {
+    let reading = async { while let Some(Ok(_)) = body.frame().await {} };
+    time::timeout(DISCARD_TIMEOUT, reading).await.ok();
 }
 
 async fn try_admit<S, C: Caller<S>>(

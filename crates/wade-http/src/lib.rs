@@ -29,6 +29,7 @@ mod property_path;
 mod reply;
 mod routes;
 mod stream;
+mod unread_body;
 
 pub use self::{
     caller::{Anyone, Caller, Satisfies},
@@ -41,4 +42,5 @@ pub use self::{
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},
     stream::{JsonStream, Progress},
+    unread_body::UnreadBody,
 };

@@ -14,7 +14,7 @@ use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
 
 use crate::{
-    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies,
+    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies, UnreadBody,
     admission::{Admitted, admit},
     incoming::is_read_only,
 };
@@ -89,14 +89,30 @@ impl<S: Send + Sync + 'static> Routes<S> {
         })
     }
 
+    /// Like [`Self::serve`], for a body that is not JSON and need not fit in memory. The parsed
+    /// request lacks it, and no limit has been applied to it.
+    pub fn serve_with_unread_body<H, T, C, R, F, A>(self, handler: H) -> Self
+    where
+        H: Fn(T, C, R, UnreadBody) -> F + Copy + Send + Sync + 'static,
+        T: FromRef<S>,
+        C: Caller<S> + Satisfies<R::Authentication>,
+        R: IncomingRequest,
+        F: Future<Output = Result<A>> + Send,
+        A: Reply,
+    {
+        const { assert!(!C::NEEDS_BODY, "the caller must be known before the body is read") };
+        R::PATH_BUILDER.all_paths().fold(self, |routes, path| {
+            let leave_unread = |body| (Body::empty(), UnreadBody::new(body));
+            routes.add(R::METHOD, path, leave_unread, move |state: T, caller: C, head, body| {
+                let answer = head.parse().map(|request| handler(state, caller, request, body));
+                async move { answer?.await }
+            })
+        })
+    }
+
     /// Serves a path whose handler parses for itself: ruma does not know it, or it carries fields
     /// of our own.
-    pub fn serve_raw<H, T, C, F, A>(
-        mut self,
-        method: Method,
-        path: &'static str,
-        handler: H,
-    ) -> Self
+    pub fn serve_raw<H, T, C, F, A>(self, method: Method, path: &'static str, handler: H) -> Self
     where
         H: Fn(T, C, Incoming) -> F + Copy + Send + Sync + 'static,
         T: FromRef<S>,
@@ -104,16 +120,38 @@ impl<S: Send + Sync + 'static> Routes<S> {
         F: Future<Output = Result<A>> + Send,
         A: Reply,
     {
+        let read_whole = |body| (body, ());
+        self.add(method, path, read_whole, move |state, caller, request, ()| {
+            handler(state, caller, request)
+        })
+    }
+
+    /// `split` divides a body into what is read before the handler runs, and what is left to it.
+    fn add<H, T, C, U, F, A>(
+        mut self,
+        method: Method,
+        path: &'static str,
+        split: fn(Body) -> (Body, U),
+        handler: H,
+    ) -> Self
+    where
+        H: Fn(T, C, Incoming, U) -> F + Copy + Send + Sync + 'static,
+        T: FromRef<S>,
+        C: Caller<S>,
+        U: Send + 'static,
+        F: Future<Output = Result<A>> + Send,
+        A: Reply,
+    {
         let (state, is_safe) = (Arc::clone(&self.state), is_read_only(&method, path));
         let body_limit = self.body_limit.unwrap_or(C::BODY_LIMIT);
         let endpoint: Endpoint = Arc::new(move |connection, head, body| {
-            let state = Arc::clone(&state);
+            let (state, (body, unread)) = (Arc::clone(&state), split(body));
             Box::pin(async move {
                 let Admitted { caller, request, payer, claim } =
                     admit::<S, C>(&state, &connection, head, body, body_limit).await?;
                 let handling = Box::pin(async move {
                     let (_claim, coding) = (claim, request.best_coding());
-                    let answer = handler(T::from_ref(&state), caller, request).await?;
+                    let answer = handler(T::from_ref(&state), caller, request, unread).await?;
                     match coding {
                         Some(coding) => answer.render_compressed(coding),
                         None => answer.render(),

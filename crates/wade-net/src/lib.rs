@@ -37,7 +37,7 @@ pub use url::Url;
 pub use self::{
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
-    transport::{Begun, FederationRequest, Limits, Listening, SpoolLimits, Transport},
+    transport::{Begun, Download, FederationRequest, Limits, Listening, SpoolLimits, Transport},
     web::WebClient,
     x_matrix::XMatrix,
 };

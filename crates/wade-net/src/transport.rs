@@ -1,5 +1,7 @@
 //! Sending one of ruma's federation requests to a server.
 
+mod download;
+
 use std::{fs::File, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -20,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use wade_graph::{Identity, escaping::Rewriter};
 use wade_limits::{Leases, has_too_many_items, members, sizes};
 
+pub use self::download::Download;
 use crate::{
     Error, Network, Refusal, Settings, SetupError, body,
     connect::{Connection, Connector},

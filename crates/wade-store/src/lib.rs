@@ -24,6 +24,7 @@ pub mod encryption;
 mod error;
 pub mod joins;
 mod keys;
+pub mod media;
 mod numbers;
 mod parallel;
 pub mod parked;

@@ -86,7 +86,8 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
-    let features = Features::start(&identity.server_name, store, &rooms, &transport).await;
+    let features =
+        Features::start(&identity.server_name, store, &rooms, &transport, settings.media).await;
     let features = features.with_context(|| storage.cannot_use())?;
     let federation = Federation::start(
         identity.clone(),

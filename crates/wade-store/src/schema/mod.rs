@@ -24,6 +24,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("sessions.sql"),
     include_str!("receipts.sql"),
     include_str!("pushers.sql"),
+    include_str!("media.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

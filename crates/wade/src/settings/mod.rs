@@ -34,6 +34,7 @@ pub(crate) struct Settings {
     pub turn: Option<Turn>,
     pub federation: Federation,
     pub registration: Registration,
+    pub media: wade_media::Settings,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
     pub presence: PresenceMode,
@@ -85,7 +86,7 @@ impl Settings {
 
     fn read(mut source: Source) -> Result<Self> {
         let server_name = source.take("server_name")?;
-        let data_dir = source.take("data_dir")?.unwrap_or_else(|| "data".into());
+        let data_dir: PathBuf = source.take("data_dir")?.unwrap_or_else(|| "data".into());
         let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
         let client_listen = source.take("client.listen")?;
         let client_public_url: Option<String> = source.take("client.public_url")?;
@@ -98,6 +99,7 @@ impl Settings {
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
         let registration = Registration::read(&mut source)?;
+        let media = read_media(&mut source, &data_dir, rate_limits)?;
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
@@ -139,6 +141,7 @@ impl Settings {
             turn: turn_secret.map(|shared_secret| Turn { uris: turn_uris, shared_secret }),
             federation,
             registration,
+            media,
             default_room_version: room_version
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,
@@ -214,6 +217,25 @@ impl Registration {
             mode: source.take("registration.mode")?.unwrap_or_default(),
         })
     }
+}
+
+fn read_media(
+    source: &mut Source,
+    data_dir: &Path,
+    rate_limits: RateLimits,
+) -> Result<wade_media::Settings> {
+    let folder = source.take("media.dir")?.unwrap_or_else(|| data_dir.join("media"));
+    let mut bytes = |name, default_mib: u32| {
+        anyhow::Ok(u64::from(source.take(name)?.unwrap_or(default_mib)) << 20)
+    };
+    Ok(wade_media::Settings {
+        max_file_bytes: bytes("media.max_file_mib", 50)?,
+        user_quota_bytes: bytes("media.user_quota_mib", 5120)?,
+        cache_bytes: bytes("media.cache_mib", 2048)?,
+        allow_unauthenticated: source.take("media.allow_unauthenticated")?.unwrap_or(false),
+        folder: source.resolve(folder),
+        rate_limits,
+    })
 }
 
 /// A range such as `10.0.0.0/8`, or a single address.

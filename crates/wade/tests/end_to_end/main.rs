@@ -16,6 +16,7 @@ mod harness;
 mod importing;
 mod interop;
 mod joining;
+mod media;
 mod operating;
 mod postgres;
 mod push;

@@ -28,6 +28,12 @@ pub(crate) struct Answer {
 }
 
 impl Answer {
+    pub(crate) fn parse(response: http::Response<Bytes>) -> anyhow::Result<Self> {
+        let (parts, body) = response.into_parts();
+        let body = serde_json::from_str(&escaping::escape(str::from_utf8(&body)?))?;
+        Ok(Self { status: parts.status.as_u16(), headers: parts.headers, body })
+    }
+
     #[track_caller]
     pub(crate) fn ok(self) -> Value {
         assert_eq!(self.status, 200, "{}", self.body);
@@ -95,13 +101,25 @@ impl Client {
         Some(self.try_request(Method::GET, "/_wade/ready", String::new()).await.ok()?.status)
     }
 
-    /// Each request has a connection of its own, so that none is left over from before a restart.
     pub(crate) async fn try_request(
         &self,
         method: Method,
         path: &str,
         body: String,
     ) -> anyhow::Result<Answer> {
+        let body = Bytes::from(escaping::unescape(&body).into_owned());
+        Answer::parse(self.exchange(method, path, None, body).await?)
+    }
+
+    /// Sends and receives bytes as they are. Each request has a connection of its own, so that none
+    /// is left over from before a restart.
+    pub(crate) async fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: Option<&str>,
+        body: Bytes,
+    ) -> anyhow::Result<http::Response<Bytes>> {
         let prefix = if path.starts_with("/_") || path.starts_with("/.") {
             ""
         } else {
@@ -113,12 +131,12 @@ impl Client {
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
+        if let Some(content_type) = content_type {
+            request = request.header(header::CONTENT_TYPE, content_type);
+        }
         let client = legacy::Client::builder(TokioExecutor::new()).build_http();
-        let body = Bytes::from(escaping::unescape(&body).into_owned());
         let (parts, body) = client.request(request.body(Full::new(body))?).await?.into_parts();
-        let body = body.collect().await?.to_bytes();
-        let body = serde_json::from_str(&escaping::escape(str::from_utf8(&body)?))?;
-        Ok(Answer { status: parts.status.as_u16(), headers: parts.headers, body })
+        Ok(http::Response::from_parts(parts, body.collect().await?.to_bytes()))
     }
 }
 

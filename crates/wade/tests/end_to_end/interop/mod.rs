@@ -7,6 +7,7 @@ mod carrying;
 mod encryption;
 mod ephemeral;
 mod hydrogen;
+mod media;
 mod odd_events;
 mod person;
 mod repair;

@@ -65,7 +65,7 @@ impl Synapse {
             "trusted_key_servers": [],
             "report_stats": false,
             "database": { "name": "sqlite3", "args": { "database": database } },
-            "enable_media_repo": false,
+            "media_store_path": "media",
             "signing_key": format!("ed25519 test {seed}"),
             "macaroon_secret_key": "only for tests",
             "enable_registration": true,

@@ -57,8 +57,10 @@ const UNRELATED: &[&str] = &[
     "/keys/upload",
     "/login",
     "/logout",
+    "/media/",
     "/openid/",
     "/org.matrix.msc2918/refresh",
+    "/org.matrix.msc3916/media/",
     "/presence/",
     "/profile/",
     "/pushers",
@@ -75,6 +77,7 @@ const UNRELATED: &[&str] = &[
     "/version",
     "/voip/",
     "/_matrix/key/",
+    "/_matrix/media/",
     "/_synapse/admin/v1/register",
 ];
 

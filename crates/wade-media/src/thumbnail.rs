@@ -1,0 +1,151 @@
+//! Making thumbnails (Client-Server API, "Thumbnails").
+
+use std::{
+    fmt,
+    fs::File,
+    io::{BufReader, Cursor},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use image::{
+    DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, ImageResult, Limits,
+};
+use ruma::{OwnedUserId, UInt, UserId, api::error::ErrorCode, media::Method};
+use tokio::{sync::Semaphore, task};
+use wade_http::{MatrixError, Result};
+use wade_limits::media::{DECODED_IMAGE_BYTES, DECODERS, IMAGE_SIDE};
+
+use crate::{
+    answer::MediaFile,
+    folder::{Draft, Folder},
+    labels::Labels,
+    turns::Turns,
+};
+
+/// The sides of the squares that are cropped, for avatars.
+const SQUARES: [u32; 4] = [32, 96, 256, 640];
+
+/// The boxes that an image is scaled to fit: the specification's, and one for dense screens.
+const BOXES: [(u32, u32); 6] =
+    [(32, 32), (96, 96), (320, 240), (640, 480), (800, 600), (1600, 1200)];
+
+/// One of the few sizes that we make, so that callers cannot fill the cache with one image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThumbnailSize {
+    Cropped { side: u32 },
+    Scaled { width: u32, height: u32 },
+}
+
+impl ThumbnailSize {
+    /// The smallest that is as large as was asked for, or else the largest.
+    pub fn at_least(width: UInt, height: UInt, method: Option<Method>) -> Result<Self> {
+        let [width, height] = [width, height].map(|side| u32::try_from(side).unwrap_or(u32::MAX));
+        if width == 0 || height == 0 {
+            return Err(MatrixError::invalid_param("A thumbnail's sides must be positive"));
+        }
+        let square = SQUARES.into_iter().find(|&side| side >= width.max(height));
+        let fitting = BOXES.into_iter().find(|it| it.0 >= width && it.1 >= height);
+        let (width, height) = fitting.unwrap_or(BOXES[BOXES.len() - 1]);
+        match (method.unwrap_or(Method::Scale), square) {
+            (Method::Crop, Some(side)) => Ok(Self::Cropped { side }),
+            (Method::Crop | Method::Scale, _) => Ok(Self::Scaled { width, height }),
+            _ => Err(MatrixError::invalid_param("The method must be `crop` or `scale`")),
+        }
+    }
+
+    /// An image is never enlarged.
+    fn apply(self, image: &DynamicImage) -> DynamicImage {
+        let (full_width, full_height) = (image.width(), image.height());
+        match self {
+            Self::Scaled { width, height } => {
+                image.thumbnail(width.min(full_width), height.min(full_height))
+            }
+            Self::Cropped { side } => {
+                // Shrinking first spares a copy of the whole image.
+                let short = full_width.min(full_height);
+                let side = side.min(short);
+                let [width, height] = [full_width, full_height].map(|it| it * side / short);
+                let small = image.thumbnail_exact(width, height);
+                small.crop_imm((width - side) / 2, (height - side) / 2, side, side)
+            }
+        }
+    }
+}
+
+/// Its name in the cache.
+impl fmt::Display for ThumbnailSize {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cropped { side } => write!(f, "crop-{side}"),
+            Self::Scaled { width, height } => write!(f, "scale-{width}x{height}"),
+        }
+    }
+}
+
+pub(crate) struct Thumbnailer {
+    folder: Folder,
+    /// By user. All other callers share one queue.
+    by_caller: Turns<Option<OwnedUserId>>,
+    decoders: Arc<Semaphore>,
+}
+
+impl Thumbnailer {
+    pub(crate) fn new(folder: Folder) -> Self {
+        Self { folder, by_caller: Turns::new(1), decoders: Arc::new(Semaphore::new(DECODERS)) }
+    }
+
+    pub(crate) async fn make(
+        &self,
+        original: MediaFile,
+        size: ThumbnailSize,
+        user: Option<&UserId>,
+    ) -> Result<Draft> {
+        let turn = self.by_caller.take(user.map(ToOwned::to_owned)).await;
+        let decoder = self.decoders.clone().acquire_owned().await.map_err(MatrixError::internal)?;
+        let file = original.file.into_std().await;
+        let shrinking = task::spawn_blocking(move || {
+            // Held by the thread, which runs on even if the caller hangs up.
+            let _turns = (turn, decoder);
+            shrink(file, size)
+        });
+        let (bytes, format) = match shrinking.await {
+            Ok(Ok(thumbnail)) => thumbnail,
+            Ok(Err(ImageError::Limits(_))) => {
+                return Err(MatrixError::too_large("The image is too large for a thumbnail"));
+            }
+            // A decoder that panics has met a malformed image too.
+            Ok(Err(_)) | Err(_) => {
+                return Err(MatrixError::bad_request(
+                    ErrorCode::Unknown,
+                    "That is not an image that we can read",
+                ));
+            }
+        };
+        let name = format!("thumbnail.{}", format.extensions_str()[0]);
+        let labels = Labels::new(Some(format.to_mime_type()), Some(&name));
+        self.folder.receive(&mut Some(Bytes::from(bytes)), labels).await
+    }
+}
+
+/// The format is told from the bytes, and the size is checked before any pixel is decoded. Of an
+/// animation only the first frame is read.
+fn shrink(file: File, size: ThumbnailSize) -> ImageResult<(Vec<u8>, ImageFormat)> {
+    let mut limits = Limits::no_limits();
+    limits.max_alloc = Some(DECODED_IMAGE_BYTES);
+    (limits.max_image_width, limits.max_image_height) = (Some(IMAGE_SIDE), Some(IMAGE_SIDE));
+    let mut reader = ImageReader::new(BufReader::new(file)).with_guessed_format()?;
+    reader.limits(limits.clone());
+    // Any other format may be transparent.
+    let format = reader.format().filter(|it| *it == ImageFormat::Jpeg).unwrap_or(ImageFormat::Png);
+
+    let mut decoder = reader.into_decoder()?;
+    limits.reserve(decoder.total_bytes())?;
+    let orientation = decoder.orientation()?;
+    let mut image = DynamicImage::from_decoder(decoder)?;
+    image.apply_orientation(orientation);
+
+    let mut encoded = Cursor::new(Vec::new());
+    size.apply(&image).write_to(&mut encoded, format)?;
+    Ok((encoded.into_inner(), format))
+}

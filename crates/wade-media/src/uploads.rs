@@ -1,0 +1,176 @@
+//! Our own users' files, which are kept for good.
+
+use std::time::Duration;
+
+use http::StatusCode;
+use ruma::{OwnedServerName, OwnedUserId, UserId, api::error::ErrorCode};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
+use wade_http::{MatrixError, Result, UnreadBody};
+use wade_limits::media::{
+    FILE_OVERHEAD, RESERVATION_LIFETIME, RESERVATIONS_PER_USER, TRANSFERS_PER_USER,
+};
+use wade_store::{Batch, Store, media::MediaRecord};
+
+use crate::{
+    answer::MediaFile, folder::Folder, labels::Labels, not_found, now_ms, turns::Turns,
+    uri::MediaUri,
+};
+
+pub struct Uploads {
+    server_name: OwnedServerName,
+    store: Store,
+    folder: Folder,
+    quota_bytes: u64,
+    transfers: Turns<OwnedUserId>,
+    /// Held from the check of a user's quota or reservations until the commit.
+    changes: Turns<OwnedUserId>,
+    /// Wakes the downloads that are waiting for an upload.
+    completed: watch::Sender<()>,
+}
+
+enum Status {
+    Uploaded(MediaRecord),
+    ReservedBy(OwnedUserId),
+    Unknown,
+}
+
+impl Uploads {
+    pub(crate) fn new(
+        server_name: OwnedServerName,
+        store: Store,
+        folder: Folder,
+        quota_bytes: u64,
+    ) -> Self {
+        let (transfers, changes) = (Turns::new(TRANSFERS_PER_USER), Turns::new(1));
+        let completed = watch::Sender::new(());
+        Self { server_name, store, folder, quota_bytes, transfers, changes, completed }
+    }
+
+    /// Returns once the file and its record are on the disk.
+    pub async fn add(&self, user: &UserId, labels: Labels, body: UnreadBody) -> Result<MediaUri> {
+        let uri = MediaUri::random(self.server_name.clone());
+        self.save(&uri, user, labels, body, || async { Ok(()) }).await?;
+        Ok(uri)
+    }
+
+    /// Hands out a URI for [`Self::complete`], and says in milliseconds since 1970 when it expires.
+    pub async fn reserve(&self, user: &UserId) -> Result<(MediaUri, u64)> {
+        let _turn = self.changes.take(user.to_owned()).await;
+        let (owner, now) = (user.to_owned(), now_ms());
+        let open =
+            self.store.read(move |store| store.media_reservation_expiries(&owner, now)).await?;
+        if open.len() as u64 >= RESERVATIONS_PER_USER {
+            return Err(MatrixError::limit_exceeded(Duration::from_millis(open[0] - now)));
+        }
+        let uri = MediaUri::random(self.server_name.clone());
+        let (mut batch, expires) = (Batch::default(), now + RESERVATION_LIFETIME.as_secs() * 1000);
+        batch.reserve_media(uri.media_id(), user, now, expires);
+        self.store.commit(batch).await?;
+        Ok((uri, expires))
+    }
+
+    /// Uploads to a URI that the user has reserved.
+    pub async fn complete(
+        &self,
+        uri: &MediaUri,
+        user: &UserId,
+        labels: Labels,
+        body: UnreadBody,
+    ) -> Result<()> {
+        self.save(uri, user, labels, body, || self.check_reservation(uri, user)).await?;
+        self.completed.send_replace(());
+        Ok(())
+    }
+
+    /// Waits up to `timeout` for a file whose URI is only reserved.
+    pub(crate) async fn get(&self, uri: &MediaUri, timeout: Duration) -> Result<MediaFile> {
+        let (mut completed, deadline) = (self.completed.subscribe(), Instant::now() + timeout);
+        loop {
+            match self.status(uri).await? {
+                Status::Uploaded(record) => {
+                    return self.folder.open(&record).await?.ok_or_else(|| {
+                        tracing::warn!("the media folder lacks the file for {}", uri.to_mxc());
+                        not_found()
+                    });
+                }
+                Status::Unknown => return Err(not_found()),
+                Status::ReservedBy(_) => {
+                    let waiting = time::timeout_at(deadline, completed.changed());
+                    waiting.await.map_err(|_| not_yet_uploaded())?.ok();
+                }
+            }
+        }
+    }
+
+    /// The checks are made before the transfer, to spare it, and again where no other can overtake.
+    async fn save<F: Future<Output = Result<()>>>(
+        &self,
+        uri: &MediaUri,
+        user: &UserId,
+        labels: Labels,
+        mut body: UnreadBody,
+        check_uri: impl Fn() -> F,
+    ) -> Result<()> {
+        let _transfer = self.transfers.take(user.to_owned()).await;
+        let declared = body.declared_length().unwrap_or(0);
+        self.folder.check_size(declared)?;
+        check_uri().await?;
+        self.check_quota(user, declared).await?;
+        let draft = self.folder.receive(&mut body, labels).await?;
+
+        let _turn = self.changes.take(user.to_owned()).await;
+        check_uri().await?;
+        self.check_quota(user, draft.size).await?;
+        let mut batch = Batch::default();
+        batch.add_media(&self.folder.keep(draft, uri.original()).await?, Some(user));
+        batch.remove_media_reservation(uri.media_id());
+        // The file stays if this fails, since a commit that was cut off may have succeeded.
+        self.store.commit(batch).await?;
+        Ok(())
+    }
+
+    async fn check_quota(&self, user: &UserId, size: u64) -> Result<()> {
+        let user = user.to_owned();
+        let used = self.store.read(move |store| store.uploaded_media_usage(&user)).await?;
+        if used.bytes + size + (used.files + 1) * FILE_OVERHEAD > self.quota_bytes {
+            return Err(MatrixError::forbidden("You have used up your space for uploads"));
+        }
+        Ok(())
+    }
+
+    async fn check_reservation(&self, uri: &MediaUri, user: &UserId) -> Result<()> {
+        match self.status(uri).await? {
+            Status::ReservedBy(owner) if owner == user => Ok(()),
+            Status::ReservedBy(_) => Err(MatrixError::forbidden("Another user reserved that ID")),
+            Status::Unknown => Err(not_found()),
+            Status::Uploaded(_) => Err(MatrixError::new(
+                StatusCode::CONFLICT,
+                ErrorCode::CannotOverwriteMedia,
+                "That media has been uploaded already",
+            )),
+        }
+    }
+
+    async fn status(&self, uri: &MediaUri) -> Result<Status> {
+        if uri.server_name() != self.server_name {
+            return Ok(Status::Unknown);
+        }
+        let key = uri.original();
+        // One commit replaces the reservation with the record, so the record is read second.
+        self.store
+            .read(move |store| {
+                let reserver = store.media_reserver(&key.media_id, now_ms())?;
+                let uploaded = store.media(&key)?.map(Status::Uploaded);
+                Ok(uploaded.or(reserver.map(Status::ReservedBy)).unwrap_or(Status::Unknown))
+            })
+            .await
+    }
+}
+
+pub(crate) fn not_yet_uploaded() -> MatrixError {
+    let status = StatusCode::GATEWAY_TIMEOUT;
+    MatrixError::new(status, ErrorCode::NotYetUploaded, "The media has not been uploaded yet")
+}
