@@ -3,14 +3,14 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use ruma::{
     CanonicalJsonObject, CanonicalJsonValue, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId,
     OwnedServerName, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::time;
+use tokio::time::{self, Instant};
 use wade_delivery::outside::outside_event;
 use wade_graph::{Citations, Draft, Membership, RoomVersion, Unverified, Verified};
 use wade_protocol::{
@@ -22,14 +22,15 @@ use wade_resync::failure::{Failure, Result};
 use super::Remote;
 
 /// A cold request and the resident's fetch of our key, at 80 ms a round trip. A server that has
-/// not answered by then keeps its chance, but the next one is asked too.
+/// not answered by then keeps its chance, but the next one is asked too. Each further silent server
+/// gets half as long, so that all have been asked within twice this time.
 const HEAD_START: Duration = Duration::from_millis(700);
-/// A cold request alone. It is all that a server gets which has not even served its keys by then,
-/// when the next is a Wade server that has.
-const SHORT_HEAD_START: Duration = Duration::from_millis(350);
 /// Likewise for the answer to our event. The next server is then sent an event of
 /// its own, since it may lack the first one's parents.
 const SECOND_HEAD_START: Duration = Duration::from_secs(1);
+/// A server that refuses may only have missed an invite or an unban, so the others are heard too.
+/// But after this long the user is told, so that a refusal is as quick as a join.
+const REFUSAL_DEADLINE: Duration = Duration::from_secs(2);
 /// Each may end up in the room's history, and costs a resident a whole answer.
 const MAX_SENT_AT_ONCE: usize = 2;
 const MAX_SERVERS: usize = 20;
@@ -157,7 +158,9 @@ impl Remote {
         let mut unasked = servers.iter().cloned().peekable();
         let (mut offers, mut sent) = (FuturesUnordered::new(), FuturesUnordered::new());
         let (mut most_telling, mut last_asked) = (Failure::NoServers, None);
+        let (began, mut head_start, mut refused_at) = (Instant::now(), HEAD_START, None);
         loop {
+            let deadline = refused_at.map(|at| (began + REFUSAL_DEADLINE).max(at + HEAD_START));
             let may_send = sent.len() < MAX_SENT_AT_ONCE;
             if may_send {
                 last_asked = unasked.next();
@@ -181,7 +184,15 @@ impl Remote {
                         Err(failure) => Err(failure),
                     }
                 }
-                () = self.head_start(last_asked.as_ref(), unasked.peek()) => continue,
+                () = self.head_start(head_start, last_asked.as_ref(), unasked.peek().cloned()),
+                    if may_send && unasked.len() > 0 =>
+                {
+                    head_start /= 2;
+                    continue;
+                }
+                Some(()) = OptionFuture::from(deadline.map(time::sleep_until)), if sent.is_empty() => {
+                    return Err(most_telling);
+                }
             };
             let outcome = match answer {
                 Ok(answer) => conclude(answer).await,
@@ -190,6 +201,10 @@ impl Remote {
             match outcome {
                 Err(failure @ (Failure::Peer(..) | Failure::UnsupportedVersion(_))) => {
                     tracing::info!(room = %wish.room, "no {}: {failure}", wish.membership.as_str());
+                    if is_final(&failure) {
+                        refused_at.get_or_insert_with(Instant::now);
+                        head_start = Duration::ZERO;
+                    }
                     if weight(&failure) > weight(&most_telling) {
                         most_telling = failure;
                     }
@@ -199,12 +214,19 @@ impl Remote {
         }
     }
 
-    async fn head_start(&self, asked: Option<&OwnedServerName>, next: Option<&OwnedServerName>) {
-        time::sleep(SHORT_HEAD_START).await;
+    /// Waits for `full`, or for half of it if `asked` has not even served its keys by then and
+    /// `next` is a Wade server that has.
+    async fn head_start(
+        &self,
+        full: Duration,
+        asked: Option<&OwnedServerName>,
+        next: Option<OwnedServerName>,
+    ) {
+        time::sleep(full / 2).await;
         let keys = &self.peer_clients.keys;
         let is_silent = asked.is_some_and(|asked| !keys.has_met(asked));
-        if !(is_silent && next.is_some_and(|next| keys.shares(next, Extension::FastJoin))) {
-            time::sleep(HEAD_START - SHORT_HEAD_START).await;
+        if !(is_silent && next.is_some_and(|next| keys.shares(&next, Extension::FastJoin))) {
+            time::sleep(full / 2).await;
         }
     }
 
@@ -226,6 +248,15 @@ impl Remote {
 /// Leaves the sending to the conclusion, for an event that nobody is in a hurry over.
 pub(super) async fn sent_singly(signed: Signed) -> Result<Signed> {
     Ok(signed)
+}
+
+/// Whether every server that is up to date would say the same. One that cannot authorize a
+/// restricted join says 400, and another may well be able to.
+fn is_final(failure: &Failure) -> bool {
+    let errcode = failure.refusal().and_then(|refusal| refusal.errcode.as_deref());
+    matches!(failure, Failure::UnsupportedVersion(_))
+        || failure.status().map(u16::from) == Some(403)
+        || errcode == Some("M_INCOMPATIBLE_ROOM_VERSION")
 }
 
 /// A server that knows the room and says no tells the user more than one that is not in it.
