@@ -30,7 +30,7 @@ use wade_resync::{
 };
 use wade_rooms::{Room, Rooms};
 
-use self::{driver::Driver, round::Round};
+use self::{catch_up::CatchUp, driver::Driver, round::Round};
 use crate::inbound::Inbox;
 
 const MAX_CLAIMS: usize = 64;
@@ -75,9 +75,11 @@ impl Repair {
             asking: Semaphore::new(MAX_ASKING),
             pulling: RoomLocks::default(),
         });
+        let catch_up = CatchUp::new(shared.clone());
         if !catch_up_wait.is_zero() {
-            catch_up::start(rooms.all(), &shared, catch_up_wait);
+            rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }
+        tokio::spawn(catch_up.supervise(rooms.clone()));
         (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
     }
 

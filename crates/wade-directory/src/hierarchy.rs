@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use wade_graph::{Graph, Prefix};
 use wade_http::Result;
-use wade_rooms::View;
+use wade_rooms::{Room, View};
 
 use crate::{Asker, Directory, Summary, not_found};
 
@@ -57,7 +57,10 @@ impl Directory {
         suggested_only: bool,
     ) -> Result<Option<Parent>> {
         let room = self.live_room(id).filter(|room| room.status().acl.allows(server));
-        let Some(room) = room else { return Ok(None) };
+        // A large space's children come only with its full state. Until then others know better.
+        let has_children =
+            |room: &Room| room.status().resync.is_none_or(|it| !it.has_only_settings);
+        let Some(room) = room.filter(has_children) else { return Ok(None) };
         let summary = room.read(Summary::of).await?;
         if !self.may_preview(&Asker::Server(server.to_owned()), &summary).await? {
             return Ok(None);

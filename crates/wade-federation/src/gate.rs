@@ -37,7 +37,9 @@ impl From<Error> for Denial {
             Error::Unauthorized(_) | Error::Lacks(_) => MatrixError::forbidden(error),
             Error::Malformed(_) | Error::Invalid(_) => MatrixError::bad_json(error),
             Error::PartialState => MatrixError::new(StatusCode::FORBIDDEN, PARTIAL_STATE, error),
-            Error::Busy => MatrixError::limit_exceeded(std::time::Duration::from_secs(1)),
+            Error::Busy | Error::CatchingUp => {
+                MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
+            }
             Error::Store(error) => MatrixError::internal(error),
         })
     }

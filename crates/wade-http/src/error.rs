@@ -149,6 +149,7 @@ impl From<wade_rooms::Error> for MatrixError {
             Error::Malformed(Malformed::TooLarge) => Self::too_large(error),
             Error::Malformed(_) | Error::Invalid(_) => Self::bad_json(error),
             Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
+            Error::CatchingUp => later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error),
             Error::Lacks(_) | Error::Busy => later(ErrorCode::Unknown, error),
             Error::Store(error) => error.into(),
         }

@@ -12,7 +12,7 @@ use crate::digest::EncodedDigest;
 /// Asks for a manifest.
 pub const PARAMETER: &str = "org.riverbendcommons.checkpoint=1";
 
-/// The state is the members in `chunks`, without those `removed` and with the events `added`.
+/// The state is the events in `chunks`, without those `removed` and with the events `added`.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub id: u32,
@@ -24,7 +24,7 @@ pub struct Manifest {
     pub seeders: Vec<OwnedServerName>,
     pub removed: Vec<OwnedEventId>,
     pub added: Vec<OwnedEventId>,
-    /// Members that may have been redacted only after their chunk was packed.
+    /// Events that may have been redacted only after their chunk was packed.
     pub redacted: BTreeSet<OwnedEventId>,
     /// The members among the `added`, with their auth chains.
     pub pdus: Vec<Box<RawValue>>,
@@ -43,11 +43,10 @@ impl Manifest {
     /// Enough for several million members.
     const MAX_CHUNKS: usize = 16_384;
 
-    /// `None` unless they are of members, in order, and do not overlap.
+    /// `None` unless they are in order and do not overlap.
     pub fn subtrees(&self) -> Option<Vec<Subtree>> {
         let subtree = |Listed(prefix, digest): &Listed| {
-            let prefix = Prefix::from_hex(prefix).filter(|p| Prefix::MEMBERS.covers(p))?;
-            Some(Subtree { prefix, digest: (*digest).into() })
+            Some(Subtree { prefix: Prefix::from_hex(prefix)?, digest: (*digest).into() })
         };
         let subtrees: Vec<_> = self.chunks.iter().map(subtree).collect::<Option<_>>()?;
         let is_apart =

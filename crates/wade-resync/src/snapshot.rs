@@ -97,7 +97,9 @@ impl Snapshots {
         let (this, id) = (self.clone(), room.id().to_owned());
         room.read(move |view| {
             let _turn = turn;
-            if state.member_counts(view)?.entries <= this.0.largest_small {
+            if state.member_counts(view)?.entries <= this.0.largest_small
+                && !view.has_much_other_state(state.0)?
+            {
                 return Ok(None);
             }
             let plan = this.present_plan(&id, view)?;

@@ -20,6 +20,9 @@ pub enum Error {
     /// Not a refusal: ask again once the room has that event.
     #[error("the room does not have {0}")]
     Lacks(OwnedEventId),
+    /// Not a refusal: ask again once the room has got back the events that it has lost.
+    #[error("this server has lost events, and is still catching up with the room")]
+    CatchingUp,
     /// Too many of this server's events are pending already. None of these was taken.
     #[error("too many events are waiting for others")]
     Busy,

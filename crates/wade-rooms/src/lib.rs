@@ -60,7 +60,7 @@ pub use self::{
     room::{Comparison, JoinAnswer, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
-    status::{MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
+    status::{CatchingUp, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed,

@@ -14,6 +14,7 @@ pub(crate) struct Notifier {
     pub(crate) fetches: DirtyRooms,
     pub(crate) repairs: DirtyRooms,
     pub(crate) checks: DirtyRooms,
+    pub(crate) catch_ups: DirtyRooms,
     pub(crate) destination_changes: DirtyRooms,
     pub(crate) device_lists: DirtyRooms,
     pub(crate) backfills: DirtyRooms,
@@ -43,6 +44,9 @@ impl Notifier {
         }
         if now.unconfirmed.is_some() && before.is_none_or(|b| b.unconfirmed != now.unconfirmed) {
             self.join_confirmations.mark(room);
+        }
+        if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
+            self.catch_ups.mark(room);
         }
         let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
         if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {

@@ -13,8 +13,8 @@ use wade_graph::{
 use wade_store::rooms::ClientTransaction;
 
 use crate::{
-    Arrival, Authenticity, Backfilled, Error, History, Lacking, Members, Result, StateIds, Status,
-    View,
+    Arrival, Authenticity, Backfilled, CatchingUp, Error, History, Lacking, Members, Result,
+    StateIds, Status, View,
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
     notifier::Notifier,
@@ -409,6 +409,24 @@ impl Room {
         witness: OwnedServerName,
     ) -> Result<()> {
         self.writer.call(move |engine| engine.add_uncounted_head(head, &witness)).await
+    }
+
+    /// Has a shared room sign nothing until it has caught up, since its disk is known to be old.
+    pub async fn begin_catching_up(&self) -> Result<()> {
+        let begin = |engine: &mut Engine| {
+            engine.begin_catching_up();
+            Ok(())
+        };
+        self.writer.call(begin).await
+    }
+
+    /// Lets the room sign again, unless more of our lost events have come back since `as_of`.
+    pub async fn end_catching_up(&self, as_of: CatchingUp) -> Result<()> {
+        let end = move |engine: &mut Engine| {
+            engine.end_catching_up(as_of);
+            Ok(())
+        };
+        self.writer.call(end).await
     }
 
     /// Extends a stay's history with those events of `history` that continue it.

@@ -223,6 +223,11 @@ impl Rooms {
         self.attend(&self.0.news.join_confirmations).await
     }
 
+    /// Waits for rooms that have begun [catching up](crate::Status::catching_up). For one caller only.
+    pub async fn awaiting_catch_up(&self) -> Vec<Room> {
+        self.attend(&self.0.news.catch_ups).await
+    }
+
     async fn attend(&self, dirty: &DirtyRooms) -> Vec<Room> {
         dirty.take().await.iter().filter_map(|id| self.get(id)).collect()
     }

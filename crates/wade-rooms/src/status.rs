@@ -39,6 +39,9 @@ pub struct Status {
     /// The end of the stay before this one, if our users never left it: its join was denied.
     pub abandoned: Option<Mark>,
 
+    /// `Some` while the room has lost events, and so signs none.
+    pub catching_up: Option<CatchingUp>,
+
     pub outbox_end: OutboxIndex,
     pub destinations: Destinations,
     /// That of `state`.
@@ -127,6 +130,8 @@ pub struct Resync {
     pub join_parents: Vec<OwnedEventId>,
     /// Slots that the resident filled with events which we could not verify in time.
     pub unverified: imbl::OrdSet<Slot>,
+    /// Whether the resident left out all but the room's settings, and not only the members.
+    pub has_only_settings: bool,
     pub resident: OwnedServerName,
 }
 
@@ -138,4 +143,11 @@ impl Tips {
     pub fn iter(&self) -> impl Iterator<Item = EventHash> {
         self.0.iter().flat_map(FairList::iter)
     }
+}
+
+/// The room has lost events, and has not caught up yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchingUp {
+    /// How many of our own events have come back so far.
+    pub(crate) own_events_found: u32,
 }

@@ -27,7 +27,7 @@ pub(crate) fn restore(settings: &Settings, folder: &Path) -> Result<()> {
     if let Some(database) = &settings.postgres {
         bail!(
             "this server uses {database}; stop all its processes and restore that with \
-             `pg_restore`, or restore a SQLite backup without `storage.url` and run `wade migrate`"
+             `pg_restore` and run `wade restored`, or restore a SQLite backup without `storage.url` and run `wade migrate`"
         );
     }
     copy(folder, &settings.data_dir, &settings.server_name, Purpose::Restore)?;

@@ -5,6 +5,7 @@
 
 mod availability;
 mod backup;
+mod catching_up;
 mod data_dir;
 mod embedded;
 mod handshake_limiter;
@@ -51,6 +52,13 @@ enum Command {
     Backup { folder: PathBuf },
     /// Bring a backup into a data folder that has no database.
     Restore { folder: PathBuf },
+    /// Tell a stopped server that its database is an old copy, so that it catches up before it signs.
+    Restored,
+    /// Let a stopped server sign events although it has lost some and has not caught up.
+    SignAnyway {
+        /// Only in this room.
+        room: Option<ruma::OwnedRoomId>,
+    },
     /// Move a stopped server from SQLite to the PostgreSQL database at `storage.url`.
     Migrate,
 }
@@ -74,7 +82,10 @@ fn run(arguments: Arguments) -> Result<()> {
         Command::Serve => runtime.block_on(serve::serve(settings)),
         Command::Import { events } => runtime.block_on(import::import(settings, &events)),
         Command::Backup { folder } => backup::backup(&settings, &folder),
-        Command::Restore { folder } => backup::restore(&settings, &folder),
+        Command::Restore { folder } => backup::restore(&settings, &folder)
+            .and_then(|()| runtime.block_on(catching_up::restored(&settings))),
+        Command::Restored => runtime.block_on(catching_up::restored(&settings)),
+        Command::SignAnyway { room } => runtime.block_on(catching_up::sign_anyway(&settings, room)),
         Command::Migrate => migrate::migrate(&settings),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.

@@ -76,6 +76,11 @@ impl Patience {
                 self.full_state(room).await?;
                 Ok(room.send(draft, transaction).await?)
             }
+            Err(Error::CatchingUp) => {
+                let caught_up = room.until(|status| status.catching_up.is_none());
+                timeout(self.0, caught_up).await.map_err(|_| Error::CatchingUp)?;
+                Ok(room.send(draft, transaction).await?)
+            }
             sent => Ok(sent?),
         }
     }

@@ -1,15 +1,23 @@
-//! Finding out, after a start, whether our disk is older than what we once had.
+//! Catching up with a room when our disk may be older than what we once had.
 //!
-//! Only peers can tell. So the first request for a room waits until a few of them have named their
-//! heads, and we hold those (journal/lost-disks.md).
+//! After a start only peers can tell whether it is. So the first request for a room waits until a
+//! few of them have named their heads and we hold those, but only for a while: most starts lose
+//! nothing, and a partition must not silence our users.
+//!
+//! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
+//! takes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedEventId;
-use tokio::{sync::Semaphore, time};
+use tokio::{
+    sync::Semaphore,
+    task::JoinSet,
+    time::{self, Instant},
+};
 use wade_resync::failure::Failure;
-use wade_rooms::{Error, Result, Room};
+use wade_rooms::{Error, Result, Room, Rooms};
 
 use super::{Shared, driver::peers_of, machine::Peers, round::Round};
 
@@ -20,78 +28,119 @@ const ENOUGH: usize = 3;
 /// A first sync wants all of a user's rooms at once.
 const ROOMS_AT_ONCE: usize = 64;
 
-/// Any member could name heads that it never serves, so the wait for them must end.
+/// Any member could name heads that it never serves, so each attempt must end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
-/// Holds back each of `rooms`. Peers have `timeout` to name their heads.
-pub(super) fn start(rooms: Vec<Room>, shared: &Arc<Shared>, timeout: Duration) {
-    let turns = Arc::new(Semaphore::new(ROOMS_AT_ONCE));
-    for room in rooms {
-        let (doubt, shared, turns) = (room.block_sends(), shared.clone(), turns.clone());
+/// While a room knows that it is behind, each attempt gives peers longer, between these bounds.
+/// The pause before the next attempt is as long.
+const SHORTEST_TIMEOUT: Duration = Duration::from_secs(1);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Whose heads an attempt has brought us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Level {
+    WithNobody,
+    WithSome,
+    /// With all who answered, or else the room has no other server.
+    WithAll,
+}
+
+/// Clones take turns in asking.
+#[derive(Clone)]
+pub(super) struct CatchUp {
+    shared: Arc<Shared>,
+    turns: Arc<Semaphore>,
+}
+
+impl CatchUp {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)) }
+    }
+
+    /// Holds back the first request for `room`. Peers have `timeout` to name their heads.
+    pub(super) fn after_start(&self, room: Room, timeout: Duration) {
+        let (this, block) = (self.clone(), room.block_sends());
         tokio::spawn(async move {
-            doubt.matters().await;
-            if let Err(error) = catch_up(&room, &shared, &turns, timeout).await {
-                tracing::warn!(room = %room.id(), "it could not catch up: {error}");
+            block.matters().await;
+            let (began, level) = (Instant::now(), this.attempt(&room, timeout).await);
+            let (room, took) = (room.id(), began.elapsed());
+            match level {
+                Ok(Level::WithNobody) => {
+                    tracing::warn!(%room, ?took, "no peer confirmed our heads")
+                }
+                Ok(_) => tracing::info!(%room, ?took, "caught up"),
+                Err(error) => tracing::warn!(%room, "it could not catch up: {error}"),
             }
         });
     }
-}
 
-async fn catch_up(
-    room: &Room,
-    shared: &Arc<Shared>,
-    turns: &Semaphore,
-    timeout: Duration,
-) -> Result<()> {
-    let turn = turns.acquire().await;
-    let (began, Peers { wade, plain }) = (time::Instant::now(), peers_of(room, shared).await?);
-    let mut peers = [wade, plain].concat();
-    // Those that we joined through are known to have been alive.
-    let via = room.status().via;
-    peers.sort_by_key(|peer| !via.contains(peer));
-    if peers.is_empty() {
-        return Ok(());
-    }
-    let rounds = peers.into_iter().take(ASKED).map(|peer| Round {
-        room: room.clone(),
-        peer,
-        shared: shared.clone(),
-    });
-    let answers = ask(rounds, timeout).await;
-    drop(turn);
-
-    let fetch = catch_up_with(&answers, timeout);
-    let is_level = time::timeout(FETCH_TIMEOUT.max(timeout), fetch).await == Ok(true);
-    let (room, answers, took) = (room.id(), answers.len(), began.elapsed());
-    if is_level {
-        tracing::info!(%room, answers, ?took, "caught up");
-    } else {
-        tracing::warn!(%room, answers, ?took, "no peer confirmed our heads; going on as we are");
-    }
-    Ok(())
-}
-
-/// Says whether we have the heads of some peer.
-async fn catch_up_with(answers: &[(Round, Vec<OwnedEventId>)], timeout: Duration) -> bool {
-    let mut is_level = false;
-    for (round, heads) in answers {
-        is_level |= loop {
-            match round.catch_up_with(heads, timeout).await {
-                Ok(level) => break level,
-                // A disk that is full may be old too, and we would sign as soon as it had room.
-                Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
-                Err(failure) => {
-                    tracing::debug!(room = %round.room.id(), "catching up: {failure}");
-                    break false;
+    /// Looks after each room that knows that it is behind, for as long as the server runs.
+    pub(super) async fn supervise(self, rooms: Rooms) {
+        let (mut tasks, mut behind) = (JoinSet::new(), HashSet::new());
+        loop {
+            let found = tokio::select! {
+                found = rooms.awaiting_catch_up() => found,
+                // It may have fallen behind again just as its task ended.
+                Some(Ok(room)) = tasks.join_next() => {
+                    behind.remove(Room::id(&room));
+                    vec![room]
+                }
+            };
+            for room in found {
+                if room.status().catching_up.is_some() && behind.insert(room.id().to_owned()) {
+                    tasks.spawn(self.clone().until_caught_up(room));
                 }
             }
-        };
+        }
     }
-    is_level
+
+    async fn until_caught_up(self, room: Room) -> Room {
+        let (began, mut was_level_with_some) = (Instant::now(), false);
+        while let Some(as_of) = room.status().catching_up {
+            let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
+            let level = self.attempt(&room, timeout).await.unwrap_or(Level::WithNobody);
+            // A peer whose heads we cannot get may be slow, and gets another chance. But it may
+            // be lying, and must not silence our users for good.
+            let is_enough =
+                level == Level::WithAll || level == Level::WithSome && was_level_with_some;
+            was_level_with_some |= level == Level::WithSome;
+            if !is_enough || room.end_catching_up(as_of).await.is_err() {
+                time::sleep(timeout).await;
+            }
+        }
+        tracing::info!(room = %room.id(), took = ?began.elapsed(), "caught up, and signing again");
+        room
+    }
+
+    /// Asks some peers for their heads and fetches those. Each peer has `timeout` to answer, and
+    /// then the room may stand still for as long.
+    async fn attempt(&self, room: &Room, timeout: Duration) -> Result<Level> {
+        let turn = self.turns.acquire().await;
+        let Peers { wade, plain } = peers_of(room, &self.shared).await?;
+        // Those that we joined through are known to have been alive. Some places are kept for
+        // plain peers, or dead Wade servers could take them all at every attempt.
+        let via = room.status().via;
+        let (first_wade, other_wade) = wade.split_at(wade.len().min(ASKED / 2));
+        let mut peers = [first_wade, &plain, other_wade].concat();
+        peers.sort_by_key(|peer| !via.iter().take(ASKED / 3).any(|named| named == peer));
+        if peers.is_empty() {
+            return Ok(Level::WithAll);
+        }
+        let round = |peer| Round { room: room.clone(), peer, shared: self.shared.clone() };
+        let answers = ask_for_heads(peers.into_iter().take(ASKED).map(round), timeout).await;
+        drop(turn);
+
+        let fetch = answers.iter().map(|(round, heads)| fetch_heads(round, heads, timeout));
+        Ok(match &future::join_all(fetch).await[..] {
+            fetched if !fetched.contains(&true) => Level::WithNobody,
+            fetched if fetched.contains(&false) => Level::WithSome,
+            _ => Level::WithAll,
+        })
+    }
 }
 
-async fn ask(
+async fn ask_for_heads(
     rounds: impl Iterator<Item = Round>,
     timeout: Duration,
 ) -> Vec<(Round, Vec<OwnedEventId>)> {
@@ -101,4 +150,22 @@ async fn ask(
     };
     let answers = FuturesUnordered::from_iter(rounds.map(ask)).filter_map(std::future::ready);
     answers.take(ENOUGH).take_until(time::sleep(timeout)).collect().await
+}
+
+/// Says whether we have all of `heads` in the end.
+async fn fetch_heads(round: &Round, heads: &[OwnedEventId], timeout: Duration) -> bool {
+    let fetch = async {
+        loop {
+            match round.catch_up_with(heads, timeout).await {
+                Ok(is_level) => break is_level,
+                // A disk that is full may be old too, and we would sign as soon as it had room.
+                Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,
+                Err(failure) => {
+                    tracing::debug!(room = %round.room.id(), "catching up: {failure}");
+                    break false;
+                }
+            }
+        }
+    };
+    time::timeout(FETCH_TIMEOUT.max(timeout), fetch).await == Ok(true)
 }

@@ -16,7 +16,7 @@ use ruma::{
 use serde_json::Value;
 use tokio::{sync::OnceCell, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
-use wade_graph::{Event, Graph, Prefix, ServerAcl, Unverified};
+use wade_graph::{Event, Graph, ServerAcl, Unverified};
 use wade_http::{Caller, Incoming, MatrixError, Satisfies};
 use wade_keys::verify::usable;
 use wade_net::XMatrix;
@@ -112,8 +112,7 @@ impl KeyHintCache {
 
 fn survey(view: &View) -> Result<KeyHints> {
     let status = view.status();
-    let state = status.state.known().entries(view, Prefix::NOT_MEMBERS);
-    let state = state.map(|entry| Ok(entry?.event)).collect::<Result<Vec<_>>>()?;
+    let state = view.sent_with_a_join(status.state.known())?;
     // There may be thousands. A server's first and last show its keys, unless it has had many.
     let mut by_server = BTreeMap::<OwnedServerName, [Arc<Event>; 2]>::new();
     for index in BTreeSet::from_iter(view.auth_chain(state.clone())?.chain(state)) {

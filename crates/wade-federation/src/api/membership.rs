@@ -23,6 +23,7 @@ use wade_http::{Incoming, Json, JsonStream, MatrixError};
 use wade_keys::{KeyRing, Route, WayIn, verify::Verifier};
 use wade_limits::Address;
 use wade_protocol::fast_join;
+use wade_protocol::{Extension, ExtensionMode};
 use wade_rooms::{Room, Rooms};
 
 use super::{
@@ -104,7 +105,9 @@ pub(crate) async fn send_join(
     streams.pace.make_way_for_a_join();
     let welcome = Welcome::prepare(&room, join).await?;
     if request.omit_members {
-        welcome.without_members(&streams, resident.identity.server_name.clone()).await
+        let is_wade = resident.keys.shares(&origin, Extension::Snapshots);
+        let speaks = if is_wade { ExtensionMode::Extended } else { ExtensionMode::Plain };
+        welcome.without_members(&streams, resident.identity.server_name.clone(), speaks).await
     } else {
         welcome.in_full(&streams).await
     }

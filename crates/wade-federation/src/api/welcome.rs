@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, io::Write, sync::Arc};
 use ruma::{OwnedServerName, events::StateEventType};
 use wade_graph::{Event, EventIndex, FullState, Prefix, Slot};
 use wade_http::JsonStream;
+use wade_protocol::ExtensionMode;
 use wade_rooms::{Room, StateAccess};
 
 use super::{
@@ -16,6 +17,8 @@ use super::{
 
 /// How many members a client names a room after, when it has no name.
 const HEROES: usize = 5;
+/// How many of its own users' memberships a joining server is sent. The rest come with full state.
+const MAX_OWN_MEMBERS: usize = 500;
 
 /// The answer to `send_join`.
 pub(super) struct Welcome {
@@ -50,14 +53,21 @@ impl Welcome {
         self,
         streams: &Streams,
         us: OwnedServerName,
+        joiner_speaks: ExtensionMode,
     ) -> wade_http::Result<JsonStream> {
         let joiner = self.join.sender().server_name();
         let turn = streams.turn(self.access.view().id(), joiner, Length::Modest).await;
         let write = move |out: &mut dyn Write| {
-            let state = self.essentials()?;
+            let state = self.essentials(joiner_speaks)?;
             let chain =
                 self.access.view().auth_chain(state.iter().copied().chain([self.join.index]))?;
-            write!(out, r#"{{"members_omitted":true,"servers_in_room":"#)?;
+            write!(out, r#"{{"members_omitted":true,"#)?;
+            if joiner_speaks == ExtensionMode::Extended
+                && self.access.view().has_much_other_state(self.before.0)?
+            {
+                write!(out, r#""org.riverbendcommons.only_settings":true,"#)?;
+            }
+            write!(out, r#""servers_in_room":"#)?;
             serde_json::to_writer(&mut *out, &self.servers_before(&us)?)?;
             write!(out, ",")?;
             self.finish(out, chain.filter(|event| !state.contains(event)), state.iter().copied())
@@ -93,11 +103,20 @@ impl Welcome {
         Ok(others.chain([us]).collect())
     }
 
-    /// Everything but the members, and those members that the joiner cannot do without.
-    fn essentials(&self) -> wade_rooms::Result<BTreeSet<EventIndex>> {
+    /// The state that the joiner cannot do without. A plain server expects all but the members.
+    fn essentials(&self, joiner_speaks: ExtensionMode) -> wade_rooms::Result<BTreeSet<EventIndex>> {
         let (view, state) = (self.access.view(), self.before.0);
         let mut events = BTreeSet::new();
-        for entry in state.entries(view, Prefix::NOT_MEMBERS) {
+        let entries = match joiner_speaks {
+            ExtensionMode::Plain => state.entries(view, Prefix::NOT_MEMBERS).take(usize::MAX),
+            // If it has lost its disk, its other users are still members, and want to speak too.
+            ExtensionMode::Extended => {
+                events.extend(view.sent_with_a_join(state)?);
+                let its_users = Prefix::server(self.join.sender().server_name());
+                state.entries(view, its_users).take(MAX_OWN_MEMBERS)
+            }
+        };
+        for entry in entries {
             events.insert(entry?.event);
         }
         for slot in self.join.auth_slots(view.version())? {

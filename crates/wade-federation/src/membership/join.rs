@@ -238,6 +238,7 @@ impl Remote {
         let members = if answer.index.members_omitted || !lacking.is_empty() {
             Members::Omitted {
                 servers_in_room: answer.index.servers.iter().cloned().collect(),
+                has_only_settings: answer.index.has_only_settings,
                 unverified: lacking.iter().map(|it| it.slot).filter(|it| !it.is_member()).collect(),
             }
         } else {

@@ -38,6 +38,8 @@ pub struct Index {
     /// The servers that the answer lists, and those that have a joined member in its state.
     pub servers: BTreeSet<OwnedServerName>,
     pub members_omitted: bool,
+    /// Whether a Wade resident has left out all other state too, except the room's settings.
+    pub has_only_settings: bool,
     /// A restricted join, with the resident's signature.
     pub event: Option<Box<RawValue>>,
 }
@@ -124,6 +126,7 @@ impl Index {
             "state" | "pdus" => json.array(|json| self.add(json, Listing::State))?,
             "auth_chain" => json.array(|json| self.add(json, Listing::AuthChain))?,
             "event" => self.event = json.value()?,
+            "org.riverbendcommons.only_settings" => self.has_only_settings = json.value()?,
             "members_omitted" => self.members_omitted = json.value::<Option<bool>>()? == Some(true),
             "servers_in_room" => {
                 let names = json.value::<Option<Vec<String>>>()?.into_iter().flatten();

@@ -81,8 +81,11 @@ impl<'a> Download<'a> {
                     }
                     time::sleep(PAUSE_WHEN_BUSY).await;
                 }
-                // As for a chunk that would be too large. The state may still be had whole.
-                Err(Failure::Peer(teller, wade_net::Error::Refused(refusal))) => {
+                // As for a chunk that would be too large. The state may still be had whole, unless
+                // the refusal is because we are no longer in the room.
+                Err(Failure::Peer(teller, wade_net::Error::Refused(refusal)))
+                    if refusal.status != StatusCode::FORBIDDEN =>
+                {
                     return Err(Failure::bad_answer(&teller, format!("a chunk was {refusal}")));
                 }
                 outcome => return outcome,

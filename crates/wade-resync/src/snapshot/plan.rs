@@ -26,12 +26,14 @@ pub(super) struct Plan {
     /// Until then it is not replaced for being [tainted](Self::is_tainted).
     pub(super) kept_until: Instant,
     state: FullState,
+    /// The members, or the whole state if a newcomer does not have the rest from its join.
+    chunked: Prefix,
     subtrees: Vec<Subtree>,
     /// No chunk was packed before this event came.
     cut_after: EventIndex,
     /// What the redactions since then had done already, and so is in no chunk.
     redacted_at_cut: BTreeSet<OwnedEventId>,
-    /// The state other than members, and its auth chain. A newcomer has it from its join.
+    /// What a newcomer has from its join, with its auth chain.
     spine: HashSet<EventIndex>,
     /// The latest last.
     askers: Mutex<VecDeque<OwnedServerName>>,
@@ -39,19 +41,30 @@ pub(super) struct Plan {
 
 impl Plan {
     pub(super) fn cut(view: &View, state: FullState, kept_until: Instant) -> Result<Self> {
-        let rest = state.entries(view, Prefix::NOT_MEMBERS).map(|entry| Ok(entry?.event));
-        let mut spine = rest.collect::<Result<HashSet<_>>>()?;
+        let mut spine = HashSet::from_iter(view.sent_with_a_join(state.0)?);
         spine.extend(view.auth_chain(spine.clone())?);
-        let subtrees = state.0.subtrees(view, Prefix::MEMBERS, MEMBERS_PER_CHUNK)?;
+        let chunked =
+            if view.has_much_other_state(state.0)? { Prefix::ALL } else { Prefix::MEMBERS };
+        let subtrees = state.0.subtrees(view, chunked, MEMBERS_PER_CHUNK)?;
         let cut_after = view.status().heads.iter().copied().min().unwrap_or(EventIndex(0));
-        let redacted_at_cut = view.members_redacted_since(cut_after)?;
+        let redacted_at_cut = view.state_redacted_since(cut_after)?;
         let (id, askers) = (rand::random(), Mutex::default());
-        Ok(Self { id, kept_until, state, subtrees, cut_after, redacted_at_cut, spine, askers })
+        Ok(Self {
+            id,
+            kept_until,
+            state,
+            chunked,
+            subtrees,
+            cut_after,
+            redacted_at_cut,
+            spine,
+            askers,
+        })
     }
 
     /// Whether a chunk may have content that has been redacted since it was packed.
     pub(super) fn is_tainted(&self, view: &View) -> Result<bool> {
-        Ok(!view.members_redacted_since(self.cut_after)?.is_subset(&self.redacted_at_cut))
+        Ok(!view.state_redacted_since(self.cut_after)?.is_subset(&self.redacted_at_cut))
     }
 
     pub(super) fn is_near(&self, view: &View, state: FullState) -> Result<bool> {
@@ -71,7 +84,9 @@ impl Plan {
         let in_chunks = HashSet::from_iter(old().map(|entry| entry.event));
         let roots = Vec::from_iter(new().map(|entry| entry.event));
         let Some(events) = self.with_chains(view, &roots, &in_chunks)? else { return Ok(None) };
-        let added = state.entries(view, Prefix::NOT_MEMBERS).chain(new().map(Ok));
+        let rest =
+            (self.chunked == Prefix::MEMBERS).then(|| state.entries(view, Prefix::NOT_MEMBERS));
+        let added = rest.into_iter().flatten().chain(new().map(Ok));
         let Some(access) = view.state_access(&asker, None)? else { return Ok(None) };
         Ok(Some(Manifest {
             id: self.id,
@@ -80,7 +95,7 @@ impl Plan {
             seeders: self.seeders_for(asker),
             removed: old().map(|entry| entry.hash.event_id()).collect(),
             added: added.map(|entry| Ok(entry?.hash.event_id())).collect::<Result<_>>()?,
-            redacted: view.members_redacted_since(self.cut_after)?,
+            redacted: view.state_redacted_since(self.cut_after)?,
             pdus: access.copies(events.iter().map(|event| event.index))?,
         }))
     }
@@ -129,7 +144,7 @@ impl Plan {
 
     fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {
         let mut changes = Vec::new();
-        self.state.0.visit_diff(view, state.0, Prefix::MEMBERS, &mut |change| {
+        self.state.0.visit_diff(view, state.0, self.chunked, &mut |change| {
             changes.extend((changes.len() <= limit).then_some(change));
         })?;
         Ok((changes.len() <= limit).then_some(changes))

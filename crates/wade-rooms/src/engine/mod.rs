@@ -55,7 +55,7 @@ pub(crate) use self::{
     receive::resolve::MergeJob,
     send::{local::create_event, merge::moderators_in},
 };
-use crate::{Result, Status, Unproven, cache::ReadCache};
+use crate::{CatchingUp, Result, Status, Unproven, cache::ReadCache};
 
 pub(crate) struct Engine {
     version: RoomVersion,
@@ -95,6 +95,7 @@ pub(crate) struct Engine {
 
     // Recovery.
     confirmation: Saved<JoinConfirmation>,
+    catching_up: Saved<Option<CatchingUp>>,
 }
 
 impl Engine {
@@ -128,6 +129,7 @@ impl Engine {
             departures: Departures::load(&cache)?,
             removals: Removals::load(&cache)?,
             confirmation: Saved::load(&cache, "join confirmation")?,
+            catching_up: Saved::load(&cache, "catching up")?,
             log,
             identity,
             buffer: WriteBuffer::load(cache)?,
@@ -147,12 +149,12 @@ impl Engine {
             version: _, identity: _, merges: _, early: _, announced: _, buffer,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation,
+            departures, removals, confirmation, catching_up,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation,
+            departures, removals, confirmation, catching_up,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -219,6 +221,7 @@ impl Engine {
             uncounted_heads: self.heads.uncounted().collect(),
             join_boundary: self.log.join_boundary(),
             via: self.join.via(),
+            catching_up: *self.catching_up,
             outbox_end: self.outbox.end(),
             abandoned: self.confirmation.abandoned(),
             unconfirmed: self.confirmation.unconfirmed(),

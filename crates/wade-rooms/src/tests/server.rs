@@ -85,7 +85,11 @@ impl Server {
             .retain(|(kind, key), _| kind.to_string() != "m.room.member" || Some(&**key) == joiner);
         self.store_outliers(model, model[join].event.authorizers(model.oracle.version));
         let state = self.make_state(model, &state);
-        let members = Members::Omitted { servers_in_room: vec![], unverified: [].into() };
+        let members = Members::Omitted {
+            servers_in_room: vec![],
+            unverified: [].into(),
+            has_only_settings: false,
+        };
         self.engine
             .join(model[join].event.clone(), owned_server_name!("hub"), Vec::new(), state, members)
             .unwrap();

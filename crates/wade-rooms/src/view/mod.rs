@@ -3,6 +3,7 @@
 mod chains;
 mod disclosure;
 mod heads;
+mod join_state;
 mod moderators;
 mod peer_state;
 mod redaction;
@@ -96,12 +97,14 @@ impl View {
     }
 
     /// What `state` has in `slot`. Beside the members, a partial state may lack what could not be
-    /// verified at the join.
+    /// verified at the join, or what the resident left out for being too much.
     pub fn lookup(&self, state: RoomState, slot: Slot) -> Result<Lookup> {
-        let is_unverified =
-            self.status.resync.as_ref().is_some_and(|r| r.unverified.contains(&slot));
+        let may_be_omitted = self.status.resync.as_ref().is_some_and(|resync| {
+            resync.unverified.contains(&slot)
+                || resync.has_only_settings && !join_state::is_a_setting(slot)
+        });
         Ok(match state.lookup(self, slot)? {
-            Lookup::Absent if state.is_partial() && is_unverified => Lookup::Unknown,
+            Lookup::Absent if state.is_partial() && may_be_omitted => Lookup::Unknown,
             known => known,
         })
     }

@@ -78,17 +78,17 @@ impl View {
         Ok(())
     }
 
-    /// The member events that are redacted, and are named by a redaction no older than `since`.
-    pub fn members_redacted_since(&self, since: EventIndex) -> Result<BTreeSet<OwnedEventId>> {
-        let mut members = BTreeSet::new();
+    /// The state events that are redacted, and are named by a redaction no older than `since`.
+    pub fn state_redacted_since(&self, since: EventIndex) -> Result<BTreeSet<OwnedEventId>> {
+        let mut redacted = BTreeSet::new();
         for target in self.cache.store.targets_since(self.cache.number, since)? {
-            if let Some(event) = self.find(&target.event_id())?.filter(|e| e.target().is_some())
+            if let Some(event) = self.find(&target.event_id())?.filter(|e| e.state_key().is_some())
                 && self.redaction_of(&event)?.is_some()
             {
-                members.insert(event.id().to_owned());
+                redacted.insert(event.id().to_owned());
             }
         }
-        Ok(members)
+        Ok(redacted)
     }
 
     pub(super) fn redacted_copy(&self, event: &Event) -> Arc<Event> {

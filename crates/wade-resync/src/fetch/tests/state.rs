@@ -23,6 +23,7 @@ impl Story {
             join,
             join_parents: vec![event("parent")],
             resident,
+            has_only_settings: false,
             unverified: imbl::OrdSet::new(),
         };
         assert_eq!(story.step(Input::Resyncing(Some(resync))), []);

@@ -37,6 +37,8 @@ pub enum Members {
         servers_in_room: Vec<OwnedServerName>,
         /// The events that it listed and that could not be verified in time fill these slots.
         unverified: BTreeSet<Slot>,
+        /// Whether it left out all other state too, except the room's settings.
+        has_only_settings: bool,
     },
 }
 
@@ -55,6 +57,7 @@ struct PartialJoin {
     /// See [`super::gather`].
     gathered: State,
     unverified: BTreeSet<Slot>,
+    has_only_settings: bool,
     /// The first of the participations since we last had full state.
     provisional_since: u32,
 }
@@ -80,7 +83,7 @@ impl Join {
     }
 
     pub(crate) fn is_partial(&self) -> bool {
-        self.partial.is_some()
+        self.join.is_partial()
     }
 
     pub(crate) fn resync(&self) -> Option<&Resync> {
@@ -167,6 +170,7 @@ impl Engine {
             assumed: BTreeMap::new(),
             last_supplied: State::EMPTY,
             gathered: State::EMPTY,
+            has_only_settings: matches!(members, Members::Omitted { has_only_settings: true, .. }),
             unverified: match &members {
                 Members::Included | Members::Doubted => BTreeSet::new(),
                 Members::Omitted { unverified, .. } => unverified.clone(),
@@ -240,6 +244,7 @@ impl Engine {
         }
 
         self.join.resync = Some(Resync {
+            has_only_settings: partial.has_only_settings,
             unverified: partial.unverified.iter().copied().collect(),
             join: join.id().to_owned(),
             join_parents: join.prev_events().to_vec(),

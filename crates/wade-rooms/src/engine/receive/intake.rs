@@ -92,6 +92,7 @@ impl Engine {
                 return Ok(());
             }
         }
+        self.check_for_lost_event(&event)?;
         self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
         Ok(())
     }
@@ -108,6 +109,7 @@ impl Engine {
                     continue;
                 };
                 let id = event.id().to_owned();
+                self.check_for_lost_event(&event)?;
                 self.pending.add(event, origin, needed_as, Arrival::Fetched);
                 self.advance(&id)?;
             }

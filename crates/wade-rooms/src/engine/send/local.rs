@@ -158,6 +158,7 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Verified> {
+        self.ensure_may_sign(draft)?;
         let (mode, mut parents) = (self.mode(), parents.to_vec());
         let mut before = self.state_after(&parents)?;
         if let Some(last_event) =

@@ -9,7 +9,7 @@ use crate::{
 #[tokio::test]
 async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() {
     let world = World::new();
-    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ((hub, gate), mut home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
     let ada = hub.user("ada").await;
     let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
     for name in ["bob", "cleo"] {

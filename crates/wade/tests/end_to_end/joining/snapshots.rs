@@ -3,7 +3,7 @@
 use serde_json::json;
 use wade_protocol::chunk;
 
-use super::converge;
+use super::{converge, has_membership};
 use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
 
 const CHUNK: &str = "/org.riverbendcommons.chunk/";
@@ -163,6 +163,26 @@ async fn when_the_resident_dies_another_member_tells_the_rest() {
     converge(&bob, &cleo, &crowd.room).await;
     let (total, gathered) = progress(&newcomer);
     assert!(gathered <= total + 2, "more was fetched again than the newcomers' joins had changed");
+}
+
+#[tokio::test]
+async fn leaving_in_the_middle_of_a_resync_starts_no_download_of_the_whole_state() {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    crowd.gate.hold(CHUNK);
+    let bob = crowd.admit(&newcomer).await;
+    crowd.gate.is_asked(CHUNK).await;
+
+    bob.leave(&crowd.room).await;
+    has_membership(&crowd.ada, &crowd.room, &bob, "leave").await;
+    let asked = crowd.gate.requests().len();
+    crowd.gate.release();
+    newcomer.logs("the state before it is still unknown").await;
+    bob.join(&crowd.room, crowd.hub.name()).await;
+
+    converge(&bob, &crowd.ada, &crowd.room).await;
+    let is_standard = |line: &String| line.contains("/state") && !line.contains("riverbend");
+    assert_eq!(crowd.gate.requests().drain(asked..).find(is_standard), None);
 }
 
 #[tokio::test]

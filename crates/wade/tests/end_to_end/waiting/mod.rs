@@ -1,4 +1,5 @@
 //! Nobody is kept waiting: not for a refusal, not behind one slow peer, and not for a state.
 
+mod much_state;
 mod refusals;
 mod timeline;

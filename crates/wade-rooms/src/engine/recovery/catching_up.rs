@@ -1,0 +1,46 @@
+//! Not signing while we know that we have lost events.
+//!
+//! A new event must descend from its sender's earlier ones. After a restore from a backup, or once a
+//! peer has shown us an event of ours that we do not have, that cannot be ensured until we have
+//! caught up with the room. However long that takes, only the operator can overrule it.
+
+use wade_graph::{Draft, Pdu};
+
+use crate::{CatchingUp, Error, Result, engine::Engine};
+
+impl Engine {
+    /// Notices if `event`, which a peer has given us, is one of ours that we have lost.
+    pub(crate) fn check_for_lost_event(&mut self, event: &Pdu) -> Result<()> {
+        // A member event may have been signed here and sent into the room by another server.
+        if event.sender().server_name() == self.identity.server_name
+            && event.membership().is_none()
+            && !self.log.join_boundary().is_after(event)
+            && self.pending.get(event.id()).is_none()
+            && self.buffer.find(event.id())?.is_none()
+        {
+            if self.catching_up.is_none() {
+                let room = event.room_id();
+                tracing::warn!(%room, "we have lost events, and sign none until we have caught up");
+            }
+            self.catching_up.get_or_insert_default().own_events_found += 1;
+        }
+        Ok(())
+    }
+
+    /// A template for another server's user is not our event, and is made all the same.
+    pub(crate) fn ensure_may_sign(&self, draft: &Draft) -> Result<()> {
+        let is_ours = draft.sender.server_name() == self.identity.server_name;
+        if is_ours && self.catching_up.is_some() { Err(Error::CatchingUp) } else { Ok(()) }
+    }
+
+    pub(crate) fn begin_catching_up(&mut self) {
+        if self.announced.local_members() > 0 && self.outbox.destinations().has_any() {
+            self.catching_up.get_or_insert_default();
+        }
+    }
+
+    /// Does nothing if more of our events have come back since the status was `as_of`.
+    pub(crate) fn end_catching_up(&mut self, as_of: CatchingUp) {
+        self.catching_up.take_if(|now| *now == as_of);
+    }
+}

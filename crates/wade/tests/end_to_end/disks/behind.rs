@@ -1,0 +1,113 @@
+//! A server that knows that its disk is old signs nothing until it has caught up.
+
+use std::fs;
+
+use super::{copy_disk, go_back_to};
+use crate::harness::{Gate, Server, Speaks, User, World, eventually};
+
+const BEHIND: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
+
+/// Bob, whose server refuses at once what it would otherwise wait for, is in a room of Ada's.
+struct Scene {
+    world: World,
+    _hub: Server,
+    gate: Gate,
+    home: Server,
+    room: String,
+    ada: User,
+    bob: User,
+}
+
+impl Scene {
+    async fn new(hub_speaks: Speaks) -> Self {
+        let world = World::on_sqlite();
+        let ((hub, gate), mut home) = tokio::join!(world.gated(hub_speaks), world.wade());
+        let (ada, bob) = (hub.user("ada").await, home.user("bob").await);
+        let room = ada.create_public_room().await;
+        bob.join(&room, hub.name()).await;
+        bob.state(&room).await;
+        home.set("rooms.partial_state_wait_s", 0);
+        Self { world, _hub: hub, gate, home, room, ada, bob }
+    }
+
+    /// Returns the IDs of the two messages.
+    async fn say_one_and_two(&self) -> [String; 2] {
+        let said = [self.bob.say(&self.room, "One").await, self.bob.say(&self.room, "Two").await];
+        self.ada.sees(&self.room, &said[1]).await;
+        said
+    }
+
+    /// Restores a backup that lacks Bob's messages, while the hub is out of reach.
+    async fn restore(&mut self) {
+        let folder = self.world.folder("backup");
+        assert!(self.home.command("backup").arg(&folder).output().unwrap().status.success());
+        self.say_one_and_two().await;
+        self.home.kill();
+        self.gate.shut_out(self.home.name());
+        fs::remove_dir_all(self.home.data_dir()).unwrap();
+        assert!(self.home.command("restore").arg(&folder).output().unwrap().status.success());
+        self.home.start().await;
+    }
+
+    async fn is_refused(&self) {
+        let answer = self.bob.try_say(&self.room, "Too soon").await;
+        assert!(answer.headers.contains_key("retry-after"), "{answer:?}");
+        answer.refused(503, BEHIND);
+    }
+
+    async fn goes_on_in_order(&self) {
+        self.gate.release();
+        let say =
+            async || (self.bob.try_say(&self.room, "Three").await.status == 200).then_some(());
+        eventually("Bob may speak", say).await;
+        assert_eq!(self.bob.history(&self.room).await, ["One", "Two", "Three"]);
+    }
+}
+
+#[tokio::test]
+async fn after_a_restore_nothing_is_signed_until_a_peer_answers_however_often_we_restart() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    scene.restore().await;
+
+    scene.is_refused().await;
+    scene.home.crash_and_restart().await;
+    scene.is_refused().await;
+
+    scene.goes_on_in_order().await;
+}
+
+#[tokio::test]
+async fn once_a_peer_shows_an_event_that_we_lost_nothing_is_signed_until_the_rest_is_here() {
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    let [one, _] = scene.say_one_and_two().await;
+    scene.gate.hold("/get_missing_events/");
+    scene.gate.hold(&one[1..]);
+    go_back_to(&copy, scene.home.set("federation.catch_up_wait_ms", 5000)).await;
+
+    scene.is_refused().await;
+
+    scene.goes_on_in_order().await;
+}
+
+#[tokio::test]
+async fn the_operator_can_let_a_restored_server_sign_though_no_peer_answers() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    scene.restore().await;
+    scene.is_refused().await;
+
+    scene.home.kill();
+    assert!(scene.home.command("sign-anyway").arg(&scene.room).output().unwrap().status.success());
+    scene.home.start().await;
+
+    scene.bob.say(&scene.room, "Anyone there?").await;
+}
+
+#[tokio::test]
+async fn a_restored_room_without_other_servers_has_nobody_to_wait_for() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let own = scene.bob.create_public_room().await;
+    scene.restore().await;
+
+    scene.bob.say(&own, "Just me").await;
+}
