@@ -1,10 +1,17 @@
-//! Checking what peers have told us of a room's state against other peers (ruling 9).
+//! Checking a state that one peer has supplied against other peers. No peer is trusted alone.
 //!
-//! The [`machine`] decides whom to ask about which anchors, and when. A [`driver`] for each room
-//! that has any to check carries that out, one [`hearing`] at a time. All that is saved is which
-//! anchors are still unchecked, so after a restart those are begun again.
+//! There is one check: ask a witness for the same state, and take whatever signed events it proves
+//! ours to lack. It is made on three occasions.
+//!
+//! - [`at_join`]: the state at our join waits for every Wade witness.
+//! - Every supplied state is compared afterwards, with plain witnesses and live senders too. The
+//!   [`machine`] decides whom to ask and when, and each room's [`driver`] carries out one
+//!   [`comparison`] at a time. Only the list of unchecked states is saved, so a restart begins
+//!   those again.
+//! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
+//!   states compared again, with that peer.
 
-pub(crate) mod before_use;
+pub(crate) mod at_join;
 mod comparison;
 pub mod digests;
 mod driver;

@@ -1,7 +1,7 @@
-//! Getting each room what it lacks: the events that others wait for, and the states at its edges.
+//! Getting each room what it lacks: missing events, and the states before its boundary events.
 //!
-//! [`gaps`] and [`edges`] decide whom to ask and when. They take the time and an input and give
-//! effects, and never give up. A [`driver`] for each room that lacks something connects them to
+//! [`missing_events`] and [`state`] decide whom to ask and when. They take the time and an input and
+//! give effects, and never give up. A [`driver`] for each room that lacks something connects them to
 //! the room and to the network. Nothing is saved: after a restart the room says again what it lacks.
 
 mod agenda;
@@ -9,6 +9,7 @@ mod driver;
 mod missing_events;
 mod sources;
 mod state;
+mod state_request;
 #[cfg(test)]
 mod tests;
 

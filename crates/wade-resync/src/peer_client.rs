@@ -47,7 +47,8 @@ pub struct PeerClients {
     pub backlogs: Backlogs,
     pub overload: Overload,
     snapshots: Snapshots,
-    whole_states: RoomLocks,
+    /// A room downloads one whole state at a time from Wade servers, and one from plain servers.
+    whole_states: [RoomLocks; 2],
     recoveries: content_recovery::Recoveries,
 }
 
@@ -70,7 +71,7 @@ impl PeerClients {
             backlogs: Backlogs::default(),
             overload: Overload::default(),
             snapshots,
-            whole_states: RoomLocks::default(),
+            whole_states: Default::default(),
             recoveries: content_recovery::Recoveries::new(store),
         }
     }

@@ -49,9 +49,9 @@ pub struct JoinAnswer {
     pub members: Members,
 }
 
-/// A peer's word that one state is that before each of some events.
+/// A peer's word on the state before an event.
 pub struct SuppliedState {
-    pub before: Vec<OwnedEventId>,
+    pub before: OwnedEventId,
     pub state: FullState,
     pub source: OwnedServerName,
 }
@@ -289,15 +289,14 @@ impl Room {
         state: FullState,
         source: OwnedServerName,
     ) -> Result<()> {
-        self.supply_states(vec![SuppliedState { before: vec![event.to_owned()], state, source }])
-            .await
+        self.supply_states(vec![SuppliedState { before: event.to_owned(), state, source }]).await
     }
 
     /// [`Self::supply_state`] for many events, in one commit.
     pub async fn supply_states(&self, supplied_state: Vec<SuppliedState>) -> Result<()> {
         let supply_state = move |engine: &mut Engine| {
             supplied_state.iter().try_for_each(|SuppliedState { before, state, source }| {
-                before.iter().try_for_each(|event| engine.supply_state(event, state.0, source))
+                engine.supply_state(before, state.0, source)
             })
         };
         self.writer.call(supply_state).await

@@ -39,11 +39,11 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Whose heads an attempt has brought us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Level {
-    WithNobody,
-    WithSome,
-    /// With all who answered, or else the room has no other server.
-    WithAll,
+enum LevelWith {
+    Nobody,
+    Some,
+    /// All who answered, or else the room has no other server.
+    All,
 }
 
 /// Clones take turns in asking.
@@ -66,7 +66,7 @@ impl CatchUp {
             let (began, level) = (Instant::now(), this.attempt(&room, timeout).await);
             let (room, took) = (room.id(), began.elapsed());
             match level {
-                Ok(Level::WithNobody) => {
+                Ok(LevelWith::Nobody) => {
                     tracing::warn!(%room, ?took, "no peer confirmed our heads")
                 }
                 Ok(_) => tracing::info!(%room, ?took, "caught up"),
@@ -99,12 +99,12 @@ impl CatchUp {
         let (began, mut was_level_with_some) = (Instant::now(), false);
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
-            let level = self.attempt(&room, timeout).await.unwrap_or(Level::WithNobody);
+            let level = self.attempt(&room, timeout).await.unwrap_or(LevelWith::Nobody);
             // A peer whose heads we cannot get may be slow, and gets another chance. But it may
             // be lying, and must not silence our users for good.
             let is_enough =
-                level == Level::WithAll || level == Level::WithSome && was_level_with_some;
-            was_level_with_some |= level == Level::WithSome;
+                level == LevelWith::All || level == LevelWith::Some && was_level_with_some;
+            was_level_with_some |= level == LevelWith::Some;
             if !is_enough || room.end_catching_up(as_of).await.is_err() {
                 time::sleep(timeout).await;
             }
@@ -115,7 +115,7 @@ impl CatchUp {
 
     /// Asks some peers for their heads and fetches those. Each peer has `timeout` to answer, and
     /// then the room may stand still for as long.
-    async fn attempt(&self, room: &Room, timeout: Duration) -> Result<Level> {
+    async fn attempt(&self, room: &Room, timeout: Duration) -> Result<LevelWith> {
         let turn = self.turns.acquire().await;
         let Peers { wade, plain } = peers_of(room, &self.shared).await?;
         // Those that we joined through are known to have been alive. Some places are kept for
@@ -125,7 +125,7 @@ impl CatchUp {
         let mut peers = [first_wade, &plain, other_wade].concat();
         peers.sort_by_key(|peer| !via.iter().take(ASKED / 3).any(|named| named == peer));
         if peers.is_empty() {
-            return Ok(Level::WithAll);
+            return Ok(LevelWith::All);
         }
         let round = |peer| Round { room: room.clone(), peer, shared: self.shared.clone() };
         let answers = ask_for_heads(peers.into_iter().take(ASKED).map(round), timeout).await;
@@ -133,9 +133,9 @@ impl CatchUp {
 
         let fetch = answers.iter().map(|(round, heads)| fetch_heads(round, heads, timeout));
         Ok(match &future::join_all(fetch).await[..] {
-            fetched if !fetched.contains(&true) => Level::WithNobody,
-            fetched if fetched.contains(&false) => Level::WithSome,
-            _ => Level::WithAll,
+            fetched if !fetched.contains(&true) => LevelWith::Nobody,
+            fetched if fetched.contains(&false) => LevelWith::Some,
+            _ => LevelWith::All,
         })
     }
 }

@@ -1,7 +1,6 @@
 //! Connects one room's two machines to the room, the clock and the network.
 
 use std::{
-    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,17 +15,19 @@ use tokio::{
 };
 use wade_graph::Verified;
 use wade_keys::Witnesses;
+use wade_protocol::Extension;
 use wade_rooms::{Arrival, MissingEvent, NeededAs, Resync, Room, Status};
 
 use super::{
     PullBacklog, Sources,
     missing_events::{self, Gaps},
-    state::{self, Edges},
+    state::{self, StateSearches},
+    state_request::StateRequest,
 };
 use crate::{
-    cross_check::before_use::CheckBeforeUse,
+    cross_check::at_join::JoinCheck,
     failure::Failure,
-    peer_client::{Answer, PeerClient, PeerClients, Precedent, Question},
+    peer_client::{Answer, PeerClients, Precedent, Question},
 };
 
 /// A driver stays for this long without work, since a room that lacked something soon will again.
@@ -47,53 +48,48 @@ pub(super) struct Driver {
     room: Room,
     peer_clients: PeerClients,
     repair: Arc<dyn PullBacklog>,
-    opinions: CheckBeforeUse,
+    join_check: JoinCheck,
     precedent: Precedent,
 
     gaps: Gaps,
-    edges: Edges,
+    states: StateSearches,
     sources: Sources,
     sources_listed: Instant,
 
     /// What the machines have been told of the room's status.
     wants: OrdMap<OwnedEventId, MissingEvent>,
-    open_edges: OrdMap<OwnedEventId, OwnedServerName>,
+    boundary_events: OrdMap<OwnedEventId, OwnedServerName>,
     resync: Option<Resync>,
 
     tasks: JoinSet<Done>,
-    inquiries: HashMap<OwnedEventId, AbortHandle>,
-    /// An edge that the Wade witnesses have yet to be asked about, and whether they are being asked.
-    unasked: Option<OwnedEventId>,
-    is_settling: bool,
+    state_requests: Vec<(OwnedEventId, AbortHandle)>,
 }
 
 enum Done {
     Asked(missing_events::Request, Result<Answer, Failure>),
-    Inquired(state::Request, state::Outcome),
-    Settled,
+    StateRequest(state::Request, state::Outcome),
     /// The room has been given something, and took this long.
     Changed(wade_rooms::Result<()>, Duration),
 }
 
 impl Driver {
     pub(super) fn new(room: Room, peer_clients: PeerClients, repair: Arc<dyn PullBacklog>) -> Self {
+        let keys = peer_clients.keys.clone();
         Self {
             sources: Sources::new(&room.status()),
             sources_listed: Instant::now(),
-            opinions: CheckBeforeUse::new(peer_clients.clone(), room.clone()),
+            join_check: JoinCheck::new(peer_clients.clone(), room.clone()),
             room,
             peer_clients,
             repair,
             precedent: Precedent::default(),
             gaps: Gaps::new(),
-            edges: Edges::default(),
+            states: StateSearches::new(move |server| keys.shares(server, Extension::StateDigests)),
             wants: OrdMap::new(),
-            open_edges: OrdMap::new(),
+            boundary_events: OrdMap::new(),
             resync: None,
             tasks: JoinSet::new(),
-            inquiries: HashMap::new(),
-            unasked: None,
-            is_settling: false,
+            state_requests: Vec::new(),
         }
     }
 
@@ -108,17 +104,16 @@ impl Driver {
             let is_needed = lacks_something(&status);
             let is_new_resync = status.resync.is_some() && status.resync != self.resync;
             self.observe(status);
-            self.settle_edges();
             // The resident may have left out of its list the very servers that would contradict it.
             if is_new_resync && let Ok(witnesses) = Witnesses::of(&self.room).await {
                 self.sources.include(witnesses.all());
             }
-            let due = self.gaps.next_due().into_iter().chain(self.edges.next_due()).min();
+            let due = self.gaps.next_due().into_iter().chain(self.states.next_due()).min();
             tokio::select! {
                 Ok(()) = watch.changed() => {}
                 Some(done) = self.tasks.join_next() => match done {
                     Ok(done) => {
-                        if matches!(done, Done::Inquired(_, state::Outcome::Denied))
+                        if matches!(done, Done::StateRequest(_, state::Outcome::Denied))
                             && let Ok(witnesses) = Witnesses::of(&self.room).await
                         {
                             self.sources.set_witnesses(witnesses.all());
@@ -131,7 +126,7 @@ impl Driver {
                 },
                 Some(()) = OptionFuture::from(due.map(|due| time::sleep_until(due.into()))) => {
                     self.step_gaps(missing_events::Input::Woke);
-                    self.step_edges(state::Input::Woke);
+                    self.step_states(state::Input::Woke);
                 }
                 () = time::sleep(LINGER) => {}
             }
@@ -153,10 +148,10 @@ impl Driver {
             self.resync.clone_from(&status.resync);
             if let Some(resync) = &status.resync {
                 self.sources = Sources::new(&status);
-                self.opinions = CheckBeforeUse::new(self.peer_clients.clone(), self.room.clone());
+                self.join_check = JoinCheck::new(self.peer_clients.clone(), self.room.clone());
                 self.step_gaps(missing_events::Input::Joined(resync.join.clone()));
             }
-            self.step_edges(state::Input::Resyncing(status.resync.clone()));
+            self.step_states(state::Input::Resyncing(status.resync.clone()));
         }
         if lacks_something(&status) && self.sources_listed.elapsed() >= SERVERS_STAY_FRESH {
             self.sources_listed = Instant::now();
@@ -169,7 +164,7 @@ impl Driver {
                 && old.needed_as == NeededAs::Parent
                 && !status.boundary_events.contains_key(&old.cited_by)
             {
-                self.step_edges(state::Input::Closed(old.cited_by.clone()));
+                self.step_states(state::Input::Closed(old.cited_by.clone()));
             }
             self.step_gaps(match change {
                 DiffItem::Add(event, want) | DiffItem::Update { new: (event, want), .. } => {
@@ -178,30 +173,14 @@ impl Driver {
                 DiffItem::Remove(event, _) => missing_events::Input::Met(event.clone()),
             });
         }
-        let open_edges = std::mem::replace(&mut self.open_edges, status.boundary_events.clone());
-        for change in open_edges.diff(&status.boundary_events) {
-            if let DiffItem::Add(edge, _) = change {
-                self.unasked = Some(edge.clone());
-            }
-            self.step_edges(match change {
+        let boundary_events =
+            std::mem::replace(&mut self.boundary_events, status.boundary_events.clone());
+        for change in boundary_events.diff(&status.boundary_events) {
+            self.step_states(match change {
                 DiffItem::Add(event, origin) | DiffItem::Update { new: (event, origin), .. } => {
-                    state::Input::Edge { event: event.clone(), origin: origin.clone() }
+                    state::Input::Needed { event: event.clone(), origin: origin.clone() }
                 }
                 DiffItem::Remove(event, _) => state::Input::Closed(event.clone()),
-            });
-        }
-    }
-
-    /// Once guessing has ended, the whole timeline soon waits behind a new edge. An inquiry first
-    /// gives its parents time to come, but asking Wade witnesses costs too little for that.
-    fn settle_edges(&mut self) {
-        if let Some(edge) = self.unasked.take_if(|_| !self.is_settling) {
-            self.is_settling = true;
-            let opinions = self.opinions.clone();
-            self.tasks.spawn(async move {
-                // Whatever stops this will stop the inquiry too, which reports it.
-                opinions.settle_undisputed(&edge).await.ok();
-                Done::Settled
             });
         }
     }
@@ -219,24 +198,35 @@ impl Driver {
                     });
                 }
                 missing_events::Effect::Stranded { event, origin } => {
-                    self.step_edges(state::Input::Edge { event, origin });
+                    self.step_states(state::Input::Needed { event, origin });
                 }
             }
         }
     }
 
-    fn step_edges(&mut self, input: state::Input) {
-        for effect in self.edges.step(Instant::now(), input, &mut self.sources) {
+    fn step_states(&mut self, input: state::Input) {
+        for effect in self.states.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 state::Effect::Ask(request) => {
-                    let source = self.peer_clients.source(&self.room, request.server.clone());
                     let event = request.event.clone();
-                    let (opinions, precedent) = (self.opinions.clone(), self.precedent.clone());
-                    let inquiry = inquire(self.room.clone(), source, opinions, precedent, request);
-                    self.inquiries.insert(event, self.tasks.spawn(inquiry));
+                    let request = StateRequest {
+                        room: self.room.clone(),
+                        peer: self.peer_clients.source(&self.room, request.server.clone()),
+                        request,
+                        precedent: self.precedent.clone(),
+                        join_check: self.join_check.clone(),
+                        is_first: self.states.awaits_first_state(),
+                    };
+                    let task = self.tasks.spawn(async move {
+                        let outcome = request.outcome().await;
+                        Done::StateRequest(request.request, outcome)
+                    });
+                    self.state_requests.retain(|(_, task)| !task.is_finished());
+                    self.state_requests.push((event, task));
                 }
                 state::Effect::Cancel(event) => {
-                    self.inquiries.remove(&event).iter().for_each(AbortHandle::abort)
+                    let about_it = self.state_requests.iter().filter(|(about, _)| *about == event);
+                    about_it.for_each(|(_, task)| task.abort());
                 }
                 state::Effect::SetAside(event) => {
                     tracing::warn!(room = %self.room.id(), %event, "nobody knows the state before it");
@@ -272,10 +262,8 @@ impl Driver {
                 };
                 self.step_gaps(missing_events::Input::Ended(request, outcome));
             }
-            Done::Settled => self.is_settling = false,
-            Done::Inquired(request, outcome) => {
-                self.inquiries.remove(&request.event);
-                self.step_edges(state::Input::Ended(request, outcome));
+            Done::StateRequest(request, outcome) => {
+                self.step_states(state::Input::Ended(request, outcome));
             }
             // The room goes on lacking it, so the machines will ask again.
             Done::Changed(Err(error), _) => tracing::warn!(room = %self.room.id(), "{error}"),
@@ -295,47 +283,4 @@ impl Driver {
 async fn change(call: impl Future<Output = wade_rooms::Result<()>>) -> Done {
     let began = Instant::now();
     Done::Changed(call.await, began.elapsed())
-}
-
-async fn inquire(
-    room: Room,
-    source: PeerClient,
-    opinions: CheckBeforeUse,
-    precedent: Precedent,
-    request: state::Request,
-) -> Done {
-    let learn = async {
-        if opinions.settle_undisputed(&request.event).await? {
-            return Ok(state::Outcome::Told);
-        }
-        if source.offer_parents(&request.event).await? {
-            return Ok(state::Outcome::GaveParents);
-        }
-        let second_hand = match source
-            .learn_state(&request.event, &precedent, request.timeout)
-            .await?
-        {
-            Ok(state) => state,
-            Err(lacking) => {
-                let (event, teller) = (&request.event, &request.server);
-                tracing::warn!(%event, %teller, "the state before it is still unknown: {lacking}");
-                return Ok(state::Outcome::Unusable);
-            }
-        };
-        let state = opinions.improve(&request.event, second_hand, &request.server).await?;
-        room.supply_state(&request.event, state, request.server.clone()).await?;
-        Ok::<_, Failure>(state::Outcome::Told)
-    };
-    let outcome = match learn.await {
-        Ok(outcome) => outcome,
-        Err(failure) => {
-            tracing::warn!(event = %request.event, "the state before it is still unknown: {failure}");
-            match failure {
-                Failure::Peer(_, wade_net::Error::TimedOut) => state::Outcome::TimedOut,
-                _ if failure.status() == Some(StatusCode::NOT_FOUND) => state::Outcome::Denied,
-                _ => state::Outcome::Failed,
-            }
-        }
-    };
-    Done::Inquired(request, outcome)
 }

@@ -1,31 +1,54 @@
-//! Whom to ask for the state at each of a room's edges, and when. The first edges of a stay are
-//! the join's parents, and learning their state is the resync.
+//! Whom to ask for the state before each of a room's boundary events, and when. The first of those
+//! are the parents of our join, and learning their state is the resync.
+//!
+//! A Wade server answers with chunks or a short difference, where a plain one sends the whole state
+//! or the whole list. So the two kinds are asked in separate [lanes](Lane). Plain servers are asked
+//! only when Wade servers do not help, and Wade servers go on being asked meanwhile: whichever lane
+//! answers first ends the search.
 
-pub(crate) mod search;
+pub(super) mod search;
 
 use std::{
     collections::{BTreeSet, HashMap},
     time::{Duration, Instant},
 };
 
-use ruma::{EventId, OwnedEventId, OwnedServerName};
+use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_rooms::Resync;
 
-use self::search::Inquiry;
+use self::search::Search;
 use super::{agenda::Agenda, sources::Sources};
 
-/// An edge stops being one if its parents arrive, which costs far less than asking.
+/// An event needs no state if its parents arrive, which costs far less than a plain server's answer.
 pub(super) const PARENTS_MAY_COME: Duration = Duration::from_secs(2);
 /// How long the join's parents have to turn up, before we ask about the join itself.
 pub(super) const JOIN_PARENTS_MAY_COME: Duration = Duration::from_secs(30);
 
-/// Once the room holds one whole state, each further one costs only a list of IDs.
+/// For how long Wade servers must have been failing before a plain one is asked for the first
+/// state, which may fill our link for minutes. It is also how long a plain resident has to itself.
+pub(super) const HEAD_START_FOR_THE_FIRST_STATE: Duration = Duration::from_secs(15);
+/// The same for a later state, which costs only a list of IDs.
+const HEAD_START: Duration = Duration::from_secs(3);
+/// How often a lane that must wait for the other looks whether it still must.
+const LOOK_AGAIN: Duration = Duration::from_millis(500);
+/// A Wade server that comes back during a plain download is noticed within this time.
+pub(super) const LONGEST_PAUSE_DURING_A_RESYNC: Duration = Duration::from_secs(5);
+
+/// How many plain servers' lists are fetched at once. A Wade server is asked about all events in
+/// one request.
 pub(super) const AT_ONCE: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    Wade,
+    Plain,
+}
 
 #[derive(Debug)]
 pub(super) enum Input {
     Resyncing(Option<Resync>),
-    Edge {
+    /// The room needs the state before `event`, which `origin` gave us.
+    Needed {
         event: OwnedEventId,
         origin: OwnedServerName,
     },
@@ -37,7 +60,7 @@ pub(super) enum Input {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
-    Told,
+    Supplied,
     /// The server had a parent that others had denied, so the state may not be needed after all.
     GaveParents,
     /// The server does not know the event, or the state before it.
@@ -51,7 +74,7 @@ pub(super) enum Outcome {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Effect {
     Ask(Request),
-    /// Stop asking: the room no longer needs the answer.
+    /// Stop all requests about this event: the room no longer needs the answer.
     Cancel(OwnedEventId),
     SetAside(OwnedEventId),
 }
@@ -60,25 +83,49 @@ pub(super) enum Effect {
 pub(super) struct Request {
     pub(super) event: OwnedEventId,
     pub(super) server: OwnedServerName,
+    pub(super) lane: Lane,
     /// How long the server has to begin its answer.
     pub(super) timeout: Duration,
 }
 
-#[derive(Default)]
-pub(super) struct Edges {
-    inquiries: HashMap<OwnedEventId, Inquiry>,
-    agenda: Agenda,
-    in_flight: BTreeSet<OwnedEventId>,
+pub(super) struct StateSearches {
+    speaks_wade: Box<dyn Fn(&ServerName) -> bool + Send + Sync>,
+    searches: HashMap<OwnedEventId, Search>,
+    /// Both are by [`Lane`].
+    agendas: [Agenda; 2],
+    in_flight: [BTreeSet<OwnedEventId>; 2],
+    /// When a request to a Wade server last came to nothing.
+    last_wade_failure: Option<Instant>,
     resync: Option<Resync>,
-    /// The join's parents that the room has not yet called edges.
+    /// The join's parents whose state the room has not yet asked for.
     unseen: Vec<OwnedEventId>,
     awaits_first_state: bool,
 }
 
-impl Edges {
+impl StateSearches {
+    const LANES: [Lane; 2] = [Lane::Wade, Lane::Plain];
+
+    pub(super) fn new(speaks_wade: impl Fn(&ServerName) -> bool + Send + Sync + 'static) -> Self {
+        Self {
+            speaks_wade: Box::new(speaks_wade),
+            searches: HashMap::new(),
+            agendas: Default::default(),
+            in_flight: Default::default(),
+            last_wade_failure: None,
+            resync: None,
+            unseen: Vec::new(),
+            awaits_first_state: false,
+        }
+    }
+
     /// When to give [`Input::Woke`].
     pub(super) fn next_due(&self) -> Option<Instant> {
-        self.agenda.next_due().filter(|_| self.has_room())
+        let free = Self::LANES.into_iter().filter(|&lane| self.has_room(lane));
+        free.filter_map(|lane| self.agendas[lane as usize].next_due()).min()
+    }
+
+    pub(super) fn awaits_first_state(&self) -> bool {
+        self.awaits_first_state
     }
 
     pub(super) fn step(
@@ -87,25 +134,37 @@ impl Edges {
         input: Input,
         sources: &mut Sources,
     ) -> Vec<Effect> {
-        let mut effects = Vec::from_iter(match input {
+        let mut effects = Vec::new();
+        match input {
             Input::Resyncing(resync) => self.set_resync(now, resync),
             // Whether to ask about the join is decided here alone.
-            Input::Edge { event, .. } | Input::Closed(event) if self.is_join(&event) => None,
-            Input::Edge { event, origin } => self.add_edge(now, event, origin),
-            Input::Closed(event) => self.close(event),
-            Input::Ended(request, outcome) => self.end(now, request, outcome, sources),
-            Input::Woke => None,
-        });
-        while self.has_room()
-            && let Some(event) = self.agenda.pop_due(now)
-        {
-            effects.extend(self.attempt(now, event, sources).map(Effect::Ask));
+            Input::Needed { event, .. } | Input::Closed(event) if self.is_join(&event) => {}
+            Input::Needed { event, origin } => self.add(now, event, origin),
+            Input::Closed(event) => self.close(&event),
+            Input::Ended(request, outcome) => {
+                effects.extend(self.end(now, request, outcome, sources))
+            }
+            Input::Woke => {}
+        }
+        // The first state's events are needed whichever event it was asked for.
+        if !self.awaits_first_state {
+            let is_closed = |event: &OwnedEventId| !self.searches.contains_key(event);
+            let closed = self.in_flight.iter_mut().flat_map(|lane| lane.extract_if(.., is_closed));
+            effects.extend(closed.map(Effect::Cancel));
+        }
+        for lane in Self::LANES {
+            while self.has_room(lane)
+                && let Some(event) = self.agendas[lane as usize].pop_due(now)
+            {
+                effects.extend(self.attempt(now, lane, event, sources).map(Effect::Ask));
+            }
         }
         effects
     }
 
-    fn has_room(&self) -> bool {
-        self.in_flight.len() < if self.awaits_first_state { 1 } else { AT_ONCE }
+    fn has_room(&self, lane: Lane) -> bool {
+        let at_once = if lane == Lane::Plain && !self.awaits_first_state { AT_ONCE } else { 1 };
+        self.in_flight[lane as usize].len() < at_once
     }
 
     fn is_join(&self, event: &EventId) -> bool {
@@ -116,90 +175,133 @@ impl Edges {
         self.resync.as_ref().is_some_and(|resync| resync.join_parents.contains(event))
     }
 
-    fn set_resync(&mut self, now: Instant, resync: Option<Resync>) -> Option<Effect> {
-        let ended = std::mem::replace(&mut self.resync, resync);
+    fn set_resync(&mut self, now: Instant, resync: Option<Resync>) {
+        if let Some(ended) = std::mem::replace(&mut self.resync, resync) {
+            self.close(&ended.join);
+        }
         self.awaits_first_state = self.resync.is_some();
         self.unseen = self.resync.iter().flat_map(|resync| resync.join_parents.clone()).collect();
         self.ask_about_join(now + JOIN_PARENTS_MAY_COME);
-        self.close(ended?.join)
     }
 
     fn ask_about_join(&mut self, due: Instant) {
         if let Some(Resync { join, resident, .. }) = self.resync.clone() {
-            self.open(join, resident, due);
+            self.open(join, resident, [due; 2]);
         }
     }
 
-    fn add_edge(
-        &mut self,
-        now: Instant,
-        event: OwnedEventId,
-        origin: OwnedServerName,
-    ) -> Option<Effect> {
+    fn add(&mut self, now: Instant, event: OwnedEventId, origin: OwnedServerName) {
         let was_unseen = self.unseen.extract_if(.., |parent| *parent == event).count() > 0;
-        let wait = if was_unseen { Duration::ZERO } else { PARENTS_MAY_COME };
-        self.open(event, origin, now + wait);
-        let join = self.resync.as_ref()?.join.clone();
-        (was_unseen && self.unseen.is_empty() && !self.in_flight.contains(&join))
-            .then(|| self.close(join))?
-    }
-
-    fn open(&mut self, event: OwnedEventId, origin: OwnedServerName, due: Instant) {
-        if !self.inquiries.contains_key(&event) {
-            self.agenda.set(&event, due);
-            self.inquiries.insert(event, Inquiry::new(origin));
+        let later = now + PARENTS_MAY_COME;
+        let due = match (was_unseen, self.awaits_first_state) {
+            (true, _) => [now, now],
+            (false, true) => [later, later],
+            (false, false) => [now, later],
+        };
+        self.open(event, origin, due);
+        if let Some(join) = self.resync.as_ref().map(|resync| resync.join.clone())
+            && was_unseen
+            && self.unseen.is_empty()
+            && self.in_flight.iter().all(|lane| !lane.contains(&join))
+        {
+            self.close(&join);
         }
     }
 
-    fn close(&mut self, event: OwnedEventId) -> Option<Effect> {
-        self.inquiries.remove(&event);
-        self.agenda.remove(&event);
-        // The first state's events are needed whichever edge it was asked for.
-        (!self.awaits_first_state && self.in_flight.remove(&event)).then_some(Effect::Cancel(event))
+    /// `due` is by [`Lane`].
+    fn open(&mut self, event: OwnedEventId, origin: OwnedServerName, due: [Instant; 2]) {
+        if !self.searches.contains_key(&event) {
+            self.agendas.iter_mut().zip(due).for_each(|(agenda, due)| agenda.set(&event, due));
+            self.searches.insert(event, Search::new(origin, due[Lane::Wade as usize]));
+        }
+    }
+
+    fn close(&mut self, event: &EventId) {
+        self.searches.remove(event);
+        self.agendas.iter_mut().for_each(|agenda| agenda.remove(event));
+    }
+
+    /// Whether `lane` must leave `search` to the other lane for now.
+    fn must_wait(&self, now: Instant, lane: Lane, search: &Search, sources: &Sources) -> bool {
+        let resident = self.resync.as_ref().map(|resync| &resync.resident);
+        let head_start =
+            if self.awaits_first_state { HEAD_START_FOR_THE_FIRST_STATE } else { HEAD_START };
+        // A resync begins on the resident, even a plain one, as other servers expect.
+        let is_plain_residents_turn = self.awaits_first_state
+            && resident
+                .is_some_and(|it| !(self.speaks_wade)(it) && sources.favourites().contains(it))
+            && !search.has_been_denied();
+        match lane {
+            Lane::Wade => is_plain_residents_turn && now < search.began + head_start,
+            Lane::Plain => {
+                !is_plain_residents_turn
+                    && self.last_wade_failure < Some(search.began + head_start)
+                    && search.has_hope_in(&self.speaks_wade, sources)
+            }
+        }
     }
 
     fn attempt(
         &mut self,
         now: Instant,
+        lane: Lane,
         event: OwnedEventId,
         sources: &mut Sources,
     ) -> Option<Request> {
-        let inquiry = self.inquiries.get_mut(&event)?;
+        if self.must_wait(now, lane, self.searches.get(&event)?, sources) {
+            self.agendas[lane as usize].set(&event, now + LOOK_AGAIN);
+            return None;
+        }
+        let search = self.searches.get_mut(&event)?;
         let resident = self.resync.as_ref().map(|resync| &resync.resident);
-        let Some((server, timeout)) = inquiry.attempt(resident, sources) else {
-            self.agenda.set(&event, now + inquiry.fail(now));
+        let is_in_lane = |server: &ServerName| (self.speaks_wade)(server) == (lane == Lane::Wade);
+        let Some(server) = search.choose(lane, is_in_lane, resident, sources) else {
+            self.pause(now, lane, &event);
             return None;
         };
-        self.in_flight.insert(event.clone());
-        Some(Request { event, server, timeout })
+        let timeout = search.timeout(lane);
+        self.in_flight[lane as usize].insert(event.clone());
+        Some(Request { event, server, lane, timeout })
+    }
+
+    /// Sets the time of the next attempt in `lane`.
+    fn pause(&mut self, now: Instant, lane: Lane, event: &EventId) {
+        let Some(search) = self.searches.get_mut(event) else { return };
+        let mut pause = search.pause(now, lane);
+        if lane == Lane::Wade && !self.in_flight[Lane::Plain as usize].is_empty() {
+            pause = pause.min(LONGEST_PAUSE_DURING_A_RESYNC);
+        }
+        self.agendas[lane as usize].set(event, now + pause);
     }
 
     fn end(
         &mut self,
         now: Instant,
-        Request { event, server, .. }: Request,
+        Request { event, server, lane, .. }: Request,
         outcome: Outcome,
         sources: &mut Sources,
     ) -> Option<Effect> {
-        self.in_flight.remove(&event);
+        self.in_flight[lane as usize].remove(&event);
         match outcome {
-            Outcome::Told => {
+            Outcome::Supplied => {
                 sources.answered(&server);
-                self.awaits_first_state = false;
-                return self.close(event);
+                if std::mem::take(&mut self.awaits_first_state) {
+                    // The rest have only been waiting for their turn.
+                    self.searches.values_mut().for_each(|it| it.began = it.began.max(now));
+                }
+                self.close(&event);
+                return None;
             }
             Outcome::Unusable | Outcome::TimedOut | Outcome::Failed => sources.failed(&server),
             Outcome::GaveParents | Outcome::Denied => {}
         }
-        let inquiry = self.inquiries.get_mut(&event)?;
-        self.agenda.set(&event, now + inquiry.fail(now));
-        match outcome {
-            Outcome::Denied | Outcome::Unusable => inquiry.deny(now, server),
-            Outcome::TimedOut => inquiry.time_out(),
-            Outcome::GaveParents => inquiry.give_another_turn(&server),
-            Outcome::Told | Outcome::Failed => {}
+        if lane == Lane::Wade && outcome != Outcome::GaveParents {
+            self.last_wade_failure = Some(now);
         }
-        if !inquiry.is_hopeless(now, sources) || self.is_join(&event) {
+        self.pause(now, lane, &event);
+        let search = self.searches.get_mut(&event)?;
+        search.record(now, lane, server, outcome);
+        if !search.is_hopeless(now, sources) || self.is_join(&event) {
             return None;
         }
         // The room sets a parent of the join aside only once it knows the state at the join.

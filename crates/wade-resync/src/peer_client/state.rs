@@ -12,6 +12,7 @@ use super::PeerClient;
 use crate::{
     failure::{Failure, Result},
     large_answer::Spooled,
+    room_locks::RoomLocks,
 };
 
 /// When one in this many of a state's events is lacking, they are all asked for at once.
@@ -191,8 +192,8 @@ impl PeerClient {
 
         let mut outcome = attempt().await?;
         if lacks_much(&outcome) {
-            let is_second = self.clients.whole_states.is_taken(self.room.id());
-            let _turn = self.clients.whole_states.take(self.room.id()).await;
+            let is_second = self.whole_states().is_taken(self.room.id());
+            let _turn = self.whole_states().take(self.room.id()).await;
             if !is_second || lacks_much(&attempt().await?) {
                 self.load_state(event, 2 * timeout).await?;
             }
@@ -203,6 +204,10 @@ impl PeerClient {
             outcome = attempt().await?;
         }
         Ok(outcome)
+    }
+
+    pub(super) fn whole_states(&self) -> &RoomLocks {
+        &self.clients.whole_states[usize::from(self.has_digests())]
     }
 
     async fn load_state(&self, event: &EventId, timeout: Duration) -> Result<()> {

@@ -32,7 +32,7 @@ use crate::{
 
 /// A plain server may build a whole list before it sends any, and a manifest or a chunk is short.
 const QUICKER_THAN_PLAIN: u32 = 5;
-const BRIEF: Limits = Limits { timeout: Duration::from_secs(10), max_bytes: 4 << 20 };
+const BRIEF: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 4 << 20 };
 
 /// The events whose states a server knows. `None` for a state that it could not put briefly.
 pub type Accounts = HashMap<OwnedEventId, Option<Arc<StateIds>>>;
@@ -79,7 +79,7 @@ impl PeerClient {
 
     /// Fetches a large room's members too, since their IDs alone would cost a third as much.
     async fn first_state_ids(&self, event: &EventId, timeout: Duration) -> Result<StateIds> {
-        let _turn = self.clients.whole_states.take(self.room.id()).await;
+        let _turn = self.whole_states().take(self.room.id()).await;
         let mut answer = self.ask_for_ids(event, Some(manifest::PARAMETER.into()), timeout).await?;
         let snapshot_route =
             if self.route == Route::StateAtJoin { Route::Snapshot } else { Route::State };

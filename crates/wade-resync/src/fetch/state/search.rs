@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName};
 
+use super::{Lane, Outcome};
 use crate::fetch::Sources;
 
 /// Synapse builds an answer whole before it sends any of it, which in a huge room takes minutes.
@@ -18,95 +19,120 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 /// After this many servers it is the resident's turn again.
 const ROUND: usize = 8;
-/// An edge is set aside when this many servers have been denying it for this long.
+/// An event is set aside when this many servers have been denying its state for this long.
 const DENIALS: usize = 3;
 pub(crate) const DENYING: Duration = Duration::from_secs(60);
 /// Or when one has for this long, since the others may all be dead.
 const LONE_DENYING: Duration = Duration::from_secs(300);
 
-pub(super) struct Inquiry {
+pub(super) struct Search {
+    pub(super) began: Instant,
     origin: OwnedServerName,
-    tried: Vec<OwnedServerName>,
+    /// By [`Lane`].
+    attempts: [Attempts; 2],
     failures: usize,
-    timeouts: u32,
-    first_failed: Option<Instant>,
     first_denied: Option<Instant>,
     deniers: BTreeSet<OwnedServerName>,
 }
 
-impl Inquiry {
-    pub(super) fn new(origin: OwnedServerName) -> Self {
-        let (tried, deniers) = (Vec::new(), BTreeSet::new());
-        Self {
-            origin,
-            tried,
-            failures: 0,
-            timeouts: 0,
-            first_failed: None,
-            first_denied: None,
-            deniers,
-        }
+#[derive(Default)]
+struct Attempts {
+    /// The servers that have been asked in this round.
+    tried: Vec<OwnedServerName>,
+    timeouts: u32,
+    first_failed: Option<Instant>,
+}
+
+impl Search {
+    pub(super) fn new(origin: OwnedServerName, began: Instant) -> Self {
+        let (attempts, deniers) = Default::default();
+        Self { began, origin, attempts, failures: 0, first_denied: None, deniers }
     }
 
-    /// The server to ask next, and how long it has to begin its answer.
-    pub(super) fn attempt(
+    /// The server to ask next, among those that are `in_lane`: the resident, then whoever has been
+    /// answering, and then the others in turn.
+    pub(super) fn choose(
         &mut self,
-        resident: Option<&OwnedServerName>,
-        sources: &mut Sources,
-    ) -> Option<(OwnedServerName, Duration)> {
-        let server = self.choose(resident, sources)?;
-        self.tried.push(server.clone());
-        Some((server, (FIRST_TIMEOUT * (1 + self.timeouts)).min(LONGEST_TIMEOUT)))
-    }
-
-    /// The resident first (ruling 10). An event's origin could make up a state to suit it, so its
-    /// word is taken only when nobody else can be asked, and never against a denial (ruling 9).
-    /// A witness is excepted: it may be the only one old enough to know (journal/the-join-boundary.md).
-    fn choose(
-        &mut self,
+        lane: Lane,
+        in_lane: impl Fn(&ServerName) -> bool,
         resident: Option<&OwnedServerName>,
         sources: &mut Sources,
     ) -> Option<OwnedServerName> {
-        let is_alone = sources.members().iter().all(|server| *server == self.origin);
-        let is_last_resort = is_alone
-            || self.failures >= ROUND
-                && (self.deniers.is_empty() || sources.is_witness(&self.origin))
-            || self.failures > 0 && sources.is_via(&self.origin);
-        // A resident that has failed waits for the next round, or each of a wide graph's edges
-        // would sit out the same time-out in turn.
+        let origin = self.may_ask_origin(lane, sources).then_some(&self.origin);
+        // A resident that has failed waits for the next round, or each of a wide graph's boundary
+        // events would sit out the same time-out in turn.
         let if_in_favour = resident.filter(|resident| sources.favourites().contains(resident));
         let mut untried = |resident: Option<&OwnedServerName>, tried: &[OwnedServerName]| {
-            let mut first = resident.into_iter().chain(is_last_resort.then_some(&self.origin));
-            let first = first.find(|server| !tried.contains(server)).cloned();
-            first.or_else(|| sources.find(|s| *s != self.origin && !tried.contains(s)))
+            let will_do = |server: &OwnedServerName| in_lane(server) && !tried.contains(server);
+            let first = resident.into_iter().chain(origin).find(|server| will_do(server));
+            first.cloned().or_else(|| sources.find(|it| *it != self.origin && will_do(it)))
         };
-        let in_this_round =
-            (self.tried.len() < ROUND).then(|| untried(if_in_favour, &self.tried)).flatten();
-        in_this_round.or_else(|| {
-            self.tried.clear();
+        let tried = &mut self.attempts[lane as usize].tried;
+        let in_this_round = (tried.len() < ROUND).then(|| untried(if_in_favour, tried)).flatten();
+        let server = in_this_round.or_else(|| {
+            tried.clear();
             untried(resident, &[])
-        })
+        })?;
+        tried.push(server.clone());
+        Some(server)
     }
 
-    /// Gives the pause before the next attempt.
-    pub(super) fn fail(&mut self, now: Instant) -> Duration {
+    /// An event's origin could make up a state to suit it, so its word is taken only when nobody
+    /// else can be asked, and never against a denial. There are two exceptions. Our user chose the
+    /// servers of the join's `via`, and a witness may be the only one old enough to know.
+    fn may_ask_origin(&self, lane: Lane, sources: &Sources) -> bool {
+        sources.members().iter().all(|server| *server == self.origin)
+            || sources.is_via(&self.origin) && (lane == Lane::Wade || self.failures > 0)
+            || self.failures >= ROUND
+                && (self.deniers.is_empty() || sources.is_witness(&self.origin))
+    }
+
+    /// Whether it is still worth waiting for one of the servers that are `preferred`.
+    pub(super) fn has_hope_in(
+        &self,
+        preferred: impl Fn(&ServerName) -> bool,
+        sources: &Sources,
+    ) -> bool {
+        let may_know = |server: &OwnedServerName| {
+            !self.deniers.contains(server) && (*server != self.origin || sources.is_via(server))
+        };
+        self.deniers.len() < DENIALS
+            && sources.members().iter().any(|it| preferred(it) && may_know(it))
+    }
+
+    pub(super) fn has_been_denied(&self) -> bool {
+        self.first_denied.is_some()
+    }
+
+    /// How long the next server has to begin its answer.
+    pub(super) fn timeout(&self, lane: Lane) -> Duration {
+        (FIRST_TIMEOUT * (1 + self.attempts[lane as usize].timeouts)).min(LONGEST_TIMEOUT)
+    }
+
+    /// The pause after an attempt that has come to nothing.
+    pub(super) fn pause(&mut self, now: Instant, lane: Lane) -> Duration {
+        let first_failed = *self.attempts[lane as usize].first_failed.get_or_insert(now);
+        ((now - first_failed) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+    }
+
+    pub(super) fn record(
+        &mut self,
+        now: Instant,
+        lane: Lane,
+        server: OwnedServerName,
+        outcome: Outcome,
+    ) {
         self.failures += 1;
-        ((now - *self.first_failed.get_or_insert(now)) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
-    }
-
-    /// It has helped in another way, and has not been asked for the state yet.
-    pub(super) fn give_another_turn(&mut self, server: &OwnedServerName) {
-        self.tried.retain(|tried| tried != server);
-    }
-
-    pub(super) fn time_out(&mut self) {
-        self.timeouts += 1;
-    }
-
-    pub(super) fn deny(&mut self, now: Instant, server: OwnedServerName) {
-        self.first_denied.get_or_insert(now);
-        if self.deniers.len() < DENIALS {
-            self.deniers.insert(server);
+        let attempts = &mut self.attempts[lane as usize];
+        match outcome {
+            Outcome::Denied | Outcome::Unusable => {
+                self.first_denied.get_or_insert(now);
+                self.deniers.extend((self.deniers.len() < DENIALS).then_some(server));
+            }
+            Outcome::TimedOut => attempts.timeouts += 1,
+            // It has helped in another way, and has not been asked for the state yet.
+            Outcome::GaveParents => attempts.tried.retain(|tried| *tried != server),
+            Outcome::Supplied | Outcome::Failed => {}
         }
     }
 

@@ -6,19 +6,27 @@ use super::{Sources, event, server, sources};
 use crate::fetch::state::{search::*, *};
 
 struct Story {
-    edges: Edges,
+    edges: StateSearches,
     sources: Sources,
     now: Instant,
 }
 
 impl Story {
     fn new(sources: Sources) -> Self {
-        Self { edges: Edges::default(), sources, now: Instant::now() }
+        Self {
+            edges: StateSearches::new(|server| server.as_str().starts_with("wade")),
+            sources,
+            now: Instant::now(),
+        }
     }
 
     fn just_joined() -> Self {
-        let mut story = Self::new(sources(&["resident", "via"], &["a", "b", "origin"]));
-        let (join, resident) = (event("join"), server("resident"));
+        Self::joined_through(&["resident", "via"], &["a", "b", "origin"])
+    }
+
+    fn joined_through(via: &[&str], others: &[&str]) -> Self {
+        let mut story = Self::new(sources(via, others));
+        let (join, resident) = (event("join"), server(via[0]));
         let resync = Resync {
             join,
             join_parents: vec![event("parent")],
@@ -33,7 +41,7 @@ impl Story {
     fn with_the_first_state() -> Self {
         let mut story = Self::just_joined();
         story.edge("parent", "resident");
-        story.step(Input::Ended(request("parent", "resident"), Outcome::Told));
+        story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied));
         story
     }
 
@@ -42,12 +50,18 @@ impl Story {
     }
 
     fn edge(&mut self, name: &str, origin: &str) -> Vec<Effect> {
-        self.step(Input::Edge { event: event(name), origin: server(origin) })
+        self.step(Input::Needed { event: event(name), origin: server(origin) })
     }
 
+    /// Waits until the machine does something.
     fn wait(&mut self) -> Vec<Effect> {
-        self.now = self.now.max(self.edges.next_due().expect("it has given up"));
-        self.step(Input::Woke)
+        loop {
+            self.now = self.now.max(self.edges.next_due().expect("it has given up"));
+            let effects = self.step(Input::Woke);
+            if !effects.is_empty() {
+                return effects;
+            }
+        }
     }
 
     /// Ends every request in `outcome` for this long, and gives all that the machine did.
@@ -67,7 +81,8 @@ impl Story {
 }
 
 fn request(name: &str, of: &str) -> Request {
-    Request { event: event(name), server: server(of), timeout: FIRST_TIMEOUT }
+    let lane = if of.starts_with("wade") { Lane::Wade } else { Lane::Plain };
+    Request { event: event(name), server: server(of), lane, timeout: FIRST_TIMEOUT }
 }
 
 fn ask(name: &str, of: &str) -> Effect {
@@ -78,7 +93,7 @@ fn ask(name: &str, of: &str) -> Effect {
 fn a_resync_is_one_question_to_the_resident_about_the_joins_parent() {
     let mut story = Story::just_joined();
     assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
-    assert_eq!(story.step(Input::Ended(request("parent", "resident"), Outcome::Told)), []);
+    assert_eq!(story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied)), []);
     assert_eq!(story.edges.next_due(), None);
 }
 
@@ -147,7 +162,7 @@ fn further_edges_wait_for_the_first_state_and_then_go_a_few_at_a_time() {
     story.now += PARENTS_MAY_COME;
     assert_eq!(story.step(Input::Woke), []);
 
-    let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Told));
+    let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied));
     assert_eq!(effects.len(), AT_ONCE);
 }
 
@@ -227,4 +242,65 @@ fn a_resident_that_first_gave_us_parents_is_still_the_first_to_be_asked_for_the_
     story.step(Input::Ended(request("parent", "resident"), Outcome::GaveParents));
 
     assert_eq!(story.wait(), [ask("parent", "resident")]);
+}
+
+#[test]
+fn every_wade_server_is_asked_before_any_plain_one_and_again_while_a_plain_one_is_answering() {
+    let mut story = Story::joined_through(&["wade1", "via"], &["a", "wade2"]);
+    let (began, mut effects) = (story.now, story.edge("parent", "wade1"));
+    let mut asked = Vec::new();
+    let mut fail = |story: &mut Story, effects: Vec<Effect>| {
+        let [Effect::Ask(request)] = &effects[..] else { panic!("{effects:?}") };
+        asked.push(request.server.clone());
+        assert_eq!(story.step(Input::Ended(request.clone(), Outcome::Failed)), []);
+        story.wait()
+    };
+    while effects != [ask("parent", "via")] {
+        effects = fail(&mut story, effects);
+    }
+    assert!(story.now >= began + HEAD_START_FOR_THE_FIRST_STATE);
+
+    effects = story.wait();
+    for _ in 0..100 {
+        let failed_at = story.now;
+        effects = fail(&mut story, effects);
+        assert!(story.now <= failed_at + LONGEST_PAUSE_DURING_A_RESYNC);
+    }
+
+    let [Effect::Ask(request)] = &effects[..] else { panic!("{effects:?}") };
+    let ending = story.step(Input::Ended(request.clone(), Outcome::Supplied));
+    assert_eq!(ending, [Effect::Cancel(event("parent"))]);
+    assert_eq!(asked[..3], ["wade1", "wade2", "wade1"].map(server));
+}
+
+#[test]
+fn a_wade_server_that_is_slowly_answering_is_not_joined_by_a_plain_one() {
+    let mut story = Story::joined_through(&["wade1"], &["a"]);
+    assert_eq!(story.edge("parent", "wade1"), [ask("parent", "wade1")]);
+    story.edge("other", "origin");
+
+    story.now += Duration::from_mins(5);
+
+    assert_eq!(story.step(Input::Woke), []);
+    let effects = story.step(Input::Ended(request("parent", "wade1"), Outcome::Supplied));
+    assert_eq!(effects, [ask("other", "wade1")]);
+}
+
+#[test]
+fn a_plain_resident_is_asked_first_and_a_wade_server_too_if_it_takes_long() {
+    let mut story = Story::joined_through(&["resident"], &["wade1"]);
+    let began = story.now;
+    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+
+    assert_eq!(story.wait(), [ask("parent", "wade1")]);
+    assert_eq!(story.now - began, HEAD_START_FOR_THE_FIRST_STATE);
+}
+
+#[test]
+fn a_plain_server_is_asked_about_an_event_that_every_wade_server_has_denied() {
+    let mut story = Story::new(sources(&[], &["a", "wade1", "origin"]));
+    assert_eq!(story.edge("old", "origin"), [ask("old", "wade1")]);
+    story.step(Input::Ended(request("old", "wade1"), Outcome::Denied));
+
+    assert!(story.frustrate(2 * PARENTS_MAY_COME, Outcome::Denied).contains(&ask("old", "a")));
 }

@@ -2,4 +2,5 @@
 
 mod much_state;
 mod refusals;
+mod sources;
 mod timeline;

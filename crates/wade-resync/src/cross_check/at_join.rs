@@ -1,19 +1,14 @@
-//! Showing a state that we have been told to some witnesses, before anything rests on it.
+//! Showing the state at our join to the witnesses, before anything rests on it.
 //!
-//! The [checks](crate::cross_check) that follow are more thorough, but by then the room has turned full
-//! and clients have taken its state for complete. Only Wade witnesses are asked here, since
-//! agreeing costs them one short answer and plain peers may not be asked so soon (ruling 10).
+//! The checks that follow are more thorough, but by then the room has turned full and clients have
+//! taken its state for complete. Only Wade witnesses are asked here: agreeing costs them one short
+//! answer, and plain servers do not expect to be asked so soon.
 
-mod unanimous;
-
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures_util::future;
 use http::StatusCode;
+use parking_lot::Mutex;
 use ruma::{EventId, OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::FullState;
@@ -31,34 +26,32 @@ const AT_ONCE: usize = 6;
 /// The newest events may still be on their way to a witness.
 const CATCHING_UP: Duration = Duration::from_millis(500);
 const FIRST_BYTE: Duration = Duration::from_secs(3);
-/// How long one witness may keep a room waiting, over all of its edges.
+/// How long one witness may keep a room waiting, over all the parents of the join.
 const ALLOWANCE: Duration = Duration::from_secs(60);
 
 /// One room's witnesses, and how much of our time each has had. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct CheckBeforeUse {
+pub(crate) struct JoinCheck {
     peer_clients: PeerClients,
     room: Room,
     spent: Arc<Mutex<HashMap<OwnedServerName, Duration>>>,
-    /// Held while all the edges are being asked about, since once is enough.
-    settling: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl CheckBeforeUse {
+impl JoinCheck {
     pub(crate) fn new(peer_clients: PeerClients, room: Room) -> Self {
-        Self { peer_clients, room, spent: Arc::default(), settling: Arc::default() }
+        Self { peer_clients, room, spent: Arc::default() }
     }
 
-    /// `teller`'s word on the state before `event`, with whatever the witnesses prove it to lack.
+    /// The `state` before `event` that `source_server` has supplied, with whatever the witnesses prove it to lack.
     /// Those that fail to answer are passed over: their silence must not keep the room partial.
-    pub(crate) async fn improve(
+    pub(crate) async fn correct(
         &self,
         event: &EventId,
         mut state: FullState,
-        teller: &ServerName,
+        source_server: &ServerName,
     ) -> Result<FullState> {
         let witnesses = Witnesses::of(&self.room).await?;
-        let mut witnesses = witnesses.with_digests(&self.peer_clients.keys, teller);
+        let mut witnesses = witnesses.with_digests(&self.peer_clients.keys, source_server);
         witnesses.retain(|witness| self.has_time_left(witness));
         for some in witnesses.chunks(AT_ONCE) {
             let (shown, source) =
@@ -114,7 +107,7 @@ impl CheckBeforeUse {
 
     /// Returns what the witness has had in all.
     fn charge(&self, witness: &ServerName, time: Duration) -> Duration {
-        let mut spent = self.spent.lock().expect("nothing panics under this lock");
+        let mut spent = self.spent.lock();
         let total = spent.entry(witness.to_owned()).or_default();
         *total += time;
         *total

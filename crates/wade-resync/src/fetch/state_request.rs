@@ -1,0 +1,123 @@
+//! Carrying out one request for a state, and giving the room what comes of it.
+//!
+//! The state at our join is [shown to the witnesses](JoinCheck) first, since clients take it for
+//! complete. Any other is used on the first answer, and [checked](crate::cross_check) afterwards.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::StatusCode;
+use ruma::OwnedEventId;
+use wade_graph::FullState;
+use wade_protocol::states;
+use wade_rooms::{Room, SuppliedState};
+
+use super::state::{Lane, Outcome, Request};
+use crate::{
+    cross_check::at_join::JoinCheck,
+    failure::{Failure, Result},
+    peer_client::{PeerClient, Precedent},
+};
+
+/// A join has twenty parents at most, and each check asks every Wade witness.
+const CHECKED_AT_ONCE: usize = 5;
+
+pub(super) struct StateRequest {
+    pub(super) room: Room,
+    pub(super) request: Request,
+    pub(super) peer: PeerClient,
+    pub(super) precedent: Precedent,
+    pub(super) join_check: JoinCheck,
+    /// Whether the room has no full state yet. All others are put together from the first.
+    pub(super) is_first: bool,
+}
+
+impl StateRequest {
+    pub(super) async fn outcome(&self) -> Outcome {
+        self.learn().await.unwrap_or_else(|failure| {
+            let event = &self.request.event;
+            tracing::warn!(%event, "the state before it is still unknown: {failure}");
+            match failure {
+                Failure::Peer(_, wade_net::Error::TimedOut) => Outcome::TimedOut,
+                _ if failure.status() == Some(StatusCode::NOT_FOUND) => Outcome::Denied,
+                _ => Outcome::Failed,
+            }
+        })
+    }
+
+    async fn learn(&self) -> Result<Outcome> {
+        let Request { event, server, lane, timeout } = &self.request;
+        if self.peer.offer_parents(event).await? {
+            return Ok(Outcome::GaveParents);
+        }
+        if *lane == Lane::Wade
+            && !self.is_first
+            && let Some(outcome) = self.learn_many().await?
+        {
+            return Ok(outcome);
+        }
+        match self.peer.learn_state(event, &self.precedent, *timeout).await? {
+            Ok(state) => {
+                self.supply(vec![(event.clone(), state)]).await.map(|()| Outcome::Supplied)
+            }
+            Err(lacking) => {
+                tracing::warn!(%event, %server, "the state before it is still unknown: {lacking}");
+                Ok(Outcome::Unusable)
+            }
+        }
+    }
+
+    /// Asks a Wade server about all the events that need a state. A join in a busy room has about a
+    /// hundred, and only a few different states between them. `None` if the state that was
+    /// requested is not a short difference from one that we have.
+    async fn learn_many(&self) -> Result<Option<Outcome>> {
+        let Request { event, timeout, .. } = &self.request;
+        let events = self.events_to_ask_about();
+        let Some(answers) = self.peer.states_before(&events).await? else { return Ok(None) };
+        let (mut assembled, mut states) = (Vec::new(), Vec::new());
+        for before in events {
+            let Some(Some(ids)) = answers.get(&before) else { continue };
+            let state = match assembled.iter().find(|&&(same, _)| same == ids) {
+                Some(&(_, state)) => state,
+                None => {
+                    let state = self.peer.assemble(&before, ids, *timeout).await?.ok();
+                    assembled.push((ids, state));
+                    state
+                }
+            };
+            states.extend(state.map(|state| (before, state)));
+        }
+        let is_supplied = states.iter().any(|(before, _)| before == event);
+        self.supply(states).await?;
+        Ok(match answers.get(event) {
+            _ if is_supplied => Some(Outcome::Supplied),
+            Some(Some(_)) => Some(Outcome::Unusable),
+            Some(None) => None,
+            None => Some(Outcome::Denied),
+        })
+    }
+
+    /// The requested event, and the others on which this server's word may be taken: an event's
+    /// origin could make up a state to suit it, unless our user chose that server.
+    fn events_to_ask_about(&self) -> Vec<OwnedEventId> {
+        let (Request { event, server, .. }, status) = (&self.request, self.room.status());
+        let others = status.boundary_events.iter().filter(|&(other, origin)| {
+            other != event && (origin != server || status.via.contains(server))
+        });
+        let all = [event].into_iter().chain(others.map(|(other, _)| other));
+        all.take(states::MAX_EVENTS).cloned().collect()
+    }
+
+    async fn supply(&self, states: Vec<(OwnedEventId, FullState)>) -> Result<()> {
+        let (source, resync) = (&self.request.server, &self.room.status().resync);
+        let check = |(event, mut state): (OwnedEventId, FullState)| async move {
+            let is_at_join = resync
+                .as_ref()
+                .is_some_and(|it| it.join == event || it.join_parents.contains(&event));
+            if is_at_join || self.is_first && event == self.request.event {
+                state = self.join_check.correct(&event, state, source).await?;
+            }
+            Ok::<_, Failure>(SuppliedState { before: event, state, source: source.clone() })
+        };
+        let checked = stream::iter(states).map(check).buffer_unordered(CHECKED_AT_ONCE);
+        Ok(self.room.supply_states(checked.try_collect().await?).await?)
+    }
+}
