@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use http::StatusCode;
 use ruma::{EventId, OwnedEventId, api::federation::event::get_room_state_ids};
 use serde::{
     Deserialize,
@@ -119,7 +120,8 @@ impl PeerClient {
     }
 
     /// A Wade server's word on the states before `events`, which must be held. `None` while the
-    /// room has no full state for them to differ from.
+    /// room has no full state for them to differ from, and if the server holds that we have left:
+    /// it then answers only about one event at a time.
     pub(crate) async fn states_before(&self, events: &[OwnedEventId]) -> Result<Option<Accounts>> {
         let Some(id) = events.first().cloned() else { return Ok(None) };
         let near = move |view: &View| {
@@ -130,7 +132,11 @@ impl PeerClient {
         let request = states::Request::new(self.room.id().to_owned(), landmark, events.to_vec());
         let set = |ids: Vec<OwnedEventId>| ids.iter().filter_map(|id| EventHash::of(id)).collect();
         let mut accounts = Accounts::new();
-        for SharedState { before, difference } in self.send_within(request, BRIEF).await?.states {
+        let answer = match self.send_within(request, BRIEF).await {
+            Err(failure) if failure.status() == Some(StatusCode::FORBIDDEN) => return Ok(None),
+            answer => answer?,
+        };
+        for SharedState { before, difference } in answer.states {
             let state = difference.map(|Difference { removed, added }| {
                 Arc::new(StateIds::Relative { base, removed: set(removed), added: set(added) })
             });
