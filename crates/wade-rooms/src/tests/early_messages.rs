@@ -85,6 +85,23 @@ fn a_banned_user_gets_nothing_shown_not_even_by_way_of_a_join_that_waits() {
 }
 
 #[test]
+fn a_user_who_has_left_gets_nothing_shown_by_way_of_their_old_join() {
+    let mut model = room();
+    let join = model.add(member("@bo:far", "@bo:far", "join"));
+    model.add(member("@bo:far", "@bo:far", "leave"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, shown) = (model.order.len(), server.shown(Display::Quiet));
+    model.add_after(message("@bo:far", "spam"), &[join], &[]);
+    follow(&mut server, &model, start);
+
+    server.wait_a_moment();
+
+    assert_eq!(server.shown(Display::Quiet), shown);
+}
+
+#[test]
 fn a_message_does_not_pass_a_parent_that_is_still_on_its_way() {
     let (mut server, mut model, first) = behind_an_old_event();
     let [second, third] = ["second", "third"].map(|body| model.add(message(FOUNDER, body)));

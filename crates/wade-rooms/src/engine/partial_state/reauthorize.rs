@@ -108,6 +108,7 @@ struct Reauthorization {
 }
 
 /// What a review can say of the state before an event.
+#[derive(Debug)]
 enum Before {
     Known(State),
     Merging,
@@ -226,7 +227,8 @@ impl Engine {
                 }
                 return Ok(());
             }
-            Err(_) => {
+            Err(before) => {
+                tracing::debug!(id = %event.id(), ?before, "the re-authorization waits for a state");
                 reauth.is_blocked = true;
                 return Ok(());
             }

@@ -130,12 +130,16 @@ impl Engine {
     }
 
     /// The sender's join may be waiting too. It stands in for the sender's membership if the
-    /// current state allows it.
+    /// current state allows it, and if it replaces the membership there: an old join does not.
     fn passes_with_waiting_membership(&mut self, message: &Event) -> Result<bool> {
         let cited = AuthEvents::load(&self.buffer, &message.auth)?;
         let member = Slot::member(message.sender());
         let is_waiting = |join: &&Arc<Event>| self.pending.get(join.id()).is_some();
         let Some(join) = cited.in_slot(member).filter(is_waiting) else { return Ok(false) };
+        let present = self.progress.state.get(&self.buffer, member)?;
+        if present.is_some_and(|present| !join.auth.contains(&present.event)) {
+            return Ok(false);
+        }
         let Ok(mut slots) = message.auth_slots(self.version) else { return Ok(false) };
         slots.retain(|&slot| slot != member);
         let current = AuthEvents::select(&self.buffer, self.state(), &slots, &cited)?;

@@ -162,7 +162,6 @@ impl Pending {
         let Some(waiting) = self.events.remove(id) else { return };
         self.reweigh(waiting.origin, weight(&waiting.event), 0);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
-        self.boundary_events.remove(id);
         self.deferred.remove(id);
         self.stop_waiting(&waiting.event);
     }
@@ -257,6 +256,7 @@ impl Pending {
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {
+        self.boundary_events.remove(id);
         self.remove(id);
         self.wake_waiters(id);
     }
