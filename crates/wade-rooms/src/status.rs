@@ -6,6 +6,7 @@ use std::{
 };
 
 use ruma::{OwnedEventId, OwnedServerName};
+use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, EventIndex, RoomState, ServerAcl, Slot, State};
 use wade_store::{
     StreamPosition,

@@ -1,6 +1,6 @@
 //! Edges that turn up after the state at the join is known, while witnesses are slow about others.
 
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, server_name};
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room},
@@ -68,4 +68,18 @@ fn a_stream_of_new_edges_does_not_keep_the_room_partial() {
     follow(&mut server, &model, start);
     server.resync(&model);
     server.assert_agrees(&model);
+}
+
+#[test]
+fn an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again() {
+    let mut model = room();
+    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 1);
+    let event = &boundary_events[0];
+    server.push(&model, event);
+    server.fetch_all(&model);
+
+    server.engine.receive_tips(vec![model[event].event.clone()], server_name!("rogue")).unwrap();
+    server.run();
+
+    assert!(server.engine.status().boundary_events.contains_key(event));
 }

@@ -83,7 +83,7 @@ impl Join {
     }
 
     pub(crate) fn is_partial(&self) -> bool {
-        self.join.is_partial()
+        self.partial.is_some()
     }
 
     pub(crate) fn resync(&self) -> Option<&Resync> {

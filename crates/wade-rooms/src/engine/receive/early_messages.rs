@@ -136,7 +136,7 @@ impl Engine {
         let member = Slot::member(message.sender());
         let is_waiting = |join: &&Arc<Event>| self.pending.get(join.id()).is_some();
         let Some(join) = cited.in_slot(member).filter(is_waiting) else { return Ok(false) };
-        let present = self.progress.state.get(&self.buffer, member)?;
+        let present = self.current.state().get(&self.buffer, member)?;
         if present.is_some_and(|present| !join.auth.contains(&present.event)) {
             return Ok(false);
         }
