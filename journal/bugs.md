@@ -34,3 +34,6 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | `chaos` | A server gave up catching up because its disk was full, and later signed on the old state. | | `f6c2721` |
 | `storm-resident-dies`, seed 9412 | Every page of history was first asked of the dead resident, for 5 s. I first blamed the cross-checks. | | `262882c` |
 | `long-history` | The generator dated the last events 194 days ahead: it allowed 1.6 s for each event and let 2.4 s pass. | | `705b66a` |
+| Element Web, by hand | A new user got no cross-signing and so no recovery: Element sets it up only if `/versions` has `org.matrix.e2e_cross_signing`. | `element_is_told_that_it_can_set_up_cross_signing` | "client: name cross-signing and room summaries in /versions" |
+| the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | "clients: mend what Element showed" |
+| the same | The settings said "Unable to load email addresses": ruma leaves an empty list out. | `the_empty_list_of_addresses_is_there_for_elements_settings` | the same |

@@ -8,6 +8,7 @@ use quick_cache::unsync::Cache;
 use ruma::{DeviceId, ID_MAX_BYTES, OwnedDeviceId, OwnedUserId, UserId, api::error::ErrorCode};
 use wade_encryption::DeviceLists;
 use wade_http::{MatrixError, Result};
+use wade_limits::{Address, users};
 use wade_store::{
     Batch, Store,
     devices::{Device, TokenHash},
@@ -17,10 +18,7 @@ use crate::tokens::{Tokens, hash, now};
 
 /// More than the devices that a large server has online.
 const TOKENS_KEPT: usize = 20_000;
-/// A login beyond this ends the session that has been unused for longest. Scripts that log in for
-/// each run would otherwise make everybody encrypt for thousands of dead devices.
-const MAX_DEVICES: usize = 500;
-/// How stale a device's time of last use may be. Each update is a commit.
+/// How stale a device's time and address of last use may be. Each update is a commit.
 const LAST_SEEN_PRECISION: Duration = Duration::from_mins(10);
 
 /// What a client asks for when it logs in or registers.
@@ -30,6 +28,8 @@ pub struct NewSession {
     pub device_id: Option<OwnedDeviceId>,
     pub display_name: Option<String>,
     pub wants_refresh_token: bool,
+    /// Where it connects from, unless a script logs in for it.
+    pub address: Option<Address>,
 }
 
 #[derive(Debug)]
@@ -68,54 +68,64 @@ impl Sessions {
         }
         let (devices, mut batch) = (self.devices(user).await?, Batch::default());
         if !devices.iter().any(|device| device.device_id == device_id) {
-            devices.iter().skip(MAX_DEVICES - 1).for_each(|oldest| remove(&mut batch, oldest));
+            devices.iter().skip(users::DEVICES - 1).for_each(|oldest| remove(&mut batch, oldest));
             batch.change_device_list(user, Some(&device_id));
         }
         let tokens = Tokens::new(new.wants_refresh_token.then_some(self.token_lifetime));
-        batch.log_in(user, &device_id, new.display_name.map(shortened), tokens.hashes(), now());
+        batch.log_in(
+            user,
+            &device_id,
+            new.display_name.map(shortened),
+            tokens.hashes(),
+            now(),
+            new.address.map(|address| address.to_string()),
+        );
         self.commit(user, batch).await?;
         Ok(Started { device_id, tokens })
     }
 
     /// The device that an access token stands for.
-    pub async fn authenticate(&self, token: &str) -> Result<(OwnedUserId, OwnedDeviceId)> {
+    pub async fn authenticate(
+        &self,
+        token: &str,
+        address: Address,
+    ) -> Result<(OwnedUserId, OwnedDeviceId)> {
         let (hash, now) = (hash(token), now());
+        let device = self.find(hash).await?.ok_or_else(|| unknown_token(false))?;
+        if device.token_expiry.is_some_and(|expiry| expiry <= now) {
+            return Err(unknown_token(true));
+        }
+        let is_stale = now.abs_diff(device.last_seen) > LAST_SEEN_PRECISION.as_millis() as u64;
+        if is_stale || device.has_unused_tokens {
+            if let Some(mut known) = self.recent.lock().devices.get_mut(&hash) {
+                (known.last_seen, known.has_unused_tokens) = (now, false);
+            }
+            let (store, mut batch) = (self.store.clone(), Batch::default());
+            batch.see_device(hash, now, address.to_string());
+            // A slow or full disk must not keep users from reading, so the commit is waited for
+            // only if it ends a refresh token.
+            let recording = tokio::spawn(async move { store.commit(batch).await });
+            if device.has_unused_tokens {
+                recording.await.ok();
+            }
+        }
+        Ok((device.user_id, device.device_id))
+    }
+
+    async fn find(&self, hash: TokenHash) -> Result<Option<Device>> {
         let (known, forgotten) = {
             let recent = self.recent.lock();
             (recent.devices.get(&hash).cloned(), recent.forgotten)
         };
-        let is_known = known.is_some();
-        let mut device = match known {
-            Some(device) => device,
-            None => self
-                .store
-                .read(move |store| store.device_with_token(hash))
-                .await?
-                .ok_or_else(|| unknown_token(false))?,
-        };
-        if device.token_expiry.is_some_and(|expiry| expiry <= now) {
-            return Err(unknown_token(true));
+        if known.is_some() {
+            return Ok(known);
         }
-        let is_news = device.has_unused_tokens
-            || now.abs_diff(device.last_seen) > LAST_SEEN_PRECISION.as_millis() as u64;
-        (device.last_seen, device.has_unused_tokens) =
-            (if is_news { now } else { device.last_seen }, false);
-        let ids = (device.user_id.clone(), device.device_id.clone());
-        if is_news || !is_known {
-            let mut recent = self.recent.lock();
-            if recent.forgotten == forgotten {
-                recent.devices.insert(hash, device);
-            }
+        let device = self.store.read(move |store| store.device_with_token(hash)).await?;
+        let mut recent = self.recent.lock();
+        if let Some(device) = device.clone().filter(|_| recent.forgotten == forgotten) {
+            recent.devices.insert(hash, device);
         }
-        if is_news {
-            let mut batch = Batch::default();
-            batch.see_device(hash, now);
-            // A full disk must not keep users from reading.
-            if let Err(error) = self.store.commit(batch).await {
-                tracing::debug!(%error, "the use of a device was not recorded");
-            }
-        }
-        Ok(ids)
+        Ok(device)
     }
 
     /// Replaces both tokens of the device that `refresh_token` belongs to.

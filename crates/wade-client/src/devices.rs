@@ -85,20 +85,21 @@ pub(crate) async fn whois(
     if accounts.role(&session.user_id).await? != Role::Admin {
         session.require_own(&user_id)?;
     }
-    let entry = |Device { device_id, last_seen, .. }| {
+    let entry = |Device { device_id, last_seen, last_address, .. }| {
         (
             device_id.to_string(),
-            json!({ "sessions": [{ "connections": [{ "last_seen": last_seen }] }] }),
+            json!({ "sessions": [{ "connections": [{ "ip": last_address, "last_seen": last_seen }] }] }),
         )
     };
     let devices = Value::from_iter(sessions.devices(&user_id).await?.into_iter().map(entry));
     Ok(Json(json!({ "user_id": user_id, "devices": devices })))
 }
 
-/// Addresses are not recorded.
-fn shown(Device { device_id, display_name, last_seen, .. }: Device) -> device::Device {
+fn shown(
+    Device { device_id, display_name, last_seen, last_address, .. }: Device,
+) -> device::Device {
     let mut shown = device::Device::new(device_id);
-    shown.display_name = display_name;
+    (shown.display_name, shown.last_seen_ip) = (display_name, last_address);
     shown.last_seen_ts =
         UInt::new(last_seen).filter(|_| last_seen > 0).map(MilliSecondsSinceUnixEpoch);
     shown

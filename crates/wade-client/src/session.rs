@@ -47,7 +47,7 @@ where
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
         })?;
         let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
-        let (user_id, device_id) = sessions.authenticate(&token).await?;
+        let (user_id, device_id) = sessions.authenticate(&token, request.address()).await?;
         let session = Self { user_id, device_id };
         if !is_read_only(request.http().method(), request.http().uri().path()) {
             limiters.changes.admit(&session.user_id)?;

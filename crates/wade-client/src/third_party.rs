@@ -4,6 +4,7 @@
 use ruma::api::client::{
     account::get_3pids::v3 as get_ids, thirdparty::get_protocols::v3 as get_protocols,
 };
+use serde_json::{Value, json};
 use wade_http::{Anyone, Incoming, Json, MatrixError, Result};
 
 use crate::session::Session;
@@ -15,8 +16,9 @@ pub(crate) const REQUEST_TOKEN_PATHS: [&str; 3] = [
     "/_matrix/client/v3/register/{medium}/requestToken",
 ];
 
-pub(crate) async fn get_ids((): (), _: Session, _: get_ids::Request) -> Result<get_ids::Response> {
-    Ok(get_ids::Response::new(Vec::new()))
+/// ruma would leave the empty list out, which Element shows as an error.
+pub(crate) async fn get_ids((): (), _: Session, _: get_ids::Request) -> Result<Json<Value>> {
+    Ok(Json(json!({ "threepids": [] })))
 }
 
 pub(crate) async fn get_protocols(

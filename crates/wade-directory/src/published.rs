@@ -14,15 +14,13 @@ use ruma::{
 };
 use serde::Serialize;
 use wade_http::{MatrixError, Result};
-use wade_limits::sizes;
+use wade_limits::{sizes, users};
 use wade_net::Limits;
 use wade_store::{Batch, Store};
 
 use crate::{Directory, Summary};
 
 const MAX_PAGE: usize = 500;
-/// Every search reads the state of every published room, so no user may publish many.
-const MAX_PUBLISHED_BY_USER: u64 = 200;
 
 #[derive(Clone, Debug, Default)]
 pub struct Query {
@@ -53,7 +51,7 @@ impl Directory {
     pub async fn check_may_publish(&self, user: &UserId) -> Result<()> {
         let user = user.to_owned();
         let published = self.store.read(move |store| store.count_published_by(&user)).await?;
-        if published >= MAX_PUBLISHED_BY_USER {
+        if published >= users::PUBLISHED_ROOMS {
             return Err(MatrixError::forbidden("You have published too many rooms"));
         }
         Ok(())

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use ruma::CanonicalJsonValue;
 use serde::Serialize;
 use wade_http::{MatrixError, Result};
+use wade_limits::sizes;
 
 /// The most in one transaction (Server-Server API, "Transactions").
 pub const MAX_EDUS: usize = 100;
-/// The specification sets no limit. This is that of an event, which Synapse applies to EDUs too.
-pub const MAX_EDU_BYTES: usize = 65_536;
 
 /// An EDU as canonical JSON, which a transaction must be in order to be signed. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -21,7 +20,7 @@ impl Edu {
         let content = serde_json::to_value(content).map_err(MatrixError::bad_json)?;
         let edu = serde_json::json!({ "edu_type": edu_type, "content": content });
         let json = CanonicalJsonValue::try_from(edu).map_err(MatrixError::bad_json)?.to_string();
-        if json.len() > MAX_EDU_BYTES {
+        if json.len() > sizes::EDU {
             return Err(MatrixError::too_large("That is too large to send to another server"));
         }
         Ok(Self(json.into()))

@@ -9,6 +9,7 @@ use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use wade_http::{MatrixError, Result};
+use wade_limits::sizes;
 
 type Handler =
     Arc<dyn Fn(OwnedServerName, &RawValue) -> Result<BoxFuture<'static, Result<()>>> + Send + Sync>;
@@ -61,7 +62,7 @@ impl EduHandlers {
             content: &'e RawValue,
         }
         // Handlers parse their content into trees. The slack is for JSON that is not canonical.
-        if edu.get().len() > 4 * crate::MAX_EDU_BYTES {
+        if edu.get().len() > 4 * sizes::EDU {
             return Err(MatrixError::too_large("It is too large"));
         }
         let Envelope { edu_type, content } =

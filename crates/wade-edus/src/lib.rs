@@ -9,7 +9,7 @@ mod handlers;
 mod queue;
 
 pub use self::{
-    edu::{Edu, MAX_EDU_BYTES, MAX_EDUS},
+    edu::{Edu, MAX_EDUS},
     handlers::EduHandlers,
     queue::{Bundle, Durable, EduQueue},
 };

@@ -13,6 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use tokio::{sync::Notify, time::Instant};
+use wade_limits::users;
 use wade_store::{
     Batch, Result, Store, StreamPosition,
     edus::{EduKey, NewEdu},
@@ -20,11 +21,7 @@ use wade_store::{
 
 use crate::{Edu, MAX_EDUS};
 
-/// What may wait on behalf of one user. Beyond it their oldest EDUs are dropped, which are those
-/// for servers that have been away the longest. Refusing new ones would let a few dead servers
-/// silence the user in every encrypted room.
-const MAX_COST_PER_USER: u64 = 64 << 20;
-/// Added to each EDU's length, so that the quota also bounds their number.
+/// Added to each EDU's length, so that a user's quota also bounds their number.
 const COST_PER_EDU: u64 = 1024;
 /// A transaction takes no further EDU once it has this much, to pass proxies with a limit of 1 MiB.
 const BUNDLE_BYTES: usize = 512 * 1024;
@@ -165,7 +162,7 @@ impl EduQueue {
         let earlier = self.store.read(move |store| store.edu_costs(&user)).await?;
         let first_too_many = earlier.into_iter().find(|(_, more)| {
             cost += more;
-            cost > MAX_COST_PER_USER
+            cost > users::QUEUED_EDU_BYTES
         });
         if let Some((position, _)) = first_too_many {
             tracing::warn!(%sender, "too much waits for unreachable servers, so the oldest EDUs are dropped");

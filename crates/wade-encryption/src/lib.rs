@@ -5,9 +5,9 @@
 //! APIs use this crate. It never sees a private key or a plain text, and never changes a room.
 
 mod backups;
+mod checks;
 mod device_lists;
 mod identity_keys;
-mod limits;
 mod locks;
 mod memo;
 mod one_time_keys;

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
+use wade_limits::encryption as limits;
 use wade_store::{
     Result, Store,
     change_index::{Cursor, Kind, Subject},
 };
-
-use crate::limits;
 
 /// Keeps a value for each device until the index of changes says that it may be out of date.
 #[derive(Clone)]

@@ -8,13 +8,12 @@ use ruma::{
     UserId, api::federation::keys::claim_keys::v1 as claim, encryption, serde::Raw,
 };
 use serde::Serialize;
-use serde_json::Value;
 use wade_http::{MatrixError, Result};
-use wade_limits::{RateLimiter, RateLimits};
+use wade_limits::{RateLimiter, RateLimits, encryption as limits};
 use wade_store::{Batch, Store, change_index::Kind, encryption::OneTimeKey};
 
 use crate::{
-    limits,
+    checks,
     locks::UserLocks,
     memo::Memo,
     peers::{ByUser, Failures, Peers},
@@ -94,12 +93,17 @@ impl OneTimeKeys {
     }
 
     /// Claims keys for one of our users, from any server.
-    pub async fn claim(&self, claims: Claims, wait: Option<Duration>) -> Result<ClaimAnswer> {
-        limits::check_users(claims.len(), limits::USERS_PER_REQUEST)?;
+    pub async fn claim(
+        &self,
+        claimer: &UserId,
+        claims: Claims,
+        wait: Option<Duration>,
+    ) -> Result<ClaimAnswer> {
+        checks::users(claims.len(), limits::USERS_PER_REQUEST)?;
         let (local, remote) = self.peers.partition(claims);
         let (local, (answers, failures)) = tokio::join!(
             self.claim_local(local, false),
-            self.peers.ask(remote, wait, claim::Request::new)
+            self.peers.ask(claimer, remote, wait, claim::Request::new)
         );
         let mut one_time_keys = local?;
         for (server, answer) in answers {
@@ -116,7 +120,7 @@ impl OneTimeKeys {
         claims: Claims,
     ) -> Result<claim::OneTimeKeys> {
         let is_stranger = self.peers.is_stranger(server);
-        limits::check_users(claims.len(), limits::users_per_peer_request(is_stranger))?;
+        checks::users(claims.len(), checks::users_per_peer_request(is_stranger))?;
         self.claim_local(self.peers.partition(claims).0, is_stranger).await
     }
 
@@ -178,9 +182,9 @@ impl OneTimeKeys {
 /// Keys as they are stored: in a form that is equal whenever their JSON means the same.
 fn records(keys: &KeysById) -> Result<Vec<OneTimeKey>> {
     let record = |(id, key): (&OwnedOneTimeKeyId, &Raw<_>)| {
-        limits::check_name("key ID", id.as_str())?;
-        limits::check_size("A one-time key", key.json().get(), limits::ONE_TIME_KEY_BYTES)?;
-        let json: Value = serde_json::from_str(key.json().get()).map_err(MatrixError::bad_json)?;
+        checks::name("key ID", id.as_str())?;
+        checks::size("A one-time key", key.json().get(), limits::ONE_TIME_KEY_BYTES)?;
+        let json = checks::shallow(key.json().get())?;
         let (algorithm, name) = (id.algorithm().to_string(), id.key_name().to_string());
         Ok(OneTimeKey { algorithm, name, json: json.to_string() })
     };

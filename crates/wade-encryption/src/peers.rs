@@ -1,17 +1,18 @@
 //! Other servers: which of them we know, and asking many of them on behalf of one client.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout_at};
-use wade_limits::sizes;
-use wade_net::Limits;
-use wade_net::{FederationRequest, Transport};
-use wade_rooms::Rooms;
-
-use crate::limits;
+use tokio::time::{sleep, timeout};
+use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
+use wade_net::{FederationRequest, Limits, Transport};
+use wade_rooms::{Room, Rooms};
 
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that did not answer, in the form that clients are told.
@@ -22,11 +23,14 @@ pub(crate) struct Peers {
     server_name: OwnedServerName,
     rooms: Rooms,
     transport: Transport,
+    strangers_contacted: Arc<RateLimiter<OwnedUserId>>,
 }
 
 impl Peers {
     pub(crate) fn new(server_name: OwnedServerName, rooms: Rooms, transport: Transport) -> Self {
-        Self { server_name, rooms, transport }
+        let strangers_contacted =
+            RateLimiter::new(limits::STRANGERS_CONTACTED, RateLimits::Enforced).into();
+        Self { server_name, rooms, transport, strangers_contacted }
     }
 
     pub(crate) fn is_local(&self, user: &UserId) -> bool {
@@ -38,6 +42,27 @@ impl Peers {
         self.rooms.shared_with(server).next().is_none()
     }
 
+    /// Charges `user` for those servers of `others` that share no room with us, and gives the ones
+    /// that are over the limit.
+    pub(crate) fn charge_for_strangers<T>(
+        &self,
+        user: &UserId,
+        others: &ByUser<T>,
+    ) -> BTreeMap<OwnedServerName, Exceeded> {
+        let mut strangers = BTreeSet::from_iter(others.keys().map(|other| other.server_name()));
+        if !strangers.is_empty() {
+            for status in self.rooms.all().iter().map(Room::watch) {
+                let destinations = status.borrow().destinations.clone();
+                strangers.retain(|server| !destinations.contains(server));
+            }
+        }
+        let user = user.to_owned();
+        let refusal = |server: &ServerName| {
+            Some((server.to_owned(), self.strangers_contacted.admit(&user).err()?))
+        };
+        strangers.into_iter().filter_map(refusal).collect()
+    }
+
     /// Our own users, and the others.
     pub(crate) fn partition<T>(&self, users: ByUser<T>) -> (ByUser<T>, ByUser<T>) {
         users.into_iter().partition(|(user, _)| self.is_local(user))
@@ -47,38 +72,41 @@ impl Peers {
     /// a server's word only for those.
     pub(crate) async fn ask<T, R: FederationRequest>(
         &self,
+        asker: &UserId,
         users: ByUser<T>,
         wait: Option<Duration>,
         request: fn(ByUser<T>) -> R,
     ) -> (Vec<(OwnedServerName, R::IncomingResponse)>, Failures) {
-        let deadline =
-            Instant::now() + wait.unwrap_or(limits::DEFAULT_WAIT).min(limits::LONGEST_WAIT);
+        let wait = wait.unwrap_or(limits::DEFAULT_WAIT).min(limits::LONGEST_WAIT);
+        let failure = |status: u16| json!({ "status": status, "message": "No usable answer" });
+        let refused = self.charge_for_strangers(asker, &users).into_keys();
+        let mut failures = Failures::from_iter(refused.map(|server| (server, failure(429))));
         let mut by_server = BTreeMap::<_, ByUser<T>>::new();
-        for (user, question) in users {
+        for (user, question) in
+            users.into_iter().filter(|(user, _)| !failures.contains_key(user.server_name()))
+        {
             by_server.entry(user.server_name().to_owned()).or_default().insert(user, question);
         }
-        let asking = by_server.into_iter().map(|(server, users)| {
-            let (transport, request) = (self.transport.clone(), request(users));
-            async move {
-                let answer = timeout_at(
-                    deadline,
-                    transport.send_within(&server, request, Limits::up_to(sizes::DEVICE_KEYS)),
-                )
-                .await;
+        let mut asking = Vec::new();
+        for (turn, (server, users)) in (0..).zip(by_server) {
+            let (request, size) = (request(users), Limits::up_to(sizes::DEVICE_KEYS));
+            asking.push(async move {
+                if turn > 0 {
+                    sleep(limits::ASKING_INTERVAL * turn).await;
+                }
+                let answer =
+                    timeout(wait, self.transport.send_within(&server, request, size)).await;
                 (server, answer.unwrap_or(Err(wade_net::Error::TimedOut)))
-            }
-        });
-        let mut outcomes =
-            stream::iter(Vec::from_iter(asking)).buffer_unordered(limits::SERVERS_AT_ONCE);
-        let (mut answers, mut failures) = (Vec::new(), Failures::new());
-        while let Some((server, outcome)) = outcomes.next().await {
+            });
+        }
+        let mut answers = Vec::new();
+        for (server, outcome) in join_all(asking).await {
             match outcome {
                 Ok(answer) => answers.push((server, answer)),
                 Err(error) => {
                     tracing::debug!(%server, %error, "a server did not give its users' keys");
                     let status = error.refusal().map_or(503, |refusal| refusal.status.as_u16());
-                    failures
-                        .insert(server, json!({ "status": status, "message": "No usable answer" }));
+                    failures.insert(server, failure(status));
                 }
             }
         }

@@ -7,8 +7,9 @@ use ruma::{
 use serde::Serialize;
 use wade_graph::VerifyKey;
 use wade_http::{MatrixError, Result};
+use wade_limits::encryption as limits;
 
-use crate::limits;
+use crate::checks;
 
 /// It is kept whole, since signatures cover the fields that we do not know too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -16,7 +17,7 @@ pub(crate) struct Signed(CanonicalJsonObject);
 
 impl Signed {
     pub(crate) fn parse(json: &str) -> Result<Self> {
-        serde_json::from_str(json).map(Self).map_err(MatrixError::bad_json)
+        serde_json::from_value(checks::shallow(json)?).map(Self).map_err(MatrixError::bad_json)
     }
 
     pub(crate) fn parse_if_any(json: Option<&str>) -> Result<Option<Self>> {
@@ -32,7 +33,7 @@ impl Signed {
         let mut key = self.clone();
         key.set_display_name(None);
         let json = key.json();
-        limits::check_size("A key with its signatures", &json, limits::IDENTITY_KEY_BYTES)?;
+        checks::size("A key with its signatures", &json, limits::IDENTITY_KEY_BYTES)?;
         Ok(json)
     }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use ruma::{OwnedDeviceId, UserId, api::federation::keys::get_keys::v1 as query, serde::Raw};
 use wade_http::Result;
+use wade_limits::encryption as limits;
 use wade_store::{Store, encryption::CrossSigningKeys};
 
-use crate::{limits, signed::Signed};
+use crate::signed::Signed;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct UserKeys {

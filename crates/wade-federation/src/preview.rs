@@ -1,7 +1,8 @@
 //! The preview of a room that goes with an invite, and with the answer to a knock.
 
 use ruma::{
-    api::federation::membership::RawStrippedState, events::AnyStrippedStateEvent, serde::Raw,
+    UserId, api::federation::membership::RawStrippedState, events::AnyStrippedStateEvent,
+    serde::Raw,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::to_raw_value;
@@ -9,8 +10,11 @@ use wade_limits::sizes;
 use wade_rooms::View;
 
 /// Our own preview of a room, for another server.
-pub(crate) fn of(view: &View) -> wade_rooms::Result<Vec<RawStrippedState>> {
-    let events = view.preview_for_outsiders()?;
+pub(crate) fn of(
+    view: &View,
+    inviter: Option<&UserId>,
+) -> wade_rooms::Result<Vec<RawStrippedState>> {
+    let events = view.preview_for_outsiders(inviter)?;
     Ok(events.iter().map(|event| RawStrippedState::Pdu(event.json().to_owned())).collect())
 }
 

@@ -5,7 +5,7 @@
 //! totals, while members and users have a share each of a larger total.
 //!
 //! Every limit is named and explained in the modules [`strangers`], [`members`], [`users`],
-//! [`sizes`] and [`media`]. There are three kinds:
+//! [`encryption`], [`media`] and [`sizes`]. There are three kinds:
 //!
 //! | limit | kept by | for | when it is reached |
 //! |---|---|---|---|
@@ -19,6 +19,7 @@
 
 mod budget;
 mod density;
+pub mod encryption;
 pub mod media;
 pub mod members;
 mod meter;

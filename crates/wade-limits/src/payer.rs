@@ -1,6 +1,9 @@
 //! Who a cost is charged to.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::{
+    fmt,
+    net::{IpAddr, Ipv6Addr},
+};
 
 use ruma::{OwnedServerName, OwnedUserId};
 
@@ -30,6 +33,12 @@ impl From<IpAddr> for Address {
             }
             ip => ip,
         })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }
 

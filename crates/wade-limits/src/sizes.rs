@@ -48,3 +48,6 @@ pub const ROOM_LIST: usize = 2 * MIB;
 
 /// The devices and keys of some of a server's users, at about a kibibyte for each device.
 pub const DEVICE_KEYS: usize = 8 * MIB;
+
+/// One EDU. The specification sets no limit, and Synapse applies that of an event.
+pub const EDU: usize = EVENT;

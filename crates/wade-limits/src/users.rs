@@ -25,3 +25,15 @@ pub const REMOTE_LOOKUPS: Budget =
 
 /// Attempts to confirm an action with the password, by somebody who may have stolen a session.
 pub const PASSWORD_CHECKS: Rate = Rate::each("password_checks", 30, Duration::from_mins(1));
+
+/// Devices. A login beyond this ends the session that has been unused for longest. Scripts that log
+/// in for each run would otherwise make everybody encrypt for thousands of dead devices.
+pub const DEVICES: usize = 500;
+
+/// Rooms put into the public directory. Every search of it reads the state of every room in it.
+pub const PUBLISHED_ROOMS: u64 = 200;
+
+/// Bytes of EDUs that wait for other servers. Beyond this the user's oldest are dropped, which are
+/// those for servers that have been away the longest. Refusing new ones would let a few dead servers
+/// silence the user in every encrypted room.
+pub const QUEUED_EDU_BYTES: u64 = 64 * MIB as u64;

@@ -21,6 +21,7 @@ pub struct Device {
     pub device_id: OwnedDeviceId,
     pub display_name: Option<String>,
     pub last_seen: u64,
+    pub last_address: Option<String>,
     pub token_expiry: Option<u64>,
     /// Whether the tokens came from a refresh, and have not been used since.
     pub has_unused_tokens: bool,
@@ -33,15 +34,25 @@ pub struct TokenHashes {
     pub refresh: Option<(TokenHash, u64)>,
 }
 
-type Columns = (OwnedUserId, OwnedDeviceId, Option<String>, u64, Option<u64>, Option<TokenHash>);
+type Columns = (
+    OwnedUserId,
+    OwnedDeviceId,
+    Option<String>,
+    u64,
+    Option<String>,
+    Option<u64>,
+    Option<TokenHash>,
+);
 
 fn device(columns: Columns) -> Device {
-    let (user_id, device_id, display_name, last_seen, token_expiry, previous) = columns;
+    let (user_id, device_id, display_name, last_seen, last_address, token_expiry, previous) =
+        columns;
     Device {
         user_id,
         device_id,
         display_name,
         last_seen,
+        last_address,
         token_expiry,
         has_unused_tokens: previous.is_some(),
     }
@@ -50,13 +61,13 @@ fn device(columns: Columns) -> Device {
 impl Store {
     /// Those that were seen most recently come first.
     pub fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
-        let sql = "SELECT user_id, device_id, display_name, last_seen, token_expiry,
+        let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
                    previous_refresh_hash FROM devices WHERE user_id = ?1 ORDER BY last_seen DESC";
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
     }
 
     pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
-        let sql = "SELECT user_id, device_id, display_name, last_seen, token_expiry,
+        let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
                    previous_refresh_hash FROM devices WHERE token_hash = ?1";
         Ok(self.row(sql, params![token])?.map(device))
     }
@@ -77,14 +88,16 @@ impl Batch {
         name: Option<String>,
         tokens: TokenHashes,
         now: u64,
+        address: Option<String>,
     ) {
         let (refresh, expiry) = tokens.refresh.unzip();
         self.push(
-            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, NULL)
+            "INSERT INTO devices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, NULL)
              ON CONFLICT (user_id, device_id) DO UPDATE SET token_hash = excluded.token_hash,
-                last_seen = excluded.last_seen, token_expiry = excluded.token_expiry,
+                last_seen = excluded.last_seen, last_address = excluded.last_address,
+                token_expiry = excluded.token_expiry,
                 refresh_hash = excluded.refresh_hash, previous_refresh_hash = NULL",
-            params![user, device, name, tokens.access, now, expiry, refresh],
+            params![user, device, name, tokens.access, now, address, expiry, refresh],
         );
     }
 
@@ -100,10 +113,11 @@ impl Batch {
     }
 
     /// Records that an access token was used, which ends the refresh token before it.
-    pub fn see_device(&mut self, token: TokenHash, now: u64) {
+    pub fn see_device(&mut self, token: TokenHash, now: u64, address: String) {
         let sql =
-            "UPDATE devices SET last_seen = ?2, previous_refresh_hash = NULL WHERE token_hash = ?1";
-        self.push(sql, params![token, now]);
+            "UPDATE devices SET last_seen = ?2, last_address = ?3, previous_refresh_hash = NULL
+             WHERE token_hash = ?1";
+        self.push(sql, params![token, now, address]);
     }
 
     pub fn rename_device(&mut self, user: &UserId, device: &DeviceId, name: String) {

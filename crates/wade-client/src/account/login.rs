@@ -75,6 +75,7 @@ pub(crate) async fn login(
         device_id: login.device_id,
         display_name: login.initial_device_display_name,
         wants_refresh_token: login.refresh_token,
+        address: Some(address),
     };
     let Started { device_id, tokens } = sessions.start(&user_id, new).await?;
     // A change of password ends the sessions that it finds, and may have come just before this one.

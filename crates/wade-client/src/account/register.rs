@@ -64,6 +64,7 @@ pub(crate) async fn register(
             device_id: request.device_id,
             display_name: request.initial_device_display_name,
             wants_refresh_token: request.refresh_token,
+            address: Some(address),
         };
         let started = sessions.start(&response.user_id, new).await?;
         response.access_token = Some(started.tokens.access_token);

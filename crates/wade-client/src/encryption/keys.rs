@@ -37,10 +37,10 @@ pub(crate) async fn query(
 
 pub(crate) async fn claim(
     keys: OneTimeKeys,
-    _: Session,
+    session: Session,
     request: claim::Request,
 ) -> Result<Json<ClaimAnswer>> {
-    Ok(Json(keys.claim(request.one_time_keys, request.timeout).await?))
+    Ok(Json(keys.claim(&session.user_id, request.one_time_keys, request.timeout).await?))
 }
 
 pub(crate) async fn changes(

@@ -12,13 +12,14 @@ use ruma::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json, value::RawValue};
 use wade_http::{JsonStream, MatrixError, Result};
+use wade_limits::encryption as limits;
 use wade_store::{
     Batch, Store,
     encryption::{BackedUpKey, Backup, Selection},
 };
 
 use self::reader::Reader;
-use crate::limits;
+use crate::checks;
 
 #[derive(Clone)]
 pub struct Backups {
@@ -139,10 +140,10 @@ impl Backups {
         selection: Selection,
     ) -> Result<BackupInfo> {
         if let Selection::Room(room) | Selection::Session(room, _) = &selection {
-            limits::check_name("room ID", room.as_str())?;
+            checks::name("room ID", room.as_str())?;
         }
         if let Selection::Session(_, session) = &selection {
-            limits::check_name("session ID", session)?;
+            checks::name("session ID", session)?;
         }
         let mut batch = Batch::default();
         batch.remove_backed_up_keys(
@@ -189,7 +190,7 @@ impl Backups {
 
 impl Algorithm {
     fn parse(json: &RawValue) -> Result<Self> {
-        limits::check_size("A backup's description", json.get(), limits::IDENTITY_KEY_BYTES)?;
+        checks::size("A backup's description", json.get(), limits::IDENTITY_KEY_BYTES)?;
         serde_json::from_str(json.get()).map_err(MatrixError::bad_json)
     }
 }
@@ -203,9 +204,9 @@ fn ranked(key: BackedUpKey) -> Result<(BackedUpKey, u64)> {
         first_message_index: u32,
         forwarded_count: u16,
     }
-    limits::check_name("room ID", key.room_id.as_str())?;
-    limits::check_name("session ID", &key.session_id)?;
-    limits::check_size("A key in a backup", &key.json, limits::BACKUP_ITEM_BYTES)?;
+    checks::name("room ID", key.room_id.as_str())?;
+    checks::name("session ID", &key.session_id)?;
+    checks::size("A key in a backup", &key.json, limits::BACKUP_ITEM_BYTES)?;
     let Quality { is_verified, first_message_index, forwarded_count } =
         serde_json::from_str(&key.json).map_err(MatrixError::bad_json)?;
     let inferiority = u64::from(!is_verified) << 48

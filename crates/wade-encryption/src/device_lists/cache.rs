@@ -12,10 +12,11 @@ use quick_cache::{Weighter, unsync::Cache};
 use ruma::{OwnedUserId, UserId};
 use tokio::time::Instant;
 use wade_graph::{Entry, Membership, Slot};
+use wade_limits::encryption as limits;
 use wade_rooms::{Result, Room};
 
 use super::tracking::came_after_our_join;
-use crate::{limits, user_keys::UserKeys};
+use crate::user_keys::UserKeys;
 
 /// Roughly what an entry takes beside its keys.
 const ENTRY_BYTES: usize = 512;

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use wade_edus::EduHandlers;
 use wade_graph::{Lookup, Slot};
 use wade_http::{MatrixError, Result};
+use wade_limits::encryption as limits;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store, StreamPosition};
 
@@ -15,7 +16,7 @@ use super::{
     cache::RemoteKeys,
     tracking::{is_present, is_tracked},
 };
-use crate::limits;
+use crate::checks;
 
 #[derive(Clone)]
 pub(super) struct Incoming {
@@ -46,7 +47,7 @@ impl Incoming {
         if user_id.server_name() != origin {
             return Err(MatrixError::forbidden("The user is not on that server"));
         }
-        limits::check_name("user ID", user_id.as_str())?;
+        checks::name("user ID", user_id.as_str())?;
         self.remote_keys.forget(&user_id);
         let store = self.store.clone();
         let batch = store.read(move |_| self.reports(&user_id)).await?;

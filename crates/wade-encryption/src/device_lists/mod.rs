@@ -22,6 +22,7 @@ use ruma::{OwnedUserId, ServerName, UserId};
 use tokio::sync::Notify;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_http::Result;
+use wade_limits::encryption as limits;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store, encryption::Reader};
 
@@ -31,7 +32,7 @@ use self::{
     cache::{RemoteKeys, Vacancy},
     incoming::Incoming,
 };
-use crate::{limits, peers::ByUser, user_keys::UserKeys};
+use crate::{peers::ByUser, user_keys::UserKeys};
 
 #[derive(Clone)]
 pub struct DeviceLists {

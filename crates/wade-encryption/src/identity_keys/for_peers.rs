@@ -6,7 +6,7 @@ use wade_http::{MatrixError, Result};
 use wade_store::Store;
 
 use super::{IdentityKeys, KeyQuery, KeysAnswer, UserKeys};
-use crate::{limits, signed::Signed};
+use crate::{checks, signed::Signed};
 
 /// The answer to the Server-Server API's `/user/devices`.
 #[derive(Debug, Serialize)]
@@ -31,7 +31,7 @@ struct Device {
 impl IdentityKeys {
     pub async fn query_for(&self, server: &ServerName, query: KeyQuery) -> Result<KeysAnswer> {
         let is_stranger = self.peers.is_stranger(server);
-        limits::check_users(query.len(), limits::users_per_peer_request(is_stranger))?;
+        checks::users(query.len(), checks::users_per_peer_request(is_stranger))?;
         let (local, _) = self.peers.partition(query);
         self.device_lists.add_reader(server, is_stranger, local.keys().cloned().collect()).await?;
         let answer = move |store: &Store| {

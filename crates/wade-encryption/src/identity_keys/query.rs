@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, time::Duration};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId, api::federation::keys::get_keys::v1 as query};
 use serde::Serialize;
 use wade_http::Result;
+use wade_limits::encryption as limits;
 use wade_store::Store;
 
 use super::{IdentityKeys, UserKeys};
 use crate::{
-    limits,
+    checks,
     peers::{ByUser, Failures},
     signed::Signed,
 };
@@ -44,7 +45,7 @@ impl IdentityKeys {
         query: KeyQuery,
         wait: Option<Duration>,
     ) -> Result<KeysAnswer> {
-        limits::check_users(query.len(), limits::USERS_PER_REQUEST)?;
+        checks::users(query.len(), limits::USERS_PER_REQUEST)?;
         let (local, remote) = self.peers.partition(query);
         let (mut found, failures) =
             self.of_remote(asker, remote.keys().cloned().collect(), wait).await?;
@@ -79,7 +80,8 @@ impl IdentityKeys {
     ) -> Result<(ByUser<UserKeys>, Failures)> {
         let (mut found, missing) = self.device_lists.cached(asker, users).await?;
         let all_devices = missing.keys().map(|user| (user.clone(), Vec::new())).collect();
-        let (answers, failures) = self.peers.ask(all_devices, wait, query::Request::new).await;
+        let (answers, failures) =
+            self.peers.ask(asker, all_devices, wait, query::Request::new).await;
         let answers = BTreeMap::from_iter(answers);
         for (user, vacancy) in missing {
             let Some(answer) = answers.get(user.server_name()) else { continue };

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use ruma::{DeviceId, UserId};
 use serde_json::{Value, json, value::RawValue};
 use wade_http::{MatrixError, Result};
+use wade_limits::encryption as limits;
 use wade_store::{Batch, encryption::UserSignature};
 
 use super::{IdentityKeys, UserKeys};
-use crate::{limits, peers::ByUser, signed::Signed};
+use crate::{checks, peers::ByUser, signed::Signed};
 
 /// Signed copies of keys, by device ID or, for a master key, by the public key.
 pub type SignedObjects = ByUser<Copies>;
@@ -106,7 +107,7 @@ impl IdentityKeys {
         };
         [user.as_str(), master_key, key_id]
             .into_iter()
-            .try_for_each(|name| limits::check_name("key", name))?;
+            .try_for_each(|name| checks::name("key", name))?;
         let owner = signer.to_owned();
         if self.store.read(move |store| store.count_user_signatures(&owner)).await?
             >= limits::USER_SIGNATURES

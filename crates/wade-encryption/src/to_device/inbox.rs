@@ -6,10 +6,10 @@
 
 use ruma::{DeviceId, UserId};
 use serde_json::value::RawValue;
+use wade_limits::encryption as limits;
 use wade_store::{Batch, Error, Result, StreamPosition};
 
 use super::ToDevice;
-use crate::limits;
 
 impl ToDevice {
     /// The messages for a sync from `since` to `until`. Those up to `since` have been received, and

@@ -14,12 +14,13 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 use sha2::{Digest, Sha256};
-use wade_edus::{Durable, EduHandlers, EduQueue, MAX_EDU_BYTES};
+use wade_edus::{Durable, EduHandlers, EduQueue};
 use wade_http::{MatrixError, Result};
+use wade_limits::{encryption as limits, sizes};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
 use crate::{
-    limits,
+    checks,
     memo::Memo,
     peers::{ByUser, Peers},
 };
@@ -74,6 +75,9 @@ impl ToDevice {
     ) -> Result<()> {
         check(event_type, &messages)?;
         let (local, remote) = self.peers.partition(messages);
+        if let Some((_, exceeded)) = self.peers.charge_for_strangers(sender, &remote).pop_first() {
+            return Err(exceeded.into());
+        }
         let edus = outgoing::edus(sender, event_type, remote)?;
         let batch = self.deposits(sender.as_str(), sender, event_type, local).await?;
         let id = json!([device, event_type, transaction]);
@@ -85,8 +89,8 @@ impl ToDevice {
         if sender.server_name() != origin {
             return Err(MatrixError::forbidden("The sender is not on that server"));
         }
-        limits::check_name("user ID", sender.as_str())?;
-        limits::check_name("event type", &event_type)?;
+        checks::name("user ID", sender.as_str())?;
+        checks::name("event type", &event_type)?;
         let source = if self.peers.is_stranger(&origin) { STRANGERS } else { origin.as_str() };
         let batch =
             self.deposits(source, &sender, &event_type, self.peers.partition(messages).0).await?;
@@ -118,7 +122,7 @@ impl ToDevice {
                         json!(sender)
                     );
                     (count, bytes) = (count + 1, bytes + event.len());
-                    limits::check_size("A message to a device", content.get(), MAX_EDU_BYTES)?;
+                    checks::size("A message to a device", content.get(), sizes::EDU)?;
                     if count > limits::TO_DEVICE_RECIPIENTS || bytes > limits::TO_DEVICE_TOTAL_BYTES
                     {
                         return Err(MatrixError::too_large("That is too much for one request"));
@@ -158,13 +162,13 @@ impl ToDevice {
 }
 
 fn check(event_type: &str, messages: &Messages) -> Result<()> {
-    limits::check_name("event type", event_type)?;
+    checks::name("event type", event_type)?;
     let contents = messages.values().flat_map(BTreeMap::values);
     if contents.clone().count() > limits::TO_DEVICE_RECIPIENTS {
         return Err(MatrixError::too_large("That is too many recipients for one request"));
     }
     for content in contents {
-        limits::check_size("A message to a device", content.get(), limits::TO_DEVICE_BYTES)?;
+        checks::size("A message to a device", content.get(), limits::TO_DEVICE_BYTES)?;
         if !is_object(content) {
             return Err(MatrixError::bad_json("A message's content is an object, of modest depth"));
         }
@@ -172,16 +176,6 @@ fn check(event_type: &str, messages: &Messages) -> Result<()> {
     Ok(())
 }
 
-/// Whether `content` is an object that a client can parse. One that is nested too deeply for its
-/// parser would make every sync of the recipient fail, for good.
 fn is_object(content: &RawValue) -> bool {
-    fn depth(value: &Value) -> usize {
-        match value {
-            Value::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
-            Value::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
-            _ => 0,
-        }
-    }
-    let value = serde_json::from_str::<Value>(content.get());
-    value.is_ok_and(|value| value.is_object() && depth(&value) <= limits::TO_DEVICE_DEPTH)
+    checks::shallow(content.get()).is_ok_and(|content| content.is_object())
 }

@@ -6,9 +6,9 @@ use ruma::{OwnedServerName, TransactionId, UserId};
 use serde_json::json;
 use wade_edus::{Durable, Edu};
 use wade_http::Result;
+use wade_limits::encryption as limits;
 
 use super::Messages;
-use crate::limits;
 
 /// The quotes, colons, commas and braces around one message and its address.
 const PUNCTUATION: usize = 16;

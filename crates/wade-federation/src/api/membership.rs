@@ -152,7 +152,7 @@ pub(crate) async fn send_knock(
     let (room, id) = (&*request.room_id, &*request.event_id);
     let offer = Offer { origin: &origin, room, id, membership: Membership::Knock };
     let (room, _) = rates.join(address, room, resident.admit(offer, &request.pdu)).await?;
-    let preview = room.read(preview::of).await.map_err(Denial::from)?;
+    let preview = room.read(|view| preview::of(view, None)).await.map_err(Denial::from)?;
     Ok(send_knock::Response::new(preview))
 }
 

@@ -18,7 +18,8 @@ impl Remote {
         let invitee =
             event.target().ok_or_else(|| Error::Invalid("that is not an invite".to_owned()))?;
         let server = invitee.server_name();
-        let shown = room.read(preview::of).await?;
+        let inviter = event.sender().to_owned();
+        let shown = room.read(move |view| preview::of(view, Some(&inviter))).await?;
 
         let (id, pdu) = (event.id().to_owned(), handshake_event::json(&event).to_owned());
         let request =

@@ -11,7 +11,7 @@
 use std::{ops::Deref, sync::Arc};
 
 use ruma::{
-    EventId, ServerName,
+    EventId, ServerName, UserId,
     api::Direction::Forward,
     events::{StateEventType, TimelineEventType},
 };
@@ -215,8 +215,16 @@ impl View {
     }
 
     /// The few events that tell a server what room its user is invited to, or has knocked at.
-    pub fn preview_for_outsiders(&self) -> Result<Vec<Disclosed>> {
-        self.preview(self.status.state)?.into_iter().map(|event| self.whole(event)).collect()
+    /// Clients name a room that has no name after the inviter, so their member event is among them.
+    pub fn preview_for_outsiders(&self, inviter: Option<&UserId>) -> Result<Vec<Disclosed>> {
+        let state = self.status.state;
+        let inviter =
+            inviter.map(|user| state.known().event(self, Slot::member(user))).transpose()?;
+        self.preview(state)?
+            .into_iter()
+            .chain(inviter.flatten())
+            .map(|event| self.whole(event))
+            .collect()
     }
 
     /// `visibility` is that of the state before `event`.

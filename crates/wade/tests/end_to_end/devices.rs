@@ -30,7 +30,8 @@ async fn a_user_lists_and_renames_their_devices_and_deletes_them_with_their_pass
         (texts(&devices, "/device_id").len(), texts(&devices, "/display_name")),
         (2, vec!["Phone".into()])
     );
-    assert!(ada.get(&path).await.ok()["last_seen_ts"].is_u64());
+    let seen = ada.get(&path).await.ok();
+    assert!(seen["last_seen_ts"].is_u64() && seen["last_seen_ip"] == "127.0.0.1", "{seen}");
 
     let challenge = ada.delete(&path).await;
     assert_eq!((challenge.status, challenge.body.get("errcode")), (401, None));
@@ -180,4 +181,13 @@ async fn only_an_administrator_may_look_at_another_users_sessions() {
             .is_object()
     );
     bob.get(&format!("/admin/whois/{}", ada.id)).await.refused(403, "M_FORBIDDEN");
+}
+
+#[tokio::test]
+async fn the_empty_list_of_addresses_is_there_for_elements_settings() {
+    let server = World::new().wade().await;
+    assert_eq!(
+        server.user("ada").await.get("/account/3pid").await.ok(),
+        json!({ "threepids": [] })
+    );
 }

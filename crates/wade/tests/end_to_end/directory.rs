@@ -123,3 +123,13 @@ async fn another_server_gives_its_summaries_and_its_directory() {
         bob.post(&directory, json!({ "filter": { "generic_search_term": "absent" } })).await;
     assert_eq!(found.ok()["chunk"], json!([]));
 }
+
+#[tokio::test]
+async fn an_invite_from_another_server_says_who_is_inviting() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    let room = ada.create_room(json!({ "invite": [bob.id], "is_direct": true })).await;
+    let shown = &bob.sync(None).await["rooms"]["invite"][&room]["invite_state"]["events"];
+    assert_eq!(texts(shown, "/content/displayname"), ["ada"]);
+}

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use futures_util::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{Syncs, claim, device_keys, encrypted_room, key_of, keys_named, upload_device_keys};
 use crate::harness::World;
@@ -134,4 +134,19 @@ async fn a_restored_backup_gives_no_key_again_and_has_peers_fetch_the_devices_an
     ada.post("/keys/upload", json!({ "one_time_keys": keys_named(["b"]) })).await.ok();
     home.crash_and_restart().await;
     assert!(claim(&bob, &ada).await.is_some(), "only the first start discards keys");
+}
+
+#[tokio::test]
+async fn a_user_cannot_have_us_contact_any_number_of_unknown_servers() {
+    let server = World::new().wade().await;
+    let ada = server.user("ada").await;
+    // Wade does not connect to this address, so each attempt fails at once.
+    let users = |about: Value| {
+        Value::from_iter((1..=300).map(|port| (format!("@u:127.0.0.2:{port}"), about.clone())))
+    };
+    let answer = ada.post("/keys/query", json!({ "device_keys": users(json!([])) })).await.ok();
+    let failures = answer["failures"].as_object().unwrap().values();
+    assert!((150..=200).contains(&failures.filter(|it| it["status"] == 429).count()), "{answer}");
+    let messages = json!({ "messages": users(json!({ "*": {} })) });
+    ada.put("/sendToDevice/test/1", messages).await.refused(429, "M_LIMIT_EXCEEDED");
 }

@@ -1,103 +1,80 @@
-//! Bounds on what one user or one request can make this server keep or do.
+//! What end-to-end encryption may make this server keep or do, for a user or for a peer.
 
 use std::time::Duration;
 
-use wade_edus::MAX_EDU_BYTES;
-use wade_http::{MatrixError, Result};
-use wade_limits::Rate;
+use crate::{KIB, MIB, Rate, sizes};
 
 /// A device key or a cross-signing key, with its signatures. Real ones have under 1 KiB, and each
 /// device that signs a master key adds about 120 bytes.
-pub(crate) const IDENTITY_KEY_BYTES: usize = 16 * 1024;
+pub const IDENTITY_KEY_BYTES: usize = 16 * KIB;
+/// How deeply a key or a message is nested. Parsers give up at about 128 levels, and one such item
+/// would make the whole answer around it unreadable.
+pub const JSON_DEPTH: usize = 100;
 /// A one-time or fallback key. Real ones have about 250 bytes.
-pub(crate) const ONE_TIME_KEY_BYTES: usize = 4 * 1024;
+pub const ONE_TIME_KEY_BYTES: usize = 4 * KIB;
 /// Unclaimed one-time keys of one device. Clients keep about 50.
-pub(crate) const ONE_TIME_KEYS: usize = 500;
+pub const ONE_TIME_KEYS: usize = 500;
 /// Algorithms for which one device has a fallback key. Only one is in use.
-pub(crate) const FALLBACK_KEYS: usize = 8;
+pub const FALLBACK_KEYS: usize = 8;
 /// Other users whose master keys one user has signed.
-pub(crate) const USER_SIGNATURES: u64 = 10_000;
+pub const USER_SIGNATURES: u64 = 10_000;
 
 /// Backups of one user. Clients use only the latest, and delete the others.
-pub(crate) const BACKUPS: usize = 16;
+pub const BACKUPS: usize = 16;
 /// One key in a backup. Real ones have about 800 bytes.
-pub(crate) const BACKUP_ITEM_BYTES: usize = 4 * 1024;
+pub const BACKUP_ITEM_BYTES: usize = 4 * KIB;
 /// Keys in all the backups of one user. Heavy users have about 100,000.
-pub(crate) const BACKED_UP_KEYS: u32 = 500_000;
+pub const BACKED_UP_KEYS: u32 = 500_000;
 
 /// One message to a device. It must fit into an EDU, together with its address.
-pub(crate) const TO_DEVICE_BYTES: usize = MAX_EDU_BYTES - 2048;
-/// How deeply its content is nested. JSON parsers give up at about 128 levels.
-pub(crate) const TO_DEVICE_DEPTH: usize = 100;
+pub const TO_DEVICE_BYTES: usize = sizes::EDU - 2 * KIB;
 /// What waits for one device from one source: a local user, a server that shares a room with us,
 /// or all strangers together. That is about 3,000 room keys. Beyond it the source's oldest messages
 /// are dropped. Refusing new ones would let one abandoned device block all of a server's traffic.
-pub(crate) const TO_DEVICE_BYTES_PER_SOURCE: u64 = 4 << 20;
+pub const TO_DEVICE_BYTES_PER_SOURCE: u64 = 4 * MIB as u64;
 /// Devices that one request or EDU reaches. Clients send to a few hundred at a time.
-pub(crate) const TO_DEVICE_RECIPIENTS: usize = 10_000;
+pub const TO_DEVICE_RECIPIENTS: usize = 10_000;
 /// What one request or EDU may come to once it is copied for each of those devices.
-pub(crate) const TO_DEVICE_TOTAL_BYTES: usize = 8 << 20;
+pub const TO_DEVICE_TOTAL_BYTES: usize = 8 * MIB;
 /// The messages in one sync, as the specification recommends.
-pub(crate) const TO_DEVICE_PER_SYNC: u32 = 100;
+pub const TO_DEVICE_PER_SYNC: u32 = 100;
 /// How many of a source's last message IDs are kept, to recognize a repeat. A server repeats only
 /// its last transaction, which has at most 100.
-pub(crate) const TO_DEVICE_IDS: u32 = 1000;
+pub const TO_DEVICE_IDS: u32 = 1000;
 
 /// Strangers that are remembered to have one user's device list. They are the servers that ask
 /// in the moment before their join reaches us.
-pub(crate) const STRANGERS_PER_DEVICE_LIST: usize = 16;
+pub const STRANGERS_PER_DEVICE_LIST: usize = 16;
 /// Changes of device lists that a room in partial state keeps for users who may not be members.
-pub(crate) const CHANGES_OF_UNKNOWN_MEMBERS: usize = 1000;
+pub const CHANGES_OF_UNKNOWN_MEMBERS: usize = 1000;
 /// The JSON of other servers' users' keys that is kept in memory: about 10,000 devices.
-pub(crate) const REMOTE_KEYS_BYTES: u64 = 8 << 20;
+pub const REMOTE_KEYS_BYTES: u64 = 8 * MIB as u64;
 /// How long those are used. It bounds the harm of a server that fails to tell us of a change.
-pub(crate) const REMOTE_KEYS_LIFETIME: Duration = Duration::from_hours(1);
+pub const REMOTE_KEYS_LIFETIME: Duration = Duration::from_hours(1);
 /// Devices for which a sync needs no query: more than a large server has online.
-pub(crate) const DEVICES_REMEMBERED: usize = 20_000;
+pub const DEVICES_REMEMBERED: usize = 20_000;
 
 /// One-time keys of one device that all strangers together may claim. An invitation takes one.
 /// Beyond that they get the fallback key, so that they cannot use up the keys meant for others.
-pub(crate) const CLAIMS_BY_STRANGERS: Rate =
+pub const CLAIMS_BY_STRANGERS: Rate =
     Rate::each("one_time_keys_for_strangers", 10, Duration::from_hours(1));
 
 /// Users in one query or claim. Clients ask about a few hundred at a time.
-pub(crate) const USERS_PER_REQUEST: usize = 10_000;
+pub const USERS_PER_REQUEST: usize = 10_000;
 /// The same for another server, whose client has asked about the users of all servers at once.
-pub(crate) const USERS_PER_PEER_REQUEST: usize = 1000;
+pub const USERS_PER_PEER_REQUEST: usize = 1000;
 /// The same for a server that shares no room with us, and can only be sending an invitation.
-pub(crate) const USERS_PER_STRANGER_REQUEST: usize = 100;
+pub const USERS_PER_STRANGER_REQUEST: usize = 100;
 /// Users whose one-time keys one claim takes at once, so that they share a commit.
-pub(crate) const CLAIMS_AT_ONCE: usize = 8;
+pub const CLAIMS_AT_ONCE: usize = 8;
 /// Signed keys in one upload. Clients send one or two, and each may take a request and a commit.
-pub(crate) const SIGNATURES_PER_REQUEST: usize = 50;
-/// Servers that are asked at once on behalf of one request.
-pub(crate) const SERVERS_AT_ONCE: usize = 64;
+pub const SIGNATURES_PER_REQUEST: usize = 50;
+/// The time between one request's questions to one server and the next. A fixed number at once would
+/// soon all be waiting for dead servers, and the rest would never be asked.
+pub const ASKING_INTERVAL: Duration = Duration::from_millis(2);
+/// Servers that share no room with us, and that one user has us ask for keys or send messages to.
+pub const STRANGERS_CONTACTED: Rate =
+    Rate::each("strangers_contacted", 100, Duration::from_mins(5));
 /// How long other servers are waited for. The default is the specification's.
-pub(crate) const DEFAULT_WAIT: Duration = Duration::from_secs(10);
-pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(30);
-
-pub(crate) fn check_size(what: &str, json: &str, limit: usize) -> Result<()> {
-    if json.len() > limit {
-        return Err(MatrixError::too_large(format!("{what} has at most {limit} bytes")));
-    }
-    Ok(())
-}
-
-/// For the names that clients choose, which become keys of tables.
-pub(crate) fn check_name(what: &str, name: &str) -> Result<()> {
-    if name.len() > ruma::ID_MAX_BYTES {
-        return Err(MatrixError::invalid_param(format!("That is not a valid {what}")));
-    }
-    Ok(())
-}
-
-pub(crate) fn check_users(count: usize, limit: usize) -> Result<()> {
-    if count > limit {
-        return Err(MatrixError::too_large(format!("Name at most {limit} users")));
-    }
-    Ok(())
-}
-
-pub(crate) fn users_per_peer_request(is_stranger: bool) -> usize {
-    if is_stranger { USERS_PER_STRANGER_REQUEST } else { USERS_PER_PEER_REQUEST }
-}
+pub const DEFAULT_WAIT: Duration = Duration::from_secs(10);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
