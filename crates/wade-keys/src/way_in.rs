@@ -54,8 +54,10 @@ impl Route {
             Self::Transaction | Self::Gossip | Self::Delegation | Self::Repair => {
                 Duration::from_secs(1)
             }
+            // So they are here, and whatever is left out is fetched again.
+            Self::JoinFeed => Duration::from_secs(1),
             // A user is waiting, and whatever is left out is fetched again.
-            Self::JoinFeed | Self::Backfill => Duration::from_secs(3),
+            Self::Backfill => Duration::from_secs(3),
             // Only these events are waiting, so they can outlast a whole search.
             Self::KeyQueue | Self::MissingEvents | Self::BetterCopy | Self::Handshake => {
                 Duration::from_secs(20)

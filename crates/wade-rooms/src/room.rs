@@ -372,6 +372,12 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
+    /// Says that a peer has served a missing event whose key we do not have. Finding it takes seconds
+    /// if its owner is silent, and later messages are shown meanwhile.
+    pub async fn pass_keyless_parent(&self, parent: OwnedEventId) -> Result<()> {
+        self.update(move |engine| engine.pass_keyless_parent(&parent)).await
+    }
+
     /// Takes peers' word that they have placed the [unconfirmed](Status::unconfirmed) `event`.
     pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.confirm_join(event)).await

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruma::{
-    OwnedEventId, UInt,
+    EventId, OwnedEventId, UInt,
     api::federation::{
         authorization::get_event_authorization,
         event::{get_event, get_missing_events},
@@ -11,9 +11,10 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 use wade_graph::{Body, Verified};
+use wade_keys::verify::{self, Refused};
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
-use wade_rooms::View;
+use wade_rooms::{NeededAs, View};
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -23,8 +24,8 @@ pub(crate) const STEPS_BEFORE_ASKING_FOR_ALL: u32 = 3;
 
 const LIMITS: Limits = Limits { timeout: Duration::from_secs(15), max_bytes: 16 << 20 };
 
-/// The edges of a join lie a little below its depth, and we want nothing from further back.
-const BELOW_HORIZON: u64 = 5;
+/// The boundary events of a join lie a little below its depth, and we want nothing from further back.
+const BELOW_JOIN: u64 = 5;
 const MAX_EARLIEST: usize = 100;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,9 +68,12 @@ impl PeerClient {
         let mut asked_for = None;
         let (pdus, copies) = match question {
             Question::Event(id, copies) => {
-                asked_for = Some(id.clone());
                 let limits = Limits { max_bytes: sizes::EVENT_ANSWER as u64, ..LIMITS };
-                (vec![self.send_within(get_event::v1::Request::new(id), limits).await?.pdu], copies)
+                let request = get_event::v1::Request::new(id.clone());
+                let pdu = self.send_within(request, limits).await?.pdu;
+                self.report_if_keyless(&id, &pdu).await?;
+                asked_for = Some(id);
+                (vec![pdu], copies)
             }
             Question::AuthChain(id) => {
                 let request = get_event_authorization::v1::Request::new(room, id);
@@ -87,6 +91,20 @@ impl PeerClient {
         Ok(Answer { size, events })
     }
 
+    /// Tells the room if `pdu` is a parent that it lacks, and that will have to wait for a key.
+    async fn report_if_keyless(&self, id: &EventId, pdu: &RawValue) -> Result<()> {
+        let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
+        if needed_as == Some(NeededAs::Parent)
+            && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
+            && event.id() == id
+            && let [Err(Refused::KeyUnavailable { .. })] =
+                self.clients.verifier.check(&self.way_in(), vec![event])[..]
+        {
+            self.room.pass_keyless_parent(id.to_owned()).await?;
+        }
+        Ok(())
+    }
+
     async fn ask_for_gap(&self, before: OwnedEventId, limit: usize) -> Result<Vec<Box<RawValue>>> {
         let newest_heads =
             |view: &View| view.hashes(view.status().heads.iter().rev().take(MAX_EARLIEST).copied());
@@ -97,9 +115,8 @@ impl PeerClient {
         let mut request =
             get_missing_events::v1::Request::new(self.room.id().into(), earliest, vec![before]);
         request.limit = UInt::new_saturating(limit as u64);
-        request.min_depth = UInt::new_saturating(
-            self.room.status().join_boundary.depth.saturating_sub(BELOW_HORIZON),
-        );
+        request.min_depth =
+            UInt::new_saturating(self.room.status().join_boundary.depth.saturating_sub(BELOW_JOIN));
         Ok(self.send(request).await?.events)
     }
 

@@ -10,7 +10,8 @@
 //! redactions take effect only once they are authorized.
 //!
 //! A message does not pass a parent that is merely still on its way, since its sender's earlier
-//! messages would then be too late for the sync timeline.
+//! messages would then be too late for the sync timeline. It does pass one whose key is still being
+//! sought, since later messages from that server need the key too.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ruma::{OwnedEventId, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot};
 use wade_store::rooms::Display;
 
@@ -58,10 +59,15 @@ impl Engine {
         }
     }
 
-    /// Whether each parent of `event` is in the graph, or waits for nothing but a state.
+    /// Lets messages pass a missing parent that we have been served and cannot verify yet.
+    pub(crate) fn pass_keyless_parent(&mut self, parent: &EventId) {
+        self.pending.mark_keyless(parent);
+    }
+
+    /// Whether each parent of `event` is in the graph, or waits for nothing but a state or a key.
     pub(crate) fn lacks_only_state(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
-            if !self.pending.is_waiting_for_state(parent) {
+            if !self.pending.is_waiting_for_state(parent) && !self.pending.is_keyless(parent) {
                 let found = self.buffer.find_meta(parent)?;
                 if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
                     return Ok(false);

@@ -1,6 +1,6 @@
 //! The events that wait for others, and what they wait for.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, EventHash, Pdu, Verified};
@@ -33,6 +33,8 @@ pub(crate) struct Pending {
     /// Missing events that are sought though nothing waits for them, and whom each is charged to.
     holes: HashMap<OwnedEventId, MissingEvent>,
     hole_quota: FairList,
+    /// The missing events that a peer has served, and whose key we have yet to find.
+    keyless: HashSet<OwnedEventId>,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
@@ -296,6 +298,19 @@ impl Pending {
             self.children_of(id).iter().for_each(|(child, _)| self.look_again(child));
         }
         is_news
+    }
+
+    pub(crate) fn is_keyless(&self, id: &EventId) -> bool {
+        self.keyless.contains(id) && self.missing.contains_key(id)
+    }
+
+    pub(crate) fn mark_keyless(&mut self, id: &EventId) {
+        if self.keyless.len() > 2 * self.missing.len() {
+            self.keyless.retain(|id| self.missing.contains_key(id));
+        }
+        if self.missing.contains_key(id) && self.keyless.insert(id.to_owned()) {
+            self.children_of(id).iter().for_each(|(child, _)| self.look_again(child));
+        }
     }
 
     /// Has a fetched event saved at the commit, as pushed ones are.

@@ -99,3 +99,27 @@ async fn a_message_that_was_shown_before_its_senders_ban_was_known_is_withdrawn_
     assert_eq!(entry["org.riverbendcommons.withdrawn"]["events"], json!([spam.id()]));
     assert_eq!(texts(&entry["timeline"]["events"], "/content/body"), [""; 0]);
 }
+
+#[tokio::test]
+async fn messages_go_on_behind_one_whose_key_cannot_be_had_yet() {
+    let world = World::new();
+    let ((hub, hubs_gate), (far, fars_gate), newcomer) =
+        tokio::join!(world.gated(Speaks::Wade), world.gated(Speaks::Wade), world.wade());
+    let ((ada, room), bob, cleo) =
+        tokio::join!(public_room(&hub), newcomer.user("bob"), far.user("cleo"));
+    // So the hub learns the key, and the newcomer does not.
+    let elsewhere = ada.create_room(json!({ "preset": "public_chat" })).await;
+    cleo.join(&elsewhere, hub.name()).await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    [&hubs_gate, &fars_gate].into_iter().for_each(|gate| gate.hold("key"));
+    cleo.join(&room, hub.name()).await;
+    let hello = cleo.say(&room, "Hello").await;
+    ada.sees(&room, &hello).await;
+
+    bob.sees(&room, &ada.say(&room, "Welcome").await).await;
+
+    [&hubs_gate, &fars_gate].into_iter().for_each(|gate| gate.release());
+    bob.sees(&room, &hello).await;
+    converge(&bob, &ada, &room).await;
+}
