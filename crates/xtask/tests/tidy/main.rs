@@ -1,7 +1,9 @@
-//! Checks on the repository itself: its layering, and that its documents point at things that exist.
+//! Checks on the repository itself: its layering, its dependencies' licences, and that
+//! its documents point at things that exist.
 
 mod cited_tests;
 mod import_cycles;
+mod licences;
 mod links;
 mod lints;
 
