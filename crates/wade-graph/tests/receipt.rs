@@ -294,3 +294,13 @@ fn we_sign_nothing_that_synapse_would_read_differently() {
         assert!(sign(json!({ "list": [{ key: "1" }] })).is_err());
     }
 }
+
+/// A matcher that backtracks would need longer than the age of the universe.
+#[test]
+fn an_acl_of_the_most_awkward_globs_is_answered() {
+    let content = json!({"allow": ["*"], "deny": vec![format!("{}b", "*a".repeat(100)); 300]});
+    let event = signed(RoomVersion::V11, "m.room.server_acl", Some(""), content).unwrap();
+    let acl = ServerAcl::set_by(parse(&event).unwrap().claimed());
+    let allows = |host: String| acl.allows(host.as_str().try_into().unwrap());
+    assert!(allows("a".repeat(250)) && !allows("a".repeat(250) + "b"));
+}

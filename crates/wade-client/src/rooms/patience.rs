@@ -22,7 +22,7 @@ impl Patience {
     pub(super) async fn lookup(self, room: &Room, slot: Slot) -> Result<Option<Entry>> {
         match room.read(move |view| view.status().state.lookup(view, slot)).await? {
             Lookup::Unknown => {
-                let FullState(state) = self.full_state(room).await?;
+                let state = self.full_state(room).await?.state();
                 Ok(room.read(move |view| state.get(view, slot)).await?)
             }
             known => Ok(known.found()),
@@ -97,6 +97,9 @@ impl Patience {
 fn already_set(view: &View, draft: &Draft) -> wade_rooms::Result<Option<OwnedEventId>> {
     let Some(slot) = draft.slot() else { return Ok(None) };
     let Some(event) = view.status().state.known().event(view, slot)? else { return Ok(None) };
+    if view.status().unproven.contains(event.index) {
+        return Ok(None);
+    }
     let event = view.shown(event)?.event;
     let is_same = event.sender() == draft.sender
         && event.content_as().as_ref() == Some(&draft.content)

@@ -156,6 +156,15 @@ async fn a_delegate_that_censors_and_lies_about_it_costs_no_event_and_is_dismiss
 }
 
 #[tokio::test]
+async fn a_delegate_that_reports_on_work_that_it_was_never_given_costs_no_event() {
+    let scene = Scene::new().await;
+    let everybody = json!(Vec::from_iter(scene.crowd.iter().map(Puppet::name)));
+    let reports = (0..200).map(|ticket| json!({ "ticket": ticket, "taken_by": everybody }));
+    scene.delegate.gate.invent(DELEGATIONS, json!({ "reports": Vec::from_iter(reports) }));
+    scene.nothing_is_lost().await;
+}
+
+#[tokio::test]
 async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_delegate_its_place() {
     let scene = Scene::new().await;
     let unseen = scene.unsent(&scene.crowd[0], "Only the hub has this").await;

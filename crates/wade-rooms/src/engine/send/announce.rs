@@ -77,6 +77,10 @@ impl Engine {
         let Some(user) = event.target() else { return Ok(()) };
         let membership = change.new.and_then(|new| new.membership).unwrap_or(Membership::Leave);
         if membership == Membership::Join {
+            // We may have signed it with a key that we have lost, or a resident may have made it up.
+            if self.unproven.contains(event.index) {
+                return Ok(());
+            }
             self.departures.check(user);
         }
         let departure = (was_joined && membership != Membership::Join).then(|| self.mark());

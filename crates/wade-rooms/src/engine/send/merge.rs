@@ -60,7 +60,9 @@ impl Engine {
             let entry = entry?;
             if senders.len() == enough {
                 break;
-            } else if entry.membership == Some(Membership::Join) {
+            } else if entry.membership == Some(Membership::Join)
+                && !self.unproven.contains(entry.event)
+            {
                 senders.push(self.buffer.event(entry.event)?.sender().to_owned());
             }
         }

@@ -41,6 +41,7 @@ struct Proxy {
     seen: watch::Sender<Vec<String>>,
     waiting: watch::Sender<Vec<Weak<String>>>,
     lies: watch::Sender<Vec<(String, Lie)>>,
+    inventions: watch::Sender<Vec<(String, Value)>>,
     to_lose: watch::Sender<Option<String>>,
 }
 
@@ -102,7 +103,12 @@ impl Gate {
         });
     }
 
-    /// The same for an answer that need not be JSON.
+    /// From now on, a request that contains `pattern` gets `answer`, and the server never sees it.
+    pub(crate) fn invent(&self, pattern: &str, answer: Value) {
+        self.proxy.inventions.send_modify(|all| all.push((pattern.to_owned(), answer)));
+    }
+
+    /// The same as [`Self::falsify`] for an answer that need not be JSON.
     pub(crate) fn tamper(&self, pattern: &str, lie: impl Fn(&mut Vec<u8>) + Send + Sync + 'static) {
         self.proxy.lies.send_modify(|lies| lies.push((pattern.to_owned(), Arc::new(lie))));
     }
@@ -151,6 +157,7 @@ impl Proxy {
             seen: watch::Sender::default(),
             waiting: watch::Sender::default(),
             lies: watch::Sender::default(),
+            inventions: watch::Sender::default(),
             to_lose: watch::Sender::default(),
         }
     }
@@ -184,6 +191,9 @@ impl Proxy {
         self.waiting.send_modify(|waiting| waiting.push(Arc::downgrade(&waiter)));
         held.wait_for(|held| !held.iter().any(|pattern| line.contains(pattern))).await?;
         drop(waiter);
+        if let Some((_, answer)) = self.inventions.borrow().iter().find(|it| line.contains(&it.0)) {
+            return Ok(Response::new(Either::Right(Full::from(answer.to_string()))));
+        }
 
         let stream = TcpStream::connect(self.server).await?;
         stream.set_nodelay(true)?;

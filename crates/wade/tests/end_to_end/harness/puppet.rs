@@ -147,6 +147,11 @@ impl Puppet {
     /// Becomes a guest of `server`, and streams it `pdus`. Gives the server's own stream.
     pub(crate) async fn visit(&self, server: &str, room: &str, pdus: &[Value]) -> Listening {
         let lines = pdus.iter().map(|pdu| format!("data: pdu {pdu}\n\n")).collect();
+        self.visit_with(server, room, lines).await
+    }
+
+    /// The same with any stream.
+    pub(crate) async fn visit_with(&self, server: &str, room: &str, lines: String) -> Listening {
         self.inbox.send_modify(|inbox| inbox.stream = lines);
         let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
         let server = server.try_into().unwrap();

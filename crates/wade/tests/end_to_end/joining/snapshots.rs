@@ -1,9 +1,13 @@
 //! A large room's members come in chunks, from the resident or from earlier newcomers.
 
-use serde_json::json;
+use std::{future::pending, sync::Mutex};
+
+use axum::{Router, routing::any};
+use serde_json::{Value, json};
+use wade_graph::Identity;
 use wade_protocol::chunk;
 
-use super::{converge, has_membership};
+use super::{Pen, converge, has_membership, pdu};
 use crate::harness::{Gate, Puppet, Server, User, World, escape, eventually};
 
 const CHUNK: &str = "/org.riverbendcommons.chunk/";
@@ -198,5 +202,44 @@ async fn a_server_that_is_not_in_the_room_gets_no_chunk() {
 
     for holder in [&crowd.hub, &newcomer] {
         stranger.ask(holder.name(), request.clone()).await.refused(403, "M_FORBIDDEN");
+    }
+}
+
+/// The hub is the only witness, so what it omits stays omitted. It can add nothing that is not signed.
+#[tokio::test]
+async fn a_hostile_manifest_costs_only_time() {
+    let world = World::new();
+    let (crowd, silent) =
+        tokio::join!(Crowd::new(&world), world.site(Router::new().fallback(any(pending::<()>))));
+    let (identity, ada) = (crowd.hub.identity(), &crowd.ada);
+    let key =
+        Identity::from_seed(identity.server_name, identity.key_pair.version().into(), &[9; 32]);
+    let pen = Pen::forging(&key, &ada.id, ada, &crowd.room).await.citing_join_rules(ada).await;
+    let content = json!({ "membership": "join", "displayname": "Forged" });
+    let forged =
+        pen.event("m.room.member", Some(&ada.id), content, &ada.say(&crowd.room, "Hi").await);
+    type Lie = Box<dyn Fn(&mut Value) + Send>;
+    let lies: [Lie; 4] = [
+        Box::new(move |manifest| manifest["relays"] = json!(vec![&silent; 50_000])),
+        Box::new(|manifest| {
+            manifest["chunks"] = json!(vec![manifest["chunks"][0].clone(); 20_000])
+        }),
+        Box::new(|manifest| manifest["chunks"][0][1] = json!("A".repeat(43))),
+        Box::new(move |manifest| {
+            manifest["pdus"].as_array_mut().unwrap().extend([json!(7), pdu(&forged)]);
+            manifest["added"].as_array_mut().unwrap().push(json!(forged.id()));
+        }),
+    ];
+    let lies = Mutex::new(Vec::from(lies));
+    crowd.gate.falsify("checkpoint=1", move |answer| {
+        if let Some(lie) = lies.lock().unwrap().pop() {
+            lie(&mut answer["org.riverbendcommons.checkpoint"]);
+        }
+    });
+
+    for _ in 0..4 {
+        let newcomer = world.wade().await;
+        crowd.admit_fully(&newcomer).await.leave(&crowd.room).await;
+        assert!(newcomer.peak_memory_mib() < 200);
     }
 }

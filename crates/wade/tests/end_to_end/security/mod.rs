@@ -2,6 +2,7 @@
 
 pub(crate) mod attacker;
 mod credentials;
+mod hostile_members;
 mod invites;
 mod key_queries;
 mod lookups;

@@ -255,3 +255,62 @@ async fn a_witness_cannot_take_a_dead_servers_events_out_of_the_state_if_it_know
     converge(&bob, &ada, &room).await;
     lies.is_asked("/state_ids/").await;
 }
+
+#[tokio::test]
+async fn a_resident_that_is_the_only_witness_cannot_join_another_of_our_users_to_its_room() {
+    let world = World::new();
+    let ((hub, lies), home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let (mallory, bob, carol) =
+        tokio::join!(hub.user("mallory"), home.user("bob"), home.user("carol"));
+    let (room, key) = (mallory.create_public_room().await, invented_for(&home));
+    let pen =
+        Pen::forging(&key, &carol.id, &mallory, &room).await.citing_join_rules(&mallory).await;
+    let (content, parent) = (json!({ "membership": "join" }), mallory.say(&room, "Hi").await);
+    list_in_state(&lies, &pen.event("m.room.member", Some(&carol.id), content, &parent));
+
+    bob.join(&room, hub.name()).await;
+    bob.state(&room).await;
+
+    assert_eq!(carol.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
+    carol.join(&room, hub.name()).await;
+    assert_eq!(carol.get("/joined_rooms").await.ok()["joined_rooms"], json!([room]));
+}
+
+#[tokio::test]
+async fn a_witness_that_lies_about_a_dead_servers_key_neither_keeps_a_room_partial_nor_adds_to_it()
+{
+    let world = World::new();
+    let (hub, (witness, lies), mut doomed, newcomer) =
+        tokio::join!(world.wade(), world.gated_wade(), world.wade(), world.wade());
+    let (ada, mallory, dan, bob) = tokio::join!(
+        hub.user("ada"),
+        witness.user("mallory"),
+        doomed.user("dan"),
+        newcomer.user("bob")
+    );
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for user in [&dan, &mallory] {
+        user.join(&room, hub.name()).await;
+        promote(&ada, &room, &user.id).await;
+    }
+    let parent = ada.say(&room, "Welcome").await;
+    converge(&mallory, &ada, &room).await;
+    doomed.kill();
+    let key = invented_for(&doomed);
+    vouch_for(&lies, &[&key]);
+    let pen = Pen::forging(&key, &dan.id, &ada, &room).await.at_depth(5);
+    let topic = pen.event("m.room.topic", Some(""), json!({ "topic": "Forged" }), &parent);
+    let (added, copy) = (json!([topic.id()]), pdu(&topic));
+    lies.falsify("/state_ids/", move |answer| {
+        *answer = json!({ "org.riverbendcommons.difference": { "removed": [], "added": added } });
+    });
+    lies.invent(
+        "/event/",
+        json!({ "origin": witness.name(), "origin_server_ts": 0, "pdus": [copy] }),
+    );
+
+    bob.join(&room, hub.name()).await;
+
+    converge(&bob, &ada, &room).await;
+    lies.is_asked("/event/").await;
+}
