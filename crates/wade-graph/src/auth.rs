@@ -1,9 +1,7 @@
 //! The authorization rules: ruma's, fed from our states and corrected where Synapse differs.
 
-mod excerpt;
 mod levels;
 mod own_rules;
-mod restated;
 mod subject;
 
 use std::{
@@ -22,13 +20,10 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use self::subject::Subject;
-pub(crate) use self::{
-    excerpt::Levels,
-    restated::{AUTHORIZER, Restated, server_of, user as stand_in_for},
-};
 use crate::{
-    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot, escaping::unescape,
-    receipt::MAX_NAME,
+    Event, EventIndex, Graph, Lookup, Pdu, RoomState, RoomVersion, Slot,
+    escaping::unescape,
+    event::{receipt::MAX_NAME, restated},
 };
 
 /// Without join rules ruma lets nobody join, and Synapse lets in the invited (ruling 2).

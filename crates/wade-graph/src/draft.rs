@@ -9,8 +9,10 @@ use serde_json::value::to_raw_value;
 use crate::{
     Identity, Malformed, Membership, RoomVersion, Slot, Unverified, Verified, auth,
     escaping::ESCAPED,
-    receipt::{content_hash, members_of},
-    redaction,
+    event::{
+        receipt::{content_hash, members_of},
+        redaction,
+    },
 };
 
 /// What the sender chooses. A redaction names its target in `content.redacts` in every version.

@@ -12,16 +12,14 @@ mod canonical;
 mod draft;
 mod ed25519;
 pub mod escaping;
-mod graph;
+mod event;
 mod hash;
 mod keys;
 mod membership;
 mod packing;
-mod pdu;
-mod receipt;
 mod reconcile;
-mod redaction;
 mod resolve;
+mod slot;
 mod state;
 mod version;
 
@@ -30,18 +28,17 @@ pub use self::{
     auth::{AuthEvents, Standpoint, Unauthorized},
     draft::{Citations, Draft},
     ed25519::VerifyKey,
-    graph::{Event, EventIndex, Graph, GraphMut, NodeId},
+    event::{Body, Listed, MAX_PDU_BYTES, Malformed, Pdu, Unverified, Verified},
     hash::EventHash,
     keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,
     packing::PackedPdu,
-    pdu::Pdu,
-    receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},
     reconcile::{Trust, reconcile},
     resolve::{Memo, Resolution, resolve, resolve_partial},
+    slot::{Prefix, Slot},
     state::{
-        Change, Digest, Edits, Entries, Entry, FullState, Lookup, Node, PartialState, Prefix,
-        RoomState, Slot, State, Subtree, Tally,
+        Change, Digest, Edits, Entries, Entry, Event, EventIndex, FullState, Graph, GraphMut,
+        Lookup, Node, NodeId, PartialState, RoomState, State, Subtree, Tally,
     },
     version::{RoomVersion, UnsupportedVersion},
 };

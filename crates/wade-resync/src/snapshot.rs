@@ -98,7 +98,7 @@ impl Snapshots {
         room.read(move |view| {
             let _turn = turn;
             if state.member_counts(view)?.entries <= this.0.largest_small
-                && !view.has_much_other_state(state.0)?
+                && !view.has_much_other_state(state.state())?
             {
                 return Ok(None);
             }

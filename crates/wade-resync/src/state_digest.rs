@@ -5,7 +5,7 @@ use wade_protocol::digest::{Difference, EncodedDigest, Landmark, MAX_CHANGES};
 use wade_rooms::{Result, View};
 
 pub(crate) fn digest_of(view: &View, state: FullState) -> Result<EncodedDigest> {
-    Ok(state.0.digest(view)?.into())
+    Ok(state.state().digest(view)?.into())
 }
 
 /// From the state at `landmark` to `state`, if we share the first and they are close.
@@ -21,7 +21,7 @@ pub fn difference_since(
         return Ok(None);
     }
     let (mut difference, mut changes) = (Difference { removed: Vec::new(), added: Vec::new() }, 0);
-    base.0.visit_diff(view, state.0, Prefix::ALL, &mut |change| {
+    base.state().visit_diff(view, state.state(), Prefix::ALL, &mut |change| {
         changes += 1;
         if changes <= MAX_CHANGES {
             difference.removed.extend(change.old.map(|old| old.hash.event_id()));

@@ -25,6 +25,7 @@ mod destinations;
 mod engine;
 mod error;
 mod fair_list;
+mod full_state;
 mod import;
 mod join_boundary;
 mod notifier;

@@ -12,6 +12,7 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
+use crate::full_state::full;
 use crate::{
     Arrival, Authenticity, Backfilled, CatchingUp, Error, History, Lacking, Members, Result,
     StateIds, Status, View,
@@ -249,17 +250,17 @@ impl Room {
     }
 
     /// The members that the present resync has gathered, before and after any restart.
-    pub async fn gathered(&self) -> Result<State> {
-        self.writer.call(|engine| engine.gathered()).await
+    pub async fn gathered(&self) -> Result<FullState> {
+        self.writer.call(|engine| engine.gathered().map(full)).await
     }
 
     /// The state that a peer has listed, less the events that we reject. Nothing rests on it yet.
     pub async fn assemble(&self, state: Arc<StateIds>) -> Result<Result<FullState, Lacking>> {
         let reference = match *state {
             StateIds::Whole(_) => self.status.borrow().reference_state,
-            StateIds::Relative { base, .. } => base.0,
+            StateIds::Relative { base, .. } => base.state(),
         };
-        Ok(self.make_state(reference, state).await?.map(FullState))
+        Ok(self.make_state(reference, state).await?.map(full))
     }
 
     /// An [assembled](Self::assemble) state before `event`, with what a vouched witness's word
@@ -267,16 +268,16 @@ impl Room {
     pub async fn improve(
         &self,
         event: &EventId,
-        FullState(ours): FullState,
+        ours: FullState,
         theirs: Arc<StateIds>,
     ) -> Result<Result<FullState, Lacking>> {
-        let id = event.to_owned();
+        let (id, ours) = (event.to_owned(), ours.state());
         let reconcile = move |view: &View| {
             let event = view.find(&id)?.ok_or(Error::Lacks(id))?;
             view.reconcile(event.index, ours, &theirs, Trust::Vouched)
         };
         Ok(match self.read(reconcile).await? {
-            Ok(Reconciled { edits, .. }) => Ok(FullState(self.write_state(ours, edits).await?)),
+            Ok(Reconciled { edits, .. }) => Ok(full(self.write_state(ours, edits).await?)),
             Err(lacking) => Err(lacking),
         })
     }
@@ -296,7 +297,7 @@ impl Room {
     pub async fn supply_states(&self, supplied_state: Vec<SuppliedState>) -> Result<()> {
         let supply_state = move |engine: &mut Engine| {
             supplied_state.iter().try_for_each(|SuppliedState { before, state, source }| {
-                engine.supply_state(before, state.0, source)
+                engine.supply_state(before, state.state(), source)
             })
         };
         self.writer.call(supply_state).await
@@ -358,7 +359,7 @@ impl Room {
 
     /// `state` less the events that were found to be forged, and all that rests on them.
     pub async fn without_forgeries(&self, state: FullState) -> Result<FullState> {
-        self.writer.call(move |engine| engine.without_forgeries(state.0).map(FullState)).await
+        self.writer.call(move |engine| engine.without_forgeries(state.state()).map(full)).await
     }
 
     /// Takes a finding on a held event whose key was contradicted. A later one may overturn it.

@@ -32,7 +32,7 @@ pub(crate) async fn get_one(
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
     let mark = reach(&room, &session, None).await?;
     let state = match room.read(move |view| view.lookup(mark.state, slot)).await? {
-        Lookup::Unknown => full_state(patience, &room, &session, None).await?.0,
+        Lookup::Unknown => full_state(patience, &room, &session, None).await?.state(),
         Lookup::Found(_) | Lookup::Absent => mark.state.known(),
     };
     room.read(move |view| {
@@ -148,11 +148,11 @@ fn settled_at(view: &View, place: LogIndex) -> Result<FullState, Error> {
         let Some(entry) = view.log(range, direction, Display::Live, 1)?.pop() else {
             return Ok(None);
         };
-        Ok(view.meta(entry.event.index)?.under_full_state)
+        Ok(view.meta(entry.event.index)?.full_states())
     };
     let state = match settled(LogIndex::MIN..place, Direction::Backward)? {
-        Some(previous) => Some(previous.after),
-        None => settled(place..LogIndex::MAX, Direction::Forward)?.map(|next| next.before),
+        Some((_, after)) => Some(after),
+        None => settled(place..LogIndex::MAX, Direction::Forward)?.map(|(before, _)| before),
     };
-    state.map(FullState).ok_or(Error::PartialState)
+    state.ok_or(Error::PartialState)
 }

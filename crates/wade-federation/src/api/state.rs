@@ -94,7 +94,7 @@ pub(crate) async fn states(
         for id in events.into_iter().take(states::MAX_EVENTS) {
             let standing = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
             if let Some(state) = standing.and_then(|standing| standing.state_before()?.full()) {
-                alike.entry(state.0).or_default().push(id);
+                alike.entry(state).or_default().push(id);
             }
         }
         // The whole answer may cost about what one difference may.
@@ -102,7 +102,7 @@ pub(crate) async fn states(
         for (state, before) in alike {
             let mut difference = None;
             if changes < MAX_CHANGES {
-                difference = difference_since(view, &landmark, FullState(state))?;
+                difference = difference_since(view, &landmark, state)?;
                 changes += difference.as_ref().map_or(MAX_CHANGES, Difference::changes);
             }
             states.push(SharedState { before, difference });

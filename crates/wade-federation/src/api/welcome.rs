@@ -63,7 +63,7 @@ impl Welcome {
                 self.access.view().auth_chain(state.iter().copied().chain([self.join.index]))?;
             write!(out, r#"{{"members_omitted":true,"#)?;
             if joiner_speaks == ExtensionMode::Extended
-                && self.access.view().has_much_other_state(self.before.0)?
+                && self.access.view().has_much_other_state(self.before.state())?
             {
                 write!(out, r#""org.riverbendcommons.only_settings":true,"#)?;
             }
@@ -97,7 +97,8 @@ impl Welcome {
         us: &'a OwnedServerName,
     ) -> wade_rooms::Result<Vec<&'a OwnedServerName>> {
         let joiner = self.join.sender().server_name();
-        let was_in = self.before.0.tally(self.access.view(), Prefix::server(joiner))?.joined > 0;
+        let was_in =
+            self.before.state().tally(self.access.view(), Prefix::server(joiner))?.joined > 0;
         let others =
             self.access.view().status().destinations.servers().filter(|&s| was_in || s != joiner);
         Ok(others.chain([us]).collect())
@@ -105,7 +106,7 @@ impl Welcome {
 
     /// The state that the joiner cannot do without. A plain server expects all but the members.
     fn essentials(&self, joiner_speaks: ExtensionMode) -> wade_rooms::Result<BTreeSet<EventIndex>> {
-        let (view, state) = (self.access.view(), self.before.0);
+        let (view, state) = (self.access.view(), self.before.state());
         let mut events = BTreeSet::new();
         let entries = match joiner_speaks {
             ExtensionMode::Plain => state.entries(view, Prefix::NOT_MEMBERS).take(usize::MAX),

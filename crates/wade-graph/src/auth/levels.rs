@@ -12,12 +12,11 @@ use ruma::{
 };
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::{
-    AuthEvents, Unauthorized,
-    restated::{AUTHORIZER, STAND_IN},
-    subject::Subject,
+use super::{AuthEvents, Unauthorized, subject::Subject};
+use crate::{
+    Pdu, RoomVersion,
+    event::restated::{AUTHORIZER, STAND_IN},
 };
-use crate::{Pdu, RoomVersion};
 
 const LEVELS: [Level; 7] = [
     Level::UsersDefault,

@@ -5,8 +5,7 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 
-use super::Restated;
-use crate::Pdu;
+use crate::{Pdu, event::restated::Restated};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Subject<'a> {

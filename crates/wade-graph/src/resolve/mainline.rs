@@ -1,16 +1,9 @@
 //! The mainline: a power-level event, the one that it cites, and so on back to the first.
 
-use std::sync::OnceLock;
-
 use imbl::OrdSet;
 
 use super::memo::Reader;
 use crate::{EventIndex, Graph};
-
-/// Kept with a power-level event once it is known, since nearly every merge needs that of the
-/// current one. Those of successive events share their memory.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Remembered(OnceLock<OrdSet<EventIndex>>);
 
 pub(super) struct Mainline(OrdSet<EventIndex>);
 
@@ -22,7 +15,7 @@ impl Mainline {
         let (mut line, mut newer, mut next) = (OrdSet::new(), Vec::new(), Some(power_levels));
         while let Some(index) = next {
             let event = reader.graph.event(index)?;
-            if let Some(known) = event.mainline.0.get() {
+            if let Some(known) = event.mainline.get() {
                 line = known.clone();
                 break;
             }
@@ -30,7 +23,7 @@ impl Mainline {
             next = cited_power_levels(reader, index)?;
         }
         line.extend(newer);
-        reader.graph.event(power_levels)?.mainline.0.get_or_init(|| line.clone());
+        reader.graph.event(power_levels)?.mainline.get_or_init(|| line.clone());
         Ok(Self(line))
     }
 

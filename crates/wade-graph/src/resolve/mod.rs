@@ -8,13 +8,12 @@ mod mainline;
 mod memo;
 mod order;
 mod replay;
-mod summary;
 
 use std::collections::HashSet;
 
 pub use self::memo::Memo;
 use self::{conflict::Conflict, memo::Reader};
-pub(crate) use self::{mainline::Remembered, summary::Summary};
+use crate::state::summary;
 use crate::{Edits, Graph, GraphMut, RoomVersion, State};
 
 /// A state that has been worked out and not yet written, so that any thread can do the work.

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::{Entries, node::Shape};
 use crate::{Entry, Event, Graph, Membership, Prefix, Slot, State, Tally};
 
-/// A state with every member in it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FullState(pub State);
+/// A state with every member in it. Only a room can say that of one of its states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FullState(State);
 
 /// A state from which the resident omitted members. It cannot list or count them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartialState(pub State);
+pub struct PartialState(State);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoomState {
@@ -39,7 +39,22 @@ impl Lookup {
     }
 }
 
+impl PartialState {
+    pub fn new(state: State) -> Self {
+        Self(state)
+    }
+}
+
 impl FullState {
+    /// `clippy.toml` forbids this everywhere but in a room and in the records that it has stored.
+    pub fn declare(state: State) -> Self {
+        Self(state)
+    }
+
+    pub fn state(self) -> State {
+        self.0
+    }
+
     pub fn entries<G: Graph>(self, graph: &G, within: Prefix) -> Entries<'_, G> {
         self.0.entries(graph, within)
     }

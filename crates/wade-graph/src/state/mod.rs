@@ -5,10 +5,11 @@
 //! before a room can be used.
 
 mod diff;
+mod graph;
 mod knowledge;
 mod node;
-mod slot;
 mod subtree;
+pub(crate) mod summary;
 #[cfg(test)]
 mod tests;
 mod update;
@@ -20,13 +21,13 @@ use serde::{Deserialize, Serialize};
 use self::node::Shape;
 pub use self::{
     diff::Change,
+    graph::{Event, EventIndex, Graph, GraphMut, NodeId},
     knowledge::{FullState, Lookup, PartialState, RoomState},
     node::{Digest, Entry, Node, Tally},
-    slot::{Prefix, Slot},
     subtree::Subtree,
     update::Edits,
 };
-use crate::{Event, Graph, Membership, NodeId};
+use crate::{Membership, Prefix, Slot};
 
 /// A map from slots to events. It does not say whether it is complete: [`RoomState`] does.
 ///

@@ -12,7 +12,7 @@ use tokio::{
     task::JoinSet,
     time,
 };
-use wade_graph::{EventHash, FullState, Listed, Prefix, State, Subtree, Verified};
+use wade_graph::{EventHash, Listed, Prefix, State, Subtree, Verified};
 use wade_keys::{BulkQuery, WayIn, Witnesses, verify::Awaited};
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{MemberBatch, StateIds, View};
@@ -46,7 +46,7 @@ impl PeerClient {
         let (room, teller) = (self.room.id(), &self.server);
         let subtrees = manifest.subtrees();
         let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(teller, "chunks overlap"))?;
-        let earlier = self.room.gathered().await?;
+        let earlier = self.room.gathered().await?.state();
         let (wanted, mut removed) =
             self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;
         let (chunks, seeders) = (wanted.len(), manifest.seeders.len());
@@ -69,7 +69,7 @@ impl PeerClient {
         removed.extend(hashes(manifest.removed));
         added.retain(|hash| !removed.contains(hash));
         added.extend(hashes(manifest.added));
-        Ok(StateIds::Relative { base: FullState(self.room.gathered().await?), removed, added })
+        Ok(StateIds::Relative { base: self.room.gathered().await?, removed, added })
     }
 
     /// Gives the members that the room could not hold.

@@ -147,9 +147,9 @@ impl PeerClient {
         let compare = |state| self.room.compare(anchor.index, state, trust);
         let outcome = self.supply_some(anchor.id(), state.clone(), timeout, compare).await?;
         let index = anchor.index;
-        let ours = self.room.read(move |view| view.meta(index)).await?.supplied_state;
+        let ours = self.room.read(move |view| view.meta(index)).await?.supplied();
         match ours.filter(|_| trust == Trust::Vouched) {
-            Some(ours) if self.reject_unproven_outside(FullState(ours), state.clone()).await? => {
+            Some(ours) if self.reject_unproven_outside(ours, state.clone()).await? => {
                 self.supply_some(anchor.id(), state, timeout, compare).await
             }
             _ => Ok(outcome),

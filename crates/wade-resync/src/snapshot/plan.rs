@@ -41,11 +41,11 @@ pub(super) struct Plan {
 
 impl Plan {
     pub(super) fn cut(view: &View, state: FullState, kept_until: Instant) -> Result<Self> {
-        let mut spine = HashSet::from_iter(view.sent_with_a_join(state.0)?);
+        let mut spine = HashSet::from_iter(view.sent_with_a_join(state.state())?);
         spine.extend(view.auth_chain(spine.clone())?);
         let chunked =
-            if view.has_much_other_state(state.0)? { Prefix::ALL } else { Prefix::MEMBERS };
-        let subtrees = state.0.subtrees(view, chunked, MEMBERS_PER_CHUNK)?;
+            if view.has_much_other_state(state.state())? { Prefix::ALL } else { Prefix::MEMBERS };
+        let subtrees = state.state().subtrees(view, chunked, MEMBERS_PER_CHUNK)?;
         let cut_after = view.status().heads.iter().copied().min().unwrap_or(EventIndex(0));
         let redacted_at_cut = view.state_redacted_since(cut_after)?;
         let (id, askers) = (rand::random(), Mutex::default());
@@ -144,7 +144,7 @@ impl Plan {
 
     fn changes(&self, view: &View, state: FullState, limit: usize) -> Result<Option<Vec<Change>>> {
         let mut changes = Vec::new();
-        self.state.0.visit_diff(view, state.0, self.chunked, &mut |change| {
+        self.state.state().visit_diff(view, state.state(), self.chunked, &mut |change| {
             changes.extend((changes.len() <= limit).then_some(change));
         })?;
         Ok((changes.len() <= limit).then_some(changes))

@@ -335,7 +335,7 @@ impl Server {
         assert!(status.is_steady);
         let heads = status.heads.iter().map(|&head| model.number(view.event(head).unwrap().id()));
         assert_eq!(
-            model.numbers(&self.whole(model, status.state.full().unwrap().0)),
+            model.numbers(&self.whole(model, status.state.full().unwrap().state())),
             model.numbers(&model.current()),
             "the heads are {:?} and should be {:?}",
             Vec::from_iter(heads),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ruma::{OwnedEventId, server_name, user_id};
 use serde_json::json;
-use wade_graph::{FullState, Graph, Membership, RoomVersion, Slot};
+use wade_graph::{Graph, Membership, RoomVersion, Slot};
 use wade_store::{Limits, Store, StreamPosition, rooms::OutboxIndex};
 
 use super::{
@@ -12,6 +12,7 @@ use super::{
     oracle::WholeState,
     server::{Server, Urgency},
 };
+use crate::full_state::full;
 use crate::{Display, Error, StateIds};
 
 const ADA: &str = "@ada:newcomer";
@@ -512,11 +513,11 @@ fn a_list_restated_beside_an_earlier_one_makes_the_same_state_unless_that_one_fe
     let hashes = |state: &WholeState| {
         BTreeSet::from_iter(state.values().map(|id| story.model[id].event.hash()))
     };
-    let base = FullState(server.make_state(&story.model, &old));
+    let base = full(server.make_state(&story.model, &old));
     let (view, ids) = (server.view(), StateIds::Whole(hashes(&new)));
 
     let short = view.restate(&ids, &StateIds::Whole(hashes(&old)), base).unwrap().unwrap();
-    let edits = |ids| view.edits_towards(base.0, ids).unwrap().unwrap();
+    let edits = |ids| view.edits_towards(base.state(), ids).unwrap().unwrap();
     assert!(matches!(&short, StateIds::Relative { added, .. } if added.len() == 2));
     assert_eq!(edits(&short), edits(&ids));
 

@@ -7,6 +7,7 @@ use wade_graph::{
 };
 use wade_store::rooms::Found;
 
+use crate::full_state::full;
 use crate::{Result, View, scratch::Scratch};
 
 /// Beyond this many, one `/state` costs less than asking for each event.
@@ -61,7 +62,7 @@ impl View {
     pub fn steady_state_before(&self, event: EventIndex) -> Result<Option<FullState>> {
         let is_steady = self.status.is_steady && !self.status.state.is_partial();
         let under_full_state = self.meta(event)?.under_full_state.filter(|_| is_steady);
-        Ok(under_full_state.map(|auth_result| FullState(auth_result.before)))
+        Ok(under_full_state.map(|auth_result| full(auth_result.before)))
     }
 
     /// Whether `ids` are exactly the events of `state`.
@@ -73,10 +74,10 @@ impl View {
                         return Ok(false);
                     }
                 }
-                Ok(state.0.tally(self, Prefix::ALL)?.entries as usize == events.len())
+                Ok(state.state().tally(self, Prefix::ALL)?.entries as usize == events.len())
             }
             StateIds::Relative { base, removed, added } => {
-                let changes = base.0.diff(self, state.0, Prefix::ALL)?;
+                let changes = base.state().diff(self, state.state(), Prefix::ALL)?;
                 let olds = BTreeSet::from_iter(changes.iter().filter_map(|c| Some(c.old?.hash)));
                 let news = BTreeSet::from_iter(changes.iter().filter_map(|c| Some(c.new?.hash)));
                 Ok((&olds, &news) == (removed, added))
@@ -96,7 +97,7 @@ impl View {
             return Ok(None);
         };
         // Assembling leaves out what we reject, and then the list does not describe the state.
-        let is_exact = base.0.tally(self, Prefix::ALL)?.entries as usize == earlier.len();
+        let is_exact = base.state().tally(self, Prefix::ALL)?.entries as usize == earlier.len();
         Ok(is_exact.then(|| StateIds::Relative {
             base,
             removed: earlier - ids,
@@ -161,7 +162,7 @@ impl View {
                 events.iter().filter(|hash| kept.binary_search(hash).is_err()).copied().collect()
             }
             StateIds::Relative { base, removed, added } => {
-                reference.visit_diff(self, base.0, Prefix::ALL, &mut |change| {
+                reference.visit_diff(self, base.state(), Prefix::ALL, &mut |change| {
                     edits.insert(change.slot, change.new);
                 })?;
                 store.find_events(room, removed.iter().copied().collect(), |found| {

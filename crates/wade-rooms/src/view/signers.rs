@@ -24,15 +24,15 @@ impl View {
 
     /// The events that `ours` has or rests on, and that `theirs` neither has nor rests on.
     pub fn beyond(&self, ours: FullState, theirs: &StateIds) -> Result<Vec<Arc<Event>>> {
-        let edits = match self.edits_towards(ours.0, theirs)? {
-            Err(Lacking::Few(few)) => self.edits_towards(ours.0, &theirs.without(&few))?,
+        let edits = match self.edits_towards(ours.state(), theirs)? {
+            Err(Lacking::Few(few)) => self.edits_towards(ours.state(), &theirs.without(&few))?,
             edits => edits,
         };
         let Ok(edits) = edits else { return Ok(Vec::new()) };
         let mut beyond = BTreeSet::new();
         for (&slot, new) in &edits {
             beyond.extend(
-                ours.0.get(self, slot)?.filter(|old| Some(*old) != *new).map(|old| old.event),
+                ours.state().get(self, slot)?.filter(|old| Some(*old) != *new).map(|old| old.event),
             );
         }
         if beyond.is_empty() {

@@ -65,7 +65,23 @@ pub enum Provenance {
     Assumed,
 }
 
+/// A room records a state as full only when it is.
+#[expect(clippy::disallowed_methods, reason = "the room has declared it")]
+fn declared_full(state: State) -> FullState {
+    FullState::declare(state)
+}
+
 impl EventMeta {
+    /// The state that a peer has supplied for the point before the event.
+    pub fn supplied(&self) -> Option<FullState> {
+        self.supplied_state.map(declared_full)
+    }
+
+    /// The states before and after the event, once it has been authorized under full state.
+    pub fn full_states(&self) -> Option<(FullState, FullState)> {
+        self.under_full_state.map(|it| (declared_full(it.before), declared_full(it.after)))
+    }
+
     /// Whether the row at `log_index` only shows the event, and so may come before its parents'.
     pub fn is_only_shown_at(&self, log_index: LogIndex) -> bool {
         self.shown_early == Some(log_index) && !self.was_set_aside
@@ -86,8 +102,8 @@ impl EventMeta {
             .map(|under_full_state| under_full_state.before)
             .or(self.supplied_state);
         let partial = self.provisional.map(|provisional| provisional.auth_result.before);
-        let full = full.map(|state| RoomState::Full(FullState(state)));
-        full.or(partial.map(|state| RoomState::Partial(PartialState(state))))
+        let full = full.map(|state| RoomState::Full(declared_full(state)));
+        full.or(partial.map(|state| RoomState::Partial(PartialState::new(state))))
     }
 }
 

@@ -14,11 +14,6 @@ use syn::{
 
 use crate::{assert_none, files, read, root, short};
 
-/// Crates that still have a cycle. Names are only ever removed from this list.
-const NOT_YET_UNTANGLED: &[&str] = &[
-    "wade-graph", //
-];
-
 /// The paths that a file names outside its tests, each as its segments.
 #[derive(Default)]
 struct Paths(Vec<Vec<String>>);
@@ -123,9 +118,7 @@ fn no_crate_has_a_cycle_between_its_top_level_modules() {
     let mut found = Vec::new();
     for manifest in files(root(), "toml").iter().filter(|it| it.ends_with("Cargo.toml")) {
         let src = manifest.with_file_name("src");
-        if src.exists()
-            && !NOT_YET_UNTANGLED.iter().any(|name| src.ends_with(format!("{name}/src")))
-        {
+        if src.exists() {
             let cycles = cycles(&sources_in(&src)).into_iter();
             found.extend(cycles.map(|cycle| format!("{}:\n    {cycle}", short(&src))));
         }

@@ -262,7 +262,7 @@ impl Engine {
     /// A hidden event takes a row too, so that a long run of them counts as progress.
     fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
         gap.oldest = gap.oldest.previous();
-        let (log_index, state) = (gap.oldest, RoomState::Partial(PartialState(gap.state)));
+        let (log_index, state) = (gap.oldest, RoomState::Partial(PartialState::new(gap.state)));
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         if display != Display::Hidden {
             self.record_reliance(event, log_index)?;
@@ -277,7 +277,7 @@ impl Engine {
     fn rewind(&mut self, after: State, event: &Event) -> Result<Option<State>> {
         let meta = self.buffer.meta(event.index)?;
         if let Some(known) = meta.state_before().and_then(RoomState::full) {
-            return Ok(Some(known.0));
+            return Ok(Some(known.state()));
         }
         let Some(slot) = event.slot().filter(|_| !meta.is_rejected()) else {
             return Ok(Some(after));

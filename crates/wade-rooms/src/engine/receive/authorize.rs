@@ -2,11 +2,12 @@
 
 use ruma::OwnedEventId;
 use wade_graph::{
-    AuthEvents, Event, EventIndex, FullState, PartialState, Pdu, RoomState, State, Unauthorized,
+    AuthEvents, Event, EventIndex, PartialState, Pdu, RoomState, State, Unauthorized,
 };
 use wade_store::rooms::{AuthResult, EventMeta, LogIndex, Provenance, Provisional, Verdict};
 
 use super::resolve::Merge;
+use crate::full_state::full;
 use crate::{Result, engine::Engine};
 
 /// Which of an event's two judgements is meant. States of different worlds are never resolved
@@ -51,8 +52,8 @@ impl Parents {
 impl AuthMode {
     pub(crate) fn knowing(self, state: State) -> RoomState {
         match self {
-            Self::Provisional { .. } => RoomState::Partial(PartialState(state)),
-            Self::Full => RoomState::Full(FullState(state)),
+            Self::Provisional { .. } => RoomState::Partial(PartialState::new(state)),
+            Self::Full => RoomState::Full(full(state)),
         }
     }
 

@@ -24,7 +24,7 @@ impl Levels {
         Some(Self { without_users: with_users(&rest, &BTreeMap::new())?, users, rest })
     }
 
-    pub(super) fn excerpt<'a>(
+    pub(crate) fn excerpt<'a>(
         &self,
         users: impl Iterator<Item = &'a str>,
     ) -> Option<Box<RawValue>> {

@@ -8,10 +8,8 @@ use ruma::{
 };
 use serde_json::value::to_raw_value;
 
-use crate::{
-    Identity, Malformed, RoomVersion, auth::AUTHORIZER, canonical::Object, escaping::unescape,
-    receipt::members_of,
-};
+use super::{receipt::members_of, restated::AUTHORIZER};
+use crate::{Identity, Malformed, RoomVersion, canonical::Object, escaping::unescape};
 
 const INVITE: &str = "third_party_invite";
 

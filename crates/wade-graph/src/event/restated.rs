@@ -13,16 +13,16 @@ use serde_json::{
 pub(crate) const AUTHORIZER: &str = "join_authorised_via_users_server";
 
 /// Names with this in them get stand-ins too, so that no two names come to mean the same.
-pub(super) const STAND_IN: &str = "!stand-in:";
+pub(crate) const STAND_IN: &str = "!stand-in:";
 /// The server of a stand-in whose original names none that could be reached.
 const NOWHERE: &str = "nowhere.invalid";
 
 /// The parts that had to change. For an event that an honest client sent, that is nothing.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Restated {
-    pub(super) kind: Option<TimelineEventType>,
-    pub(super) state_key: Option<String>,
-    pub(super) content: Option<Box<RawValue>>,
+    pub(crate) kind: Option<TimelineEventType>,
+    pub(crate) state_key: Option<String>,
+    pub(crate) content: Option<Box<RawValue>>,
 }
 
 impl Restated {
@@ -49,7 +49,7 @@ impl Restated {
     }
 }
 
-pub(super) fn restate_content(type_name: &str, content: &RawValue) -> Option<Box<RawValue>> {
+pub(crate) fn restate_content(type_name: &str, content: &RawValue) -> Option<Box<RawValue>> {
     let restate: fn(&mut Map<_, _>) = match type_name {
         "m.room.create" => create,
         "m.room.power_levels" => power_levels,

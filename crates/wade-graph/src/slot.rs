@@ -48,7 +48,7 @@ impl Slot {
         Prefix::from(*self).cut(SERVER_END as u8 * 2)
     }
 
-    pub(super) fn nibble(&self, at: u8) -> usize {
+    pub(crate) fn nibble(&self, at: u8) -> usize {
         let byte = self.0[usize::from(at / 2)];
         usize::from(if at.is_multiple_of(2) { byte >> 4 } else { byte & 0xf })
     }
@@ -99,17 +99,17 @@ impl Prefix {
     }
 
     /// The slots that go on with `nibble`.
-    pub(super) fn then(mut self, nibble: u8) -> Self {
+    pub(crate) fn then(mut self, nibble: u8) -> Self {
         let shift = if self.nibbles.is_multiple_of(2) { 4 } else { 0 };
         self.bytes[usize::from(self.nibbles / 2)] |= nibble << shift;
         Self { bytes: self.bytes, nibbles: self.nibbles + 1 }
     }
 
-    pub(super) fn len(&self) -> u8 {
+    pub(crate) fn len(&self) -> u8 {
         self.nibbles
     }
 
-    pub(super) fn nibble(&self, at: u8) -> usize {
+    pub(crate) fn nibble(&self, at: u8) -> usize {
         Slot(self.bytes).nibble(at)
     }
 
@@ -119,7 +119,7 @@ impl Prefix {
     }
 
     /// The longest prefix that covers both.
-    pub(super) fn common(&self, other: &Self) -> Self {
+    pub(crate) fn common(&self, other: &Self) -> Self {
         self.cut(self.shared_nibbles(other))
     }
 

@@ -10,13 +10,15 @@ use ruma::{
 use serde_json::value::{RawValue, to_raw_value};
 use sha2::{Digest, Sha256};
 
+use super::{
+    redaction,
+    restated::{AUTHORIZER, server_of},
+};
 use crate::{
     EventHash, Identity, Membership, Pdu, RoomVersion, SignatureError, Signatures, Slot, VerifyKey,
-    auth::{AUTHORIZER, server_of},
     canonical::Object,
     ed25519::Equation,
     escaping::{RESERVED, escape, unescape},
-    redaction,
 };
 
 /// The specification's limit. ruma stops one byte short of it, and Synapse does not (ruling 2).

@@ -7,10 +7,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Entry, Node, Pdu, RoomVersion,
-    resolve::{Remembered, Summary},
-};
+use super::summary::Summary;
+use crate::{Entry, Node, Pdu, RoomVersion};
 
 /// An event's number within one room on this server. Never sent to peers.
 ///
@@ -30,13 +28,15 @@ pub struct Event {
     pub pdu: Pdu,
     /// The numbers of [`Pdu::authorizers`].
     pub auth: Vec<EventIndex>,
-    pub(crate) mainline: Remembered,
+    /// A power-level event's mainline, once it is known. Nearly every merge needs that of the
+    /// current one, and those of successive events share their memory.
+    pub(crate) mainline: OnceLock<imbl::OrdSet<EventIndex>>,
     summary: OnceLock<Arc<Summary>>,
 }
 
 impl Event {
     pub fn new(index: EventIndex, pdu: Pdu, auth: Vec<EventIndex>) -> Self {
-        Self { index, pdu, auth, mainline: Remembered::default(), summary: OnceLock::new() }
+        Self { index, pdu, auth, mainline: OnceLock::new(), summary: OnceLock::new() }
     }
 
     /// It is kept, since in a wide graph hundreds of resolutions ask for that of one event.

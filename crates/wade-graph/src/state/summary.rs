@@ -2,25 +2,25 @@
 
 use ruma::{Int, OwnedEventId, events::TimelineEventType};
 
-use crate::{Entry, Event, EventIndex, Membership, RoomVersion, Slot, auth::AUTHORIZER};
+use crate::{Entry, Event, EventIndex, Membership, RoomVersion, Slot, event::restated::AUTHORIZER};
 
 /// A state event without its JSON. A large resolution keeps these in memory, and loads an event
 /// itself only to run the authorization rules on it.
 #[derive(Debug)]
 pub(crate) struct Summary {
-    pub(super) index: EventIndex,
-    pub(super) id: OwnedEventId,
-    pub(super) time: Int,
-    pub(super) depth: u64,
-    pub(super) auth: Box<[EventIndex]>,
+    pub(crate) index: EventIndex,
+    pub(crate) id: OwnedEventId,
+    pub(crate) time: Int,
+    pub(crate) depth: u64,
+    pub(crate) auth: Box<[EventIndex]>,
     /// `None` if it is not a state event.
-    pub(super) entry: Option<Entry>,
+    pub(crate) entry: Option<Entry>,
     /// The parts of the state that decide whether it is allowed. `None` if it is too malformed for
     /// the rules to name them.
-    pub(super) depends_on: Option<Box<[Slot]>>,
+    pub(crate) depends_on: Option<Box<[Slot]>>,
     /// Whether it is a *power event*, as state resolution defines that.
-    pub(super) is_power_event: bool,
-    pub(super) is_power_levels: bool,
+    pub(crate) is_power_event: bool,
+    pub(crate) is_power_levels: bool,
 }
 
 impl Summary {

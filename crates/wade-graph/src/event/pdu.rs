@@ -9,11 +9,14 @@ use ruma::{
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::value::{RawValue, to_raw_value};
 
+use super::{
+    excerpt::Levels,
+    redaction,
+    restated::{Restated, server_of, user as stand_in_for},
+};
 use crate::{
     EventHash, Identity, Malformed, Membership, RoomVersion, Slot,
-    auth::{Levels, Restated, server_of, stand_in_for},
     canonical::{self, Object},
-    redaction,
 };
 
 /// A well-formed event.
