@@ -102,5 +102,5 @@ could then plant a key for any server, ours included.
 
 ## Whether it still stands
 
-Witnesses and the bulk query stand. Whose word counts has changed, because of that last mistake: see the [threat
-model](../docs/threat-model.md).
+Witnesses, the bulk query and the audit stand. Because of that last mistake [nothing is counted any
+more](whose-word-counts-for-a-key.md), in the audit or elsewhere, and a join asks no witness for a key.

@@ -1,0 +1,45 @@
+# Witnesses are never counted, and never speak for a server that answers
+
+## The problem
+
+[Keys from witnesses](keys-of-dead-servers.md) had grown into a vote: two witnesses beat a live owner, and the answer to
+`make_join` named the witnesses. Names are free. One outsider with two of them refused a join, left behind a key for
+the room's creator and one for us, and then read an invite-only room.
+
+The same design failed the other way too. A join needed the keys of dead servers, so it waited for witnesses, and one
+member whose key nobody had kept the room partial for ever.
+
+## Options
+
+| | why not, or why |
+|---|---|
+| Ask for three votes, or a majority | The attacker takes a third name. |
+| Trace who named each witness, and count each namer once | A moderator can make moderators, so the trace would have to follow the room's history. |
+| Only owners and configured notaries | A room with dead servers would depend on a notary, and none is configured by default. |
+| Count nothing: a key holds while every witness that knows its owner lists it | Chosen. More names gain a liar nothing, and one honest witness is a veto. |
+
+## The choice
+
+The rules are in the [threat model](../docs/threat-model.md#false-keys). Three things follow from them.
+
+- **A join asks no witness for a key.** Owners get 400 ms, and what is still keyless is held as unproven. An event's ID
+  is a hash, so a witness that lists it says as much as one that vouches for its key (ruling 4). No key is learned
+  second-hand before we are in the room, so none can outlive a failed join.
+- **The audit no longer counts either.** One witness that denies an event in doubt is enough.
+- **Strangers' keys are cached and not stored,** in 8 MiB, and their requests for keys have a budget of their own.
+
+The price is that a lying witness has a veto too: it can deny a dead server's key. We would rather lose a dead server's
+words than accept words that it never said. New events from a server that we know only second-hand also cost one request to it.
+
+## What failed
+
+Unproven events are a door, and each attack on it was written as a test.
+
+- An event that cited an unproven leftover of a failed join was accepted, in the very step that rejected the leftover.
+- An event that was taken unproven while its owner was merely slow has to be checked again when the key comes.
+- If any witness's silence removed an unproven event, a liar could remove a dead moderator's bans while it knew their
+  key. So a witness is asked for the key before its silence counts.
+
+## Whether it still stands
+
+Yes. What it leaves open is listed in the threat model.
