@@ -51,7 +51,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<ExitCode> {
     let tally = tally.into_inner();
     tally.iter().for_each(|(what, count)| println!("{count:>10} {what}"));
     if tally.contains_key("seeds failed") {
-        println!("To see what happened: wade-sim SEED --log info");
+        println!("To see what happened: wade-sim SEED --twists {} --log info", arguments.twists);
         return Ok(ExitCode::FAILURE);
     }
     Ok(ExitCode::SUCCESS)
@@ -61,6 +61,7 @@ fn play(seed: u64, arguments: &Arguments) -> Result<Outcome> {
     let folder = tempfile::tempdir()?;
     let mut command = Command::new(env::current_exe()?);
     command.env_clear().arg(seed.to_string()).arg("--play-in").arg(folder.path());
+    command.args(["--twists", &arguments.twists]);
     command.args(arguments.log.iter().flat_map(|levels| ["--log", levels]));
     let sabotage = arguments.sabotage.and_then(|sabotage| sabotage.to_possible_value());
     command.args(sabotage.iter().flat_map(|sabotage| ["--sabotage", sabotage.get_name()]));

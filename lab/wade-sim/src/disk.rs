@@ -5,9 +5,13 @@ use std::{sync::Arc, thread::sleep, time::Duration};
 use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::sync::oneshot;
-use wade_store::{Database, Error, Result, Sqlite, Transaction, Value};
+use wade_graph::EventIndex;
+use wade_store::{Database, Error, Result, Sqlite, Store, Transaction, Value};
 
-use crate::kernel::{Process, now};
+use crate::{
+    kernel::{Process, now},
+    pdu::Pdu,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Ailment {
@@ -21,6 +25,9 @@ enum Statement {
     Define(&'static str),
 }
 
+/// With its time.
+type Commit = (Duration, Arc<[Statement]>);
+
 pub(crate) struct Disk {
     database: Sqlite,
     state: Mutex<State>,
@@ -28,8 +35,8 @@ pub(crate) struct Disk {
 
 #[derive(Default)]
 struct State {
-    /// Every commit and its time, from which a copy of any age can be made.
-    commits: Vec<(Duration, Arc<[Statement]>)>,
+    /// Every commit, from which a copy of any age can be made.
+    commits: Vec<Commit>,
     /// With its end.
     ailment: Option<(Ailment, Duration)>,
     trap: Option<oneshot::Sender<()>>,
@@ -41,16 +48,28 @@ impl Disk {
     }
 
     pub(crate) fn as_it_was(&self, at: Duration) -> Result<Arc<Self>> {
-        let (copy, mut commits) = (Self::empty()?, self.state.lock().commits.clone());
+        let mut commits = self.state.lock().commits.clone();
         commits.retain(|&(time, _)| time <= at);
-        copy.database.transaction(&mut |transaction| {
-            commits.iter().flat_map(|(_, all)| &**all).try_for_each(|statement| match statement {
-                Statement::Execute(sql, params) => transaction.execute(sql, params),
-                Statement::Define(script) => transaction.define(script),
-            })
-        })?;
-        copy.state.lock().commits = commits;
-        Ok(copy)
+        let database = replay(&commits)?;
+        Ok(Arc::new(Self { database, state: Mutex::new(State { commits, ..State::default() }) }))
+    }
+
+    /// The events of `room` on it, in the order of their storing. They are read from a copy, so
+    /// that the server notices nothing.
+    pub(crate) fn events(&self, room: &str) -> anyhow::Result<Events> {
+        let commits = self.state.lock().commits.clone();
+        let (store, mut events) = (Store::new(replay(&commits)?)?, Events::default());
+        let Some(room) = store.rooms()?.into_iter().find(|it| it.id == room) else {
+            return Ok(events);
+        };
+        for record in store.pending(room.number)? {
+            events.pending.push(Pdu::parse(record.event.id().as_str(), record.event.json())?);
+        }
+        // They are numbered without gaps, so the first that cannot be read is past the end.
+        for event in (0..).map_while(|n| store.event(room.number, &room.id, EventIndex(n)).ok()) {
+            events.stored.push(Pdu::parse(event.id().as_str(), event.json())?);
+        }
+        Ok(events)
     }
 
     pub(crate) fn afflict(&self, ailment: Ailment, length: Duration) {
@@ -68,6 +87,24 @@ impl Disk {
     pub(crate) fn mount(self: &Arc<Self>, process: &'static Process) -> impl Database {
         Mounted { disk: self.clone(), process }
     }
+}
+
+#[derive(Default)]
+pub(crate) struct Events {
+    pub stored: Vec<Pdu>,
+    /// Those that wait for a parent or an auth event, whether or not they are stored too.
+    pub pending: Vec<Pdu>,
+}
+
+fn replay(commits: &[Commit]) -> Result<Sqlite> {
+    let database = Sqlite::in_memory()?;
+    database.transaction(&mut |transaction| {
+        commits.iter().flat_map(|(_, all)| &**all).try_for_each(|statement| match statement {
+            Statement::Execute(sql, params) => transaction.execute(sql, params),
+            Statement::Define(script) => transaction.define(script),
+        })
+    })?;
+    Ok(database)
 }
 
 struct Mounted {

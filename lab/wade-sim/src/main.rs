@@ -1,15 +1,18 @@
 //! A deterministic simulator: whole servers on virtual time, under faults drawn from a seed.
 //!
 //! It owns what lies around a server: the [`kernel`], the [`network`], the [`disk`] and the people
-//! in a [`story`]. It never knows how a server works, and judges one by its public APIs alone.
+//! in a [`story`]. It never knows how a server works. It judges one by its public APIs, and by
+//! which events its disk holds.
 
 mod batch;
 mod client;
 mod disk;
 mod kernel;
+mod liar;
 mod log;
 mod network;
 mod outcome;
+mod pdu;
 mod server;
 mod story;
 
@@ -25,10 +28,16 @@ use clap::Parser;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use tokio::runtime;
 
-use crate::{kernel::Process, outcome::Outcome, story::Sabotage};
+use crate::{
+    kernel::Process,
+    outcome::Outcome,
+    story::{Sabotage, Twist, Twists},
+};
 
 /// A server that spins never lets time pass, so only real time can stop it.
 const CPU_SECONDS_PER_SEED: u64 = 20;
+/// The same for a seed with hundreds of events, or hours of calls to the dead, in an unoptimized build.
+const CPU_SECONDS_PER_LONG_SEED: u64 = 120;
 
 /// Runs whole Wade servers on virtual time, under faults drawn from a seed.
 #[derive(Parser)]
@@ -36,6 +45,10 @@ struct Arguments {
     /// One seed, or a range such as 0..100000.
     #[arg(env = "WADE_SEEDS", default_value = "0..200", value_parser = seeds)]
     seeds: Range<u64>,
+    /// The twists of each seed: `usual` draws them from those that the server passes, and `any`
+    /// from all. Or `none`, or a list such as `forgery,liar`.
+    #[arg(long, default_value = "usual")]
+    twists: String,
     /// Tell the story, with the servers' logs: `info`, `debug`, `info,wade_http=debug`.
     #[arg(long, value_name = "LEVELS")]
     log: Option<String>,
@@ -59,14 +72,18 @@ fn seeds(text: &str) -> Result<Range<u64>> {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
+    let twists = arguments.twists.parse().map_err(anyhow::Error::msg)?;
     match &arguments.play_in {
-        Some(folder) => play(&arguments, folder),
+        Some(folder) => play(&arguments, &twists, folder),
         None => batch::run(&arguments),
     }
 }
 
-fn play(arguments: &Arguments, folder: &Path) -> Result<ExitCode> {
-    let limit = Some(CPU_SECONDS_PER_SEED);
+fn play(arguments: &Arguments, twists: &Twists, folder: &Path) -> Result<ExitCode> {
+    let twists = twists.of_seed(arguments.seeds.start);
+    let is_long =
+        [Twist::Flood, Twist::OldParents, Twist::Deaths].iter().any(|it| twists.contains(it));
+    let limit = Some(if is_long { CPU_SECONDS_PER_LONG_SEED } else { CPU_SECONDS_PER_SEED });
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit })?;
     kernel::start(arguments.seeds.start);
     log::start(arguments.log.as_deref().map(str::parse).transpose()?);
@@ -78,8 +95,10 @@ fn play(arguments: &Arguments, folder: &Path) -> Result<ExitCode> {
             finish(&Outcome::failed(panic.to_string()));
         }
     }));
+    // The oracle would otherwise start threads, which would take turns with the servers'.
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let runtime = runtime::Builder::new_current_thread().enable_time().build()?;
-    runtime.block_on(story::play(arguments.seeds.start, arguments.sabotage, folder, finish))
+    runtime.block_on(story::play(arguments.seeds.start, twists, arguments.sabotage, folder, finish))
 }
 
 /// Leaves the servers as they are, since taking them down would only cost time.

@@ -22,6 +22,7 @@ use wade_store::{Limits, Store};
 use crate::{
     disk::Disk,
     kernel::{Process, now},
+    liar::Liar,
     network::{Api, Host, Listener, Network, name_of},
 };
 
@@ -57,10 +58,13 @@ pub(crate) struct Server {
     pub name: String,
     pub manner: Manner,
     pub losses: RefCell<Vec<Loss>>,
+    pub liar: Option<Arc<Liar>>,
     network: Network,
     key: [u8; 32],
     settings: PathBuf,
     disk: RefCell<Arc<Disk>>,
+    lost_disks: RefCell<Vec<Arc<Disk>>>,
+    is_destroyed: Cell<bool>,
     skew_ms: Cell<i64>,
     running: RefCell<Option<(&'static Process, Runtime)>>,
 }
@@ -100,9 +104,21 @@ impl Server {
             key,
             settings,
             disk: Disk::empty()?.into(),
+            liar: None,
+            lost_disks: RefCell::default(),
+            is_destroyed: Cell::new(false),
             skew_ms: Cell::new(0),
             running: RefCell::default(),
         })
+    }
+
+    /// The same server, with a [`Liar`] between it and those of `peers` that run Wade's repair.
+    /// What other homeservers make of a lie is their own affair.
+    pub(crate) fn lying_to(self, peers: &[Self]) -> Self {
+        let victims = peers.iter().filter(|peer| peer.manner != Manner::Passive);
+        let liar =
+            Liar::new(&self.name, rand::random(), victims.map(|it| it.name.clone()).collect());
+        Self { liar: Some(Arc::new(liar)), ..self }
     }
 
     pub(crate) fn identity(&self) -> Result<Identity> {
@@ -111,6 +127,23 @@ impl Server {
 
     pub(crate) fn disk(&self) -> Arc<Disk> {
         self.disk.borrow().clone()
+    }
+
+    /// The disks that it had before, as they were when it lost them.
+    pub(crate) fn lost_disks(&self) -> Vec<Arc<Disk>> {
+        self.lost_disks.borrow().clone()
+    }
+
+    /// Ends it for good, with its disk.
+    pub(crate) fn destroy(&self) -> Result<()> {
+        self.crash();
+        self.is_destroyed.set(true);
+        self.losses.borrow_mut().push(self.rewind_disk(Duration::ZERO)?);
+        Ok(())
+    }
+
+    pub(crate) fn is_destroyed(&self) -> bool {
+        self.is_destroyed.get()
     }
 
     pub(crate) fn process(&self) -> Option<&'static Process> {
@@ -144,12 +177,12 @@ impl Server {
             .build()?;
 
         let (host, network, settings) = (self.host, self.network.clone(), self.settings.clone());
-        let disk = self.disk();
+        let (disk, liar) = (self.disk(), self.liar.clone());
         let starting = runtime.spawn(async move {
             let access = network.access(Some(host), process);
             let store = Store::new(disk.mount(process))?.within(Limits::TINY);
             let server = Embedded::start(&settings, store, access).await?;
-            tokio::spawn(accept(Arc::new(server), network.listen(host, process)));
+            tokio::spawn(accept(Arc::new(server), network.listen(host, process), liar, disk));
             Ok(())
         });
         self.running.replace(Some((process, runtime)));
@@ -165,7 +198,8 @@ impl Server {
 
     /// Swaps the disk for a copy made `at` that time, and says what that loses.
     pub(crate) fn rewind_disk(&self, at: Duration) -> Result<Loss> {
-        self.disk.replace(self.disk().as_it_was(at)?);
+        let lost = self.disk.replace(self.disk().as_it_was(at)?);
+        self.lost_disks.borrow_mut().push(lost);
         Ok(Loss { from: at, until: now() })
     }
 
@@ -175,14 +209,24 @@ impl Server {
     }
 }
 
-async fn accept(server: Arc<Embedded>, mut connections: Listener) {
+async fn accept(
+    server: Arc<Embedded>,
+    mut connections: Listener,
+    liar: Option<Arc<Liar>>,
+    disk: Arc<Disk>,
+) {
     let remote = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
     while let Some((api, socket)) = connections.recv().await {
-        let server = server.clone();
+        let (server, liar, disk) = (server.clone(), liar.clone(), disk.clone());
         tokio::spawn(async move {
-            match api {
-                Api::Client => server.serve_client(socket, remote).await,
-                Api::Federation => server.serve_peer(socket, remote).await,
+            match (api, liar) {
+                (Api::Client, _) => server.serve_client(socket, remote).await,
+                (Api::Federation, None) => server.serve_peer(socket, remote).await,
+                (Api::Federation, Some(liar)) => {
+                    let (front, back) = tokio::io::duplex(1 << 16);
+                    tokio::spawn(async move { server.serve_peer(back, remote).await });
+                    liar.serve(socket, front, &disk).await
+                }
             }
         });
     }

@@ -15,8 +15,15 @@ fn no_seed_breaks_a_promise() {
     let (report, has_passed) = simulate(&[]);
     assert!(has_passed, "{report}");
     if std::env::var_os("WADE_SEEDS").is_none() {
-        let ordeals =
-            ["syncs with partial state", "refused for partial state", "where they are owed"];
+        let ordeals = [
+            "syncs with partial state",
+            "refused for partial state",
+            "where they are owed",
+            "honest messages found",
+            "transactions repeated",
+            "latecomers refused",
+            "faults: Death",
+        ];
         for ordeal in ordeals.into_iter().chain([": relay", ": carry", ": chunk"]) {
             assert!(report.contains(ordeal), "there were no {ordeal}:\n{report}");
         }

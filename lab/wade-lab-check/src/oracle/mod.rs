@@ -6,13 +6,13 @@ mod event;
 mod graph;
 mod resolve;
 mod state;
+mod whole_room;
 
 use std::collections::{HashMap, HashSet};
 
 use parking_lot::Mutex;
 use ruma::events::StateEventType;
 
-pub use self::resolve::Confirmation;
 use self::{
     authorize::Allowed,
     resolve::{Resolver, Role},
@@ -22,10 +22,14 @@ pub(crate) use self::{
     graph::{Graph, Ix, Key},
     state::State,
 };
+pub use self::{
+    resolve::Confirmation,
+    whole_room::{NamedState, WholeRoom},
+};
 use crate::{Error, history::History};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub enum Verdict {
     Accepted,
     /// The state before it does not allow it.
     Unauthorized,

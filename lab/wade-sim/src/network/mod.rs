@@ -15,9 +15,11 @@ use std::{
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
+use percent_encoding::percent_decode;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use ruma::ServerName;
 use tokio::{sync::mpsc, time::sleep};
+use wade_lab_check::history::Id;
 use wade_net::Stream;
 
 pub(crate) use self::wire::Socket;
@@ -73,6 +75,8 @@ pub(crate) enum Trouble {
     Flaky(f64),
     /// Every request to a third of the endpoints has a mishap. The number picks which.
     Picky(u64),
+    /// Requests for the room's state arrive only afterwards.
+    StateWithheld,
 }
 
 enum Fate {
@@ -97,6 +101,8 @@ struct Links {
     listeners: BTreeMap<Host, (&'static Process, Doorbell)>,
     trace: DefaultHasher,
     extensions_used: BTreeSet<String>,
+    /// The event of each `send_join`, with the server that sent it.
+    joins_sent: BTreeSet<(Host, Id)>,
 }
 
 impl Network {
@@ -108,6 +114,7 @@ impl Network {
             listeners: BTreeMap::new(),
             trace: DefaultHasher::new(),
             extensions_used: BTreeSet::new(),
+            joins_sent: BTreeSet::new(),
         })))
     }
 
@@ -119,6 +126,11 @@ impl Network {
     /// The endpoints beyond the specification that have been asked.
     pub(crate) fn extensions_used(&self) -> BTreeSet<String> {
         self.0.lock().extensions_used.clone()
+    }
+
+    /// The joins that `host` has tried to make through a resident.
+    pub(crate) fn joins_sent_by(&self, host: Host) -> Vec<Id> {
+        self.0.lock().joins_sent.iter().filter(|join| join.0 == host).map(|join| join.1).collect()
     }
 
     pub(crate) fn afflict(&self, from: Host, to: Host, trouble: Trouble, length: Duration) {
@@ -161,7 +173,10 @@ impl Network {
         let mut links = self.0.lock();
         (now(), route, bytes).hash(&mut links.trace);
         links.extensions_used.extend(extension(bytes));
-        let at = links.arrival(route);
+        if let (Route::Link { from, .. }, Some(join)) = (route, join_sent(bytes)) {
+            links.joins_sent.insert((from, join));
+        }
+        let at = links.arrival(route).max(links.withheld_until(route, bytes));
         if !links.has_mishap(route, bytes) {
             return Fate::Arrives(at);
         }
@@ -185,9 +200,18 @@ impl Links {
         blocks.max().unwrap_or(now) + delay.mul_f64(rng.random_range(1.0..1.5))
     }
 
+    fn withheld_until(&self, route: Route, bytes: &[u8]) -> Duration {
+        let is_state = |word: &&[u8]| word.starts_with(b"state") || *word == b"chunk";
+        let asks_for_state = endpoint(bytes).is_some_and(|words| words.iter().any(is_state));
+        let ends = self.troubles.iter().filter_map(|&(on, trouble, end)| {
+            (on == route && matches!(trouble, Trouble::StateWithheld)).then_some(end)
+        });
+        ends.max().filter(|_| asks_for_state).unwrap_or_default()
+    }
+
     fn has_mishap(&mut self, route: Route, bytes: &[u8]) -> bool {
         self.troubles.iter().filter(|(on, ..)| *on == route).any(|(_, trouble, _)| match *trouble {
-            Trouble::Blocked => false,
+            Trouble::Blocked | Trouble::StateWithheld => false,
             Trouble::Flaky(chance) => self.rng.random_bool(chance),
             Trouble::Picky(taste) => endpoint(bytes).is_some_and(|endpoint| {
                 let mut hasher = DefaultHasher::new();
@@ -203,6 +227,13 @@ fn endpoint(bytes: &[u8]) -> Option<Vec<&[u8]>> {
     let path = bytes.split(|byte| b" ?".contains(byte)).nth(1)?.strip_prefix(b"/_matrix/")?;
     let is_word = |part: &&[u8]| part.iter().all(|byte| byte.is_ascii_lowercase() || *byte == b'_');
     Some(path.split(|byte| b"/.".contains(byte)).filter(is_word).collect())
+}
+
+/// The event's ID, if `bytes` begin a `send_join`.
+fn join_sent(bytes: &[u8]) -> Option<Id> {
+    let path = bytes.strip_prefix(b"PUT /_matrix/federation/v2/send_join/")?;
+    let event = path.split(|byte| b" ?/".contains(byte)).nth(1)?;
+    Some(Id::of(&percent_decode(event).decode_utf8().ok()?))
 }
 
 fn extension(bytes: &[u8]) -> Option<String> {

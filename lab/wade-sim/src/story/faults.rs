@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::{
     sync::Mutex,
@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use super::{
-    STORM, a_while,
+    STORM, Twist, a_while,
     world::{FOUNDER, World},
 };
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
 
 const MOST_FAULTS: usize = 14;
 const LONGEST_FAULT: Duration = Duration::from_secs(150);
+/// Longer than any story.
+const FOR_EVER: Duration = Duration::from_hours(24);
 const GREATEST_SKEW: Duration = Duration::from_hours(3);
 
 /// A fault that no server could be expected to survive.
@@ -50,6 +52,10 @@ enum Fault {
     EmptyDisk,
     /// Only newcomers reach the server for a while, and then its disk goes.
     LossAfterIsolation,
+    /// The server is gone for good, and either refuses connections or never answers.
+    Death,
+    /// The server's requests for the room's state are held up.
+    SlowState,
 }
 
 const FAULTS: [Fault; 15] = {
@@ -83,10 +89,28 @@ pub(super) async fn strike(
     let kinds = rng.random_range(1..=FAULTS.len() / 2);
     let kinds: Vec<Fault> = FAULTS.sample(&mut rng, kinds).copied().collect();
     let machines: Vec<_> = world.servers.iter().map(Mutex::new).collect();
-    let faults = (0..rng.random_range(2..=MOST_FAULTS)).map(|_| {
-        let mut rng = rng.fork();
+    let mut plan = Vec::new();
+    for _ in 0..rng.random_range(2..=MOST_FAULTS) {
         let fault = kinds[rng.random_range(..kinds.len())];
-        let machine = &machines[rng.random_range(..machines.len())];
+        plan.push((fault, rng.random_range(..machines.len())));
+    }
+    if world.has(Twist::Deaths) {
+        let of_founder =
+            [Fault::Death, Fault::EmptyDisk, Fault::OldDisk][rng.random_range(..3_usize)];
+        plan.extend([(of_founder, FOUNDER), (Fault::Death, rng.random_range(..machines.len()))]);
+    }
+    if world.has(Twist::Quarrel) {
+        plan.extend([(); 4].map(|()| (Fault::Partition, rng.random_range(..machines.len()))));
+    }
+    let slow = (1..machines.len()).filter(|_| world.has(Twist::Forgery));
+    let slow = slow.map(|host| {
+        let (mut rng, server) = (rng.fork(), &world.servers[host]);
+        let length = LONGEST_FAULT.mul_f64(rng.random());
+        Strike { world, server, length, rng }.apply(Fault::SlowState)
+    });
+    let slow = try_join_all(slow.collect::<Vec<_>>());
+    let faults = plan.into_iter().map(|(fault, host)| {
+        let (mut rng, machine) = (rng.fork(), &machines[host]);
         async move {
             sleep(STORM.mul_f64(rng.random())).await;
             let length = Duration::from_millis(100) + a_while(LONGEST_FAULT, &mut rng);
@@ -94,12 +118,13 @@ pub(super) async fn strike(
             Strike { world, server: &server, length, rng }.apply(fault).await
         }
     });
-    let (outcome, ()) = tokio::join!(try_join_all(faults.collect::<Vec<_>>()), sleep(STORM));
+    let faults = try_join_all(faults.collect::<Vec<_>>());
+    let (outcome, ()) = tokio::join!(try_join(faults, slow), sleep(STORM));
     outcome?;
 
     if let Some(Sabotage::LyingDisks) = sabotage {
         world.servers.iter().for_each(Server::crash);
-        for server in &world.servers {
+        for server in world.servers.iter().filter(|server| !server.is_destroyed()) {
             // Clients are told to start afresh, but no event is excused.
             let Loss { until, .. } = server.rewind_disk(world.founded + STORM / 2)?;
             server.losses.borrow_mut().push(Loss { from: until, until });
@@ -119,12 +144,10 @@ struct Strike<'a> {
 impl Strike<'_> {
     async fn apply(mut self, fault: Fault) -> Result<()> {
         let (world, server, length) = (self.world, self.server, self.length);
-        // The room would be lost with it, or plain peers that it forgot would never remind it.
-        let has_plain = world.servers.iter().any(|server| server.manner != Manner::Wade);
-        let is_spared = server.host == FOUNDER
-            && (fault == Fault::EmptyDisk
-                || matches!(fault, Fault::OldDisk | Fault::LossAfterIsolation) && has_plain);
-        let fault = if is_spared { Fault::Crash } else { fault };
+        if server.is_destroyed() {
+            return Ok(());
+        }
+        let fault = if self.is_spared(fault) { Fault::Crash } else { fault };
         tracing::info!("{fault:?} at {} for {length:.1?}", server.name);
         world.count(&format!("faults: {fault:?}"));
 
@@ -170,6 +193,14 @@ impl Strike<'_> {
                 return self.reboot(Some(copied)).await;
             }
             Fault::EmptyDisk => return self.reboot(Some(Duration::ZERO)).await,
+            Fault::SlowState => self.afflict(&[server.host], &everyone, Trouble::StateWithheld),
+            Fault::Death => {
+                if self.rng.random() {
+                    self.length = FOR_EVER;
+                    self.afflict_both_ways(&[server.host], &everyone, Trouble::Blocked);
+                }
+                return server.destroy();
+            }
             Fault::LossAfterIsolation => {
                 let members = world.people.iter().filter(|it| !it.joins.borrow().is_empty());
                 let members = members.map(|member| member.client.host);
@@ -179,12 +210,31 @@ impl Strike<'_> {
                 self.afflict_both_ways(&[server.host], &others, Trouble::Blocked);
                 sleep((STORM / 2).mul_f64(self.rng.random())).await;
                 self.length = length;
-                let is_emptied = server.host != FOUNDER && self.rng.random();
+                if self.is_spared(fault) {
+                    return self.reboot(None).await;
+                }
+                let is_emptied = self.rng.random() && !self.is_spared(Fault::EmptyDisk);
                 return self.reboot(Some(if is_emptied { Duration::ZERO } else { cut })).await;
             }
         }
         sleep(length).await;
         Ok(())
+    }
+
+    /// The promises hold only while there is an honest witness, so the last one keeps its disk. It
+    /// may be given an old one among Wade servers, which remind it of what it has forgotten.
+    fn is_spared(&self, fault: Fault) -> bool {
+        let (world, host) = (self.world, self.server.host);
+        let has_plain = world.servers.iter().any(|server| server.manner != Manner::Wade);
+        let is_last = world.witnesses().iter().all(|&witness| witness == host);
+        let is_needed = is_last || host == FOUNDER && !world.has(Twist::Deaths);
+        match fault {
+            Fault::Death | Fault::EmptyDisk => is_needed || world.is_rogue(host),
+            Fault::OldDisk | Fault::LossAfterIsolation => {
+                is_needed && (has_plain || host != FOUNDER) || world.is_rogue(host)
+            }
+            _ => false,
+        }
     }
 
     fn afflict(&self, senders: &[Host], receivers: &[Host], trouble: Trouble) {

@@ -9,25 +9,23 @@ use anyhow::{Result, ensure};
 use rand::{RngExt, rngs::StdRng};
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use wade_lab_check::{NamedState, history::Id};
 
 use super::{a_while, people::Person, world::World};
 use crate::{
     client::{escape, items, text},
     kernel::now,
-    network::host_of,
+    pdu::home_of,
 };
 
 const PARTIAL: &str = "org.riverbendcommons.partial_state";
 const WITHDRAWN: &str = "org.riverbendcommons.withdrawn";
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(3);
 
-/// The event for each type and state key.
-pub(super) type State = BTreeMap<(String, String), String>;
-
-pub(super) fn state_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> State {
+pub(super) fn state_of<'a>(events: impl IntoIterator<Item = &'a Value>) -> NamedState {
     let entry = |event: &Value| {
         let key = (text(&event["type"]), text(event.get("state_key")?));
-        Some((key, text(&event["event_id"])))
+        Some((key, Id::of(&text(&event["event_id"]))))
     };
     events.into_iter().filter_map(entry).collect()
 }
@@ -38,9 +36,12 @@ pub(super) struct Picture {
     pub is_lazy: bool,
     pub is_joined: bool,
     pub is_partial: bool,
-    pub state: State,
+    pub state: NamedState,
+    /// The last count that it was given.
+    pub joined_members: Option<u64>,
+    pub shown: BTreeSet<Id>,
+    pub withdrawn: BTreeSet<Id>,
     since: String,
-    shown: BTreeSet<String>,
     /// The number of each sender's latest message.
     latest: BTreeMap<String, u64>,
 }
@@ -59,7 +60,7 @@ pub(super) async fn follow(world: &World, me: &Person, mut rng: StdRng) -> Resul
     me.picture.borrow_mut().is_lazy = is_lazy;
     let server = world.home_of(me);
     let mut last_answered = now();
-    loop {
+    while !server.is_destroyed() {
         let path = format!("/sync?{query}&since={}", me.picture.borrow().since);
         let asked = now();
         match me.client.get(&path).await {
@@ -81,6 +82,7 @@ pub(super) async fn follow(world: &World, me: &Person, mut rng: StdRng) -> Resul
         }
         sleep(a_while(Duration::from_secs(4), &mut rng)).await;
     }
+    std::future::pending().await
 }
 
 impl Picture {
@@ -103,7 +105,8 @@ impl Picture {
         if self.is_partial {
             world.count("syncs with partial state");
         }
-        items(&entry[WITHDRAWN]["events"]).iter().for_each(|_| world.count("withdrawals shown"));
+        self.withdrawn
+            .extend(items(&entry[WITHDRAWN]["events"]).iter().map(|id| Id::of(&text(id))));
         for key in items(&entry[WITHDRAWN]["state"]) {
             self.state.remove(&(text(&key[0]), text(&key[1])));
         }
@@ -117,19 +120,32 @@ impl Picture {
         if self.is_joined && !self.is_lazy {
             world.check_complete(&me.client, self.state.keys().map(|(_, key)| key.clone()))?;
         }
-        let is_counted = entry["summary"].get("m.joined_member_count").is_some();
-        ensure!(!(self.is_partial && is_counted), "partial: {} was given a count", me.client.id);
+        self.check_count(world, me, entry["summary"]["m.joined_member_count"].as_u64())
+    }
+
+    /// A sync is flagged as partial or has counted all the members, and never both (ruling 7).
+    fn check_count(&mut self, world: &World, me: &Person, count: Option<u64>) -> Result<()> {
+        let me = &me.client.id;
+        if self.is_partial || !self.is_joined {
+            ensure!(!self.is_partial || count.is_none(), "partial: {me} was given a count");
+            self.joined_members = None;
+            return Ok(());
+        }
+        self.joined_members = count.or(self.joined_members);
+        let is_whole = self.joined_members > Some(world.lurkers.len() as u64);
+        ensure!(is_whole || !self.is_lazy, "partial: {me} has no flag, and a count of {count:?}");
         Ok(())
     }
 
     fn show(&mut self, world: &World, me: &Person, event: &Value) -> Result<()> {
         let (me, id, sender) = (&me.client.id, text(&event["event_id"]), text(&event["sender"]));
-        ensure!(self.shown.insert(id.clone()), "order: {me} was shown {id} twice");
+        ensure!(self.shown.insert(Id::of(&id)), "order: {me} was shown {id} twice");
+        ensure!(event["type"] != "org.matrix.dummy_event", "order: {me} was shown a dummy event");
         world.count("events shown in syncs");
 
         let Some(number) = event["content"]["number"].as_u64() else { return Ok(()) };
-        let home = sender.split_once(':').and_then(|(_, name)| host_of(name));
-        // Its later events need not descend from the ones that it lost (journal/lost-disks.md).
+        let home = home_of(&sender);
+        // A server's later events need not descend from those that it lost with a disk (limit 7).
         let is_excused = home.is_some_and(|home| !world.servers[home].losses.borrow().is_empty());
         let before = self.latest.insert(sender.clone(), number);
         ensure!(

@@ -5,14 +5,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use wade_lab_check::history::Id;
 
 use super::{
-    STORM, a_while,
+    STORM, Twist, a_while,
     follower::Picture,
+    founding::{join_rule, visibility},
     world::{FOUNDER, Receipt, World},
 };
 use crate::{
@@ -22,6 +24,8 @@ use crate::{
 };
 
 const SEND_ATTEMPTS: usize = 8;
+/// Floods end when the room has this many events, which is more than the longest page of any API.
+const MOST_RECEIPTS: usize = 600;
 const PAUSE_BEFORE_RETRY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,13 +45,15 @@ pub(super) struct Person {
     /// Whether they, or anyone, ever tried to get them out of the room.
     pub was_unsettled: Cell<bool>,
     pub picture: RefCell<Picture>,
+    /// The number of their latest message that was given an ID, and that ID.
+    last_message: Cell<Option<(u64, Id)>>,
 }
 
 impl Person {
     pub(super) fn new(client: Client, role: Role) -> Self {
         let joins = Vec::from_iter((role == Role::Creator).then(now)).into();
-        let (was_unsettled, picture) = Default::default();
-        Self { client, role, joins, was_unsettled, picture }
+        let (was_unsettled, picture, last_message) = Default::default();
+        Self { client, role, joins, was_unsettled, picture, last_message }
     }
 
     /// The time since which they have been in the room beyond doubt, and their server has known it.
@@ -55,6 +61,29 @@ impl Person {
         let server = world.home_of(self);
         let remembered = self.joins.borrow().iter().copied().find(|&at| !server.has_lost(at, at));
         remembered.filter(|_| !self.was_unsettled.get())
+    }
+
+    /// Sends their last message again, as a client does that missed the answer. The client-server
+    /// API's "Transaction identifiers" demands the same event ID, which only a lost disk excuses.
+    /// Returns the failure, if the request failed.
+    pub(super) async fn repeat_last_message(&self, world: &World) -> Result<Option<Failure>> {
+        let has_forgotten = || !world.home_of(self).losses.borrow().is_empty();
+        let Some((number, first)) = self.last_message.get().filter(|_| !has_forgotten()) else {
+            return Ok(None);
+        };
+        let answer = self.send_message(world, number).await;
+        if let Ok(answer) = &answer {
+            let (again, me) = (Id::of(&text(&answer["event_id"])), &self.client.id);
+            let is_right = again == first || has_forgotten();
+            ensure!(is_right, "order: one transaction of {me} made both {first} and {again}");
+            world.count("transactions repeated");
+        }
+        Ok(answer.err())
+    }
+
+    async fn send_message(&self, world: &World, number: u64) -> Answer {
+        let content = json!({ "msgtype": "m.text", "body": "Hello", "number": number });
+        self.client.put(&world.path(&format!("send/m.room.message/{number}")), content).await
     }
 }
 
@@ -69,9 +98,17 @@ enum Deed {
     Leave,
     ListMembers,
     ReadBack,
+    /// Send the last message again.
+    Repeat,
+    /// Say hundreds of things.
+    Flood,
+    Invite,
+    Knock,
+    SetJoinRule,
+    SetVisibility,
 }
 
-const HABITS: [(Deed, u32); 10] = [
+const HABITS: [(Deed, u32); 11] = [
     (Deed::Say, 12),
     (Deed::Rename, 2),
     (Deed::SetTopic, 3),
@@ -82,21 +119,40 @@ const HABITS: [(Deed, u32); 10] = [
     (Deed::Leave, 1),
     (Deed::ListMembers, 2),
     (Deed::ReadBack, 1),
+    (Deed::Repeat, 1),
+];
+
+/// What people also do in a seed with that twist.
+const TWISTED_HABITS: [(Twist, Deed, u32); 6] = [
+    (Twist::JoinRules, Deed::Invite, 8),
+    (Twist::JoinRules, Deed::SetJoinRule, 4),
+    (Twist::Visibility, Deed::SetVisibility, 4),
+    (Twist::Quarrel, Deed::SetPower, 20),
+    (Twist::Quarrel, Deed::Moderate("kick"), 4),
+    (Twist::Flood, Deed::Flood, 3),
 ];
 
 /// Acts about once in every `pace` until the storm is over.
 pub(super) async fn live(world: &World, me: &Person, pace: Duration, rng: StdRng) -> Result<()> {
     let (mut life, mut is_inside) = (Life { world, me, rng, deeds: 0 }, me.role == Role::Creator);
     let (end, mut pause) = (world.founded + STORM, a_while(STORM, &mut life.rng));
+    let twisted = TWISTED_HABITS.into_iter().filter(|&(twist, ..)| world.has(twist));
+    let habits = Vec::from_iter(twisted.map(|(_, deed, weight)| (deed, weight)).chain(HABITS));
     while now() + pause < end {
         sleep(pause).await;
-        let habit = HABITS.choose_weighted(&mut life.rng, |&(_, weight)| weight)?.0;
+        let habit = habits.choose_weighted(&mut life.rng, |&(_, weight)| weight)?.0;
         let deed = match habit {
+            Deed::SetJoinRule if !is_inside => Deed::Knock,
             _ if !is_inside => Deed::Join,
             Deed::Leave if me.role != Role::Drifter => Deed::Say,
             habit => habit,
         };
         pause = a_while(pace * 4, &mut life.rng);
+        match deed {
+            Deed::Repeat => _ = me.repeat_last_message(world).await?,
+            Deed::Flood => life.flood().await?,
+            _ => {}
+        }
         match (deed, life.attempt(deed).await?) {
             (Deed::Join, Ok(_)) => {
                 // While the state is still partial.
@@ -116,7 +172,7 @@ pub(super) async fn live(world: &World, me: &Person, pace: Duration, rng: StdRng
 
 /// Whoever lost their account with a disk takes the name again, and with it the memberships.
 pub(super) async fn regain_accounts(world: &World) -> Result<()> {
-    for Person { client, .. } in &world.people {
+    for Person { client, .. } in world.living() {
         if client.get("/account/whoami").await.is_err_and(|why| why.is("M_UNKNOWN_TOKEN")) {
             // If the answer to an earlier attempt was lost, they are locked out for good.
             client.register().await.ok();
@@ -133,6 +189,17 @@ struct Life<'a> {
 }
 
 impl<'a> Life<'a> {
+    async fn flood(&mut self) -> Result<()> {
+        let room_left = MOST_RECEIPTS.saturating_sub(self.world.receipts.borrow().len());
+        for _ in 0..self.rng.random_range(0..=room_left) {
+            let is_full = self.world.receipts.borrow().len() >= MOST_RECEIPTS;
+            if is_full || self.attempt(Deed::Say).await?.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     async fn attempt(&mut self, deed: Deed) -> Result<Answer> {
         let (world, client, asked) = (self.world, &self.me.client, now());
         self.deeds += 1;
@@ -153,6 +220,10 @@ impl<'a> Life<'a> {
                 let event = text(&body["event_id"]);
                 tracing::info!("{id}: {deed:?} since {since:.3} is done {event}");
                 if !event.is_empty() {
+                    let event = Id::of(&event);
+                    if matches!(deed, Deed::Say | Deed::Repeat | Deed::Flood) {
+                        self.me.last_message.set(Some((self.deeds, event)));
+                    }
                     let receipt = Receipt { event, origin: client.host, asked, answered: now() };
                     world.receipts.borrow_mut().push(receipt);
                     world.count("event IDs returned");
@@ -167,7 +238,25 @@ impl<'a> Life<'a> {
         let words = format!("{} {}", client.id, self.deeds);
         match deed {
             Deed::Join => self.join().await,
-            Deed::Say => self.say().await,
+            Deed::Say | Deed::Repeat | Deed::Flood => self.say().await,
+            Deed::Invite => {
+                let guest = &self.anyone().client.id;
+                tracing::info!("{} wants to invite {guest}", client.id);
+                client.post(&world.path("invite"), json!({ "user_id": guest })).await
+            }
+            Deed::Knock => {
+                client.post(&format!("/knock/{}?{}", world.room, self.via()), json!({})).await
+            }
+            Deed::SetJoinRule => {
+                let rule = join_rule(world, &mut self.rng);
+                tracing::info!("{} wants {}", client.id, rule["join_rule"]);
+                client.put(&world.path("state/m.room.join_rules"), rule).await
+            }
+            Deed::SetVisibility => {
+                let setting = visibility(&mut self.rng);
+                tracing::info!("{} wants {setting}", client.id);
+                client.put(&world.path("state/m.room.history_visibility"), setting).await
+            }
             Deed::Rename => {
                 let path = format!("/profile/{}/displayname", client.id);
                 client.put(&path, json!({ "displayname": words })).await
@@ -205,19 +294,26 @@ impl<'a> Life<'a> {
         &self.world.people[self.rng.random_range(1..self.world.people.len())]
     }
 
-    /// Through servers that have been in the room, whether or not they still are.
-    async fn join(&mut self) -> Answer {
-        let (world, client) = (self.world, &self.me.client);
+    /// Servers that have been in the room, whether or not they still are. A liar comes first, and
+    /// then a witness is named too.
+    fn via(&mut self) -> String {
         let guides = [self.anyone(), self.anyone()].into_iter();
         let guides = guides.filter(|guide| !guide.joins.borrow().is_empty());
         let mut via: Vec<_> = guides.map(|guide| guide.client.host).collect();
         if self.rng.random_bool(0.3) || via.is_empty() {
             via.push(FOUNDER);
         }
-        let via = Vec::from_iter(via.into_iter().map(|host| format!("via={}", name_of(host))));
-        tracing::info!("{} wants to join {via:?}", client.id);
-        let path = format!("/join/{}?{}", world.room, via.join("&"));
-        let answer = client.post(&path, json!({})).await?;
+        if let Some(liar) = self.world.servers.iter().find(|server| server.liar.is_some()) {
+            via.insert(0, liar.host);
+            via.extend(self.world.witnesses().first());
+        }
+        Vec::from_iter(via.into_iter().map(|host| format!("via={}", name_of(host)))).join("&")
+    }
+
+    async fn join(&mut self) -> Answer {
+        let (world, client, via) = (self.world, &self.me.client, self.via());
+        tracing::info!("{} wants to join {via}", client.id);
+        let answer = client.post(&format!("/join/{}?{via}", world.room), json!({})).await?;
         self.me.joins.borrow_mut().push(now());
         world.count("joins");
         Ok(answer)
@@ -225,14 +321,12 @@ impl<'a> Life<'a> {
 
     /// Retries under the same transaction ID, as a client should.
     async fn say(&self) -> Answer {
-        let path = self.world.path(&format!("send/m.room.message/{}", self.deeds));
-        let content = json!({ "msgtype": "m.text", "body": "Hello", "number": self.deeds });
         for _ in 1..SEND_ATTEMPTS {
-            match self.me.client.put(&path, content.clone()).await {
+            match self.me.send_message(self.world, self.deeds).await {
                 Err(failure) if !Failure::is_final(&failure) => sleep(PAUSE_BEFORE_RETRY).await,
                 answer => return answer,
             }
         }
-        self.me.client.put(&path, content).await
+        self.me.send_message(self.world, self.deeds).await
     }
 }

@@ -1,28 +1,36 @@
 //! The servers, the people and the room, and what has been promised to whom.
 
-use std::{cell::RefCell, collections::BTreeSet, path::Path, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use rand::{RngExt, rngs::StdRng};
-use serde_json::{Map, json};
+use wade_lab_check::history::Id;
+use wade_net::{Limits, Transport};
 
-use super::people::{Person, Role};
+use super::{
+    Twist,
+    people::{Person, Role},
+    rogue::Rogue,
+};
 use crate::{
-    client::{Client, text},
-    kernel::now,
+    client::Client,
+    kernel::Process,
     network::{Host, Network},
     outcome::Tally,
     server::{Manner, Server, Thresholds},
 };
 
-/// It keeps its extensions and never leaves, since plain peers alone promise nothing.
+/// The server on which the room is created. It has Wade's extensions.
 pub(super) const FOUNDER: Host = 0;
+
+/// For the answers to requests that are sent [as a peer](World::as_peer).
+pub(super) const ANSWERS: Limits = Limits::up_to(8 << 20);
 
 /// An event whose ID a client was given.
 #[derive(Clone)]
 pub(super) struct Receipt {
-    pub event: String,
+    pub event: Id,
     pub origin: Host,
     pub asked: Duration,
     pub answered: Duration,
@@ -35,23 +43,37 @@ pub(super) struct World {
     pub latecomer: Server,
     /// The first is the room's creator.
     pub people: Vec<Person>,
+    pub rogue: Option<Rogue>,
     pub room: String,
+    pub version: String,
+    /// A second room, whose members may join the first while that is restricted.
+    pub lobby: String,
+    /// Members from the start who never do anything, so that a partial state omits them.
+    pub lurkers: Vec<String>,
     pub founded: Duration,
     pub receipts: RefCell<Vec<Receipt>>,
     pub tally: RefCell<Tally>,
-    /// Members from the start who never do anything, so that a partial state omits them.
-    lurkers: Vec<String>,
+    twists: BTreeSet<Twist>,
 }
 
 impl World {
-    pub(super) async fn found(rng: &mut StdRng, folder: &Path) -> Result<Self> {
+    /// Starts the servers and registers the people. There is no room yet.
+    pub(super) async fn start(
+        twists: BTreeSet<Twist>,
+        rng: &mut StdRng,
+        folder: &Path,
+    ) -> Result<Self> {
         let (network, count) = (Network::new(rng.random()), rng.random_range(3..=8));
         let plain_share = [0.0, 0.25, 0.6][rng.random_range(..3_usize)];
         // The room is relayed always, or as servers come and go, or never.
         let relay_above = [0, count - 2, 32][rng.random_range(..3_usize)];
         let chunks_above = [0, 4, 255][rng.random_range(..3_usize)];
         let thresholds = Thresholds { relay_above, chunks_above };
-        tracing::info!("{thresholds:?}");
+        tracing::info!("{thresholds:?} {twists:?}");
+        let server = |host, manner| {
+            tracing::info!("s{host} is {manner:?}");
+            Server::new(host, manner, thresholds, &network, folder)
+        };
         let (mut servers, mut people) = (Vec::new(), Vec::new());
         for host in 0..count {
             let manner = match host != FOUNDER && rng.random_bool(plain_share) {
@@ -59,8 +81,7 @@ impl World {
                 true => Manner::Plain,
                 false => Manner::Wade,
             };
-            tracing::info!("s{host} is {manner:?}");
-            servers.push(Server::new(host, manner, thresholds, &network, folder)?);
+            servers.push(server(host, manner)?);
             for name in ["ada", "bob"].into_iter().take(1 + usize::from(rng.random_bool(0.3))) {
                 let role = match people.is_empty() {
                     true => Role::Creator,
@@ -70,24 +91,76 @@ impl World {
                 people.push(Person::new(Client::new(name, host, &network), role));
             }
         }
-        let latecomer = Server::new(count, Manner::Wade, thresholds, &network, folder)?;
+        let needs_rogue = [Twist::Forgery, Twist::Liar, Twist::OldParents];
+        let rogue = needs_rogue.iter().any(|twist| twists.contains(twist));
+        let rogue = rogue.then(|| Rogue::new(count, &network));
+        if rogue.is_some() {
+            let server = server(count, Manner::Passive)?;
+            let lies = twists.contains(&Twist::Liar);
+            servers.push(if lies { server.lying_to(&servers) } else { server });
+        }
+        let latecomer = server(servers.len(), Manner::Wade)?;
         try_join_all(servers.iter().map(Server::start)).await?;
         try_join_all(people.iter().map(|person| person.client.register())).await?;
 
-        let room = create_room(&people, rng).await?;
-        let mut lurkers = Vec::new();
-        for name in ["lurker", "sleeper"] {
-            let lurker = Client::new(name, FOUNDER, &network);
-            lurker.register().await?;
-            lurker.post(&format!("/join/{room}"), json!({})).await?;
-            lurkers.push(lurker.id);
-        }
-        let (founded, receipts, tally) = (now(), RefCell::default(), RefCell::default());
-        Ok(Self { network, servers, latecomer, people, room, founded, receipts, tally, lurkers })
+        let version = rng.random_range(10..=12).to_string();
+        let (room, lobby, lurkers, founded, receipts, tally) = Default::default();
+        Ok(Self {
+            network,
+            servers,
+            latecomer,
+            people,
+            rogue,
+            room,
+            version,
+            lobby,
+            lurkers,
+            founded,
+            receipts,
+            tally,
+            twists,
+        })
+    }
+
+    pub(super) fn has(&self, twist: Twist) -> bool {
+        self.twists.contains(&twist)
     }
 
     pub(super) fn home_of(&self, person: &Person) -> &Server {
         &self.servers[person.client.host]
+    }
+
+    /// The people whose servers have not died for good.
+    pub(super) fn living(&self) -> impl Iterator<Item = &Person> {
+        self.people.iter().filter(|person| !self.home_of(person).is_destroyed())
+    }
+
+    pub(super) fn is_rogue(&self, host: Host) -> bool {
+        self.rogue.as_ref().is_some_and(|rogue| rogue.host == host)
+    }
+
+    /// The servers that the promises can rest on, of which the design assumes that there is one:
+    /// they have Wade's extensions, the full state, and a member whom nobody will remove.
+    pub(super) fn witnesses(&self) -> BTreeSet<Host> {
+        let is_witness = |person: &&Person| {
+            let (picture, server) = (person.picture.borrow(), self.home_of(person));
+            let has_full_state = picture.is_joined && !picture.is_partial;
+            let is_unscathed = server.losses.borrow().is_empty();
+            server.manner == Manner::Wade
+                && match person.role {
+                    Role::Creator => !server.has_lost(self.founded, self.founded),
+                    Role::Regular => has_full_state && is_unscathed,
+                    Role::Drifter => false,
+                }
+        };
+        self.living().filter(is_witness).map(|person| person.client.host).collect()
+    }
+
+    /// Sends requests that are signed with `host`'s key, over a link on which nothing goes wrong.
+    pub(super) fn as_peer(&self, host: Host) -> Result<Transport> {
+        let network = Some(self.network.access(None, Process::new("auditor")));
+        let identity = Arc::new(self.servers[host].identity()?);
+        Ok(Transport::new(identity, wade_net::Settings { network, ..Default::default() })?)
     }
 
     pub(super) fn path(&self, rest: &str) -> String {
@@ -95,7 +168,13 @@ impl World {
     }
 
     pub(super) fn count(&self, what: &str) {
-        *self.tally.borrow_mut().entry(what.to_owned()).or_default() += 1;
+        self.count_many(what, 1);
+    }
+
+    pub(super) fn count_many(&self, what: &str, count: u64) {
+        if count > 0 {
+            *self.tally.borrow_mut().entry(what.to_owned()).or_default() += count;
+        }
     }
 
     /// For any list of members that claims to be all of them.
@@ -109,25 +188,4 @@ impl World {
         ensure!(is_complete, "partial: {} was told that the members are {members:?}", asker.id);
         Ok(())
     }
-}
-
-/// Moderators may appoint and demote one another, so that forks have something to fight over.
-async fn create_room(people: &[Person], rng: &mut StdRng) -> Result<String> {
-    let version = rng.random_range(10..=12);
-    let mut users = Map::new();
-    for Person { client, role, .. } in people {
-        match role {
-            Role::Creator if version >= 12 => None,
-            Role::Creator => users.insert(client.id.clone(), 100.into()),
-            _ => users.insert(client.id.clone(), [0, 50, 75][rng.random_range(..3_usize)].into()),
-        };
-    }
-    let request = json!({
-        "preset": "public_chat",
-        "room_version": version.to_string(),
-        "power_level_content_override": { "users": users, "events": {} },
-    });
-    let room = text(&people[0].client.post("/createRoom", request).await?["room_id"]);
-    tracing::info!("{room} has version {version} and the levels {}", json!(users));
-    Ok(room)
 }

@@ -1,0 +1,190 @@
+//! Who is in the room by the oracle, and whether their own servers and clients agree.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use ruma::{ServerName, api::federation::membership::prepare_join_event::v1 as make_join};
+use wade_graph::RoomVersion;
+use wade_lab_check::NamedState;
+
+use super::record::Record;
+use crate::{
+    client::{Client, items},
+    network::{Host, name_of},
+    pdu::MEMBER,
+    server::Manner,
+    story::{
+        Twist,
+        follower::state_of,
+        people::Person,
+        world::{ANSWERS, World},
+    },
+};
+
+/// What a person's own server says of them.
+enum AtHome {
+    Joined(NamedState),
+    Out,
+    /// Their account went with a disk, and their attempt to register again went unanswered.
+    LockedOut,
+}
+
+/// The room's final state, and the people whom it and their own servers count in.
+pub(super) struct Room<'a> {
+    pub state: NamedState,
+    pub members: Vec<&'a Person>,
+}
+
+impl<'a> Room<'a> {
+    pub(super) async fn survey(world: &'a World, record: &Record) -> Result<Self> {
+        let mut answers = Vec::new();
+        for person in world.living() {
+            answers.push((person, at_home(world, &person.client).await?));
+        }
+        let mut room = Self { state: final_state(world, record, &answers)?, members: Vec::new() };
+        let is_counted =
+            |person: &Person| record.membership(&room.state, &person.client.id) == "join";
+        let members = answers.iter().filter(|(_, answer)| matches!(answer, AtHome::Joined(_)));
+        room.members = members.map(|&(person, _)| person).filter(|it| is_counted(it)).collect();
+        for (person, answer) in &answers {
+            room.check_membership(world, record, person, answer).await?;
+        }
+        Ok(room)
+    }
+
+    pub(super) fn servers(&self) -> BTreeSet<Host> {
+        self.members.iter().map(|person| person.client.host).collect()
+    }
+
+    async fn check_membership(
+        &self,
+        world: &World,
+        record: &Record,
+        person: &Person,
+        answer: &AtHome,
+    ) -> Result<()> {
+        let Client { id, host, .. } = &person.client;
+        let membership = record.membership(&self.state, id);
+        let event = record.event_in(&self.state, MEMBER, id);
+        match (membership == "join", answer) {
+            (true, AtHome::Joined(_)) => return Ok(()),
+            (true, AtHome::Out) => {
+                bail!("saved: the room counts {id} in, and their own server does not")
+            }
+            (true, AtHome::LockedOut) => {
+                let is_in = self.is_resident(world, *host).await?;
+                ensure!(is_in, "saved: the room counts {id} in, and their server is not in it");
+                return Ok(());
+            }
+            (false, AtHome::Joined(_)) => {
+                // What another homeserver does with what it has been given is its own affair (limit 4).
+                let is_told = event.is_some_and(|it| record[it.id()].holders.contains_key(host));
+                let is_excused = world.home_of(person).manner == Manner::Passive && is_told;
+                let why = event.map_or("no event".to_owned(), ToString::to_string);
+                ensure!(is_excused, "saved: {id} is still joined at home, and the room has {why}");
+                world.count("removals that a passive server holds and does not count");
+            }
+            (false, _) => {}
+        }
+        // A join loses in resolution to a change of the join rule that it crossed.
+        let is_settled = person.settled_since(world).is_some() && !world.has(Twist::JoinRules);
+        ensure!(!is_settled, "saved: {id} joined, and is not in the room");
+        Ok(())
+    }
+
+    /// For a server on which nobody can log in: whether it would let a member join through it.
+    async fn is_resident(&self, world: &World, host: Host) -> Result<bool> {
+        let other = self.members.iter().find(|it| it.client.host != host);
+        let Some(Person { client, .. }) = other else { return Ok(true) };
+        let mut request = make_join::Request::new(world.room.parse()?, client.id.parse()?);
+        request.ver = RoomVersion::ALL.map(RoomVersion::id).into();
+        let them = ServerName::parse(name_of(host))?;
+        Ok(world.as_peer(client.host)?.send_within(&them, request, ANSWERS).await.is_ok())
+    }
+
+    /// Whether `person`'s server has the final state, and their syncs add up to it.
+    pub(super) async fn check_state(
+        &self,
+        world: &World,
+        record: &Record,
+        person: &Person,
+    ) -> Result<()> {
+        let (id, state) = (&person.client.id, state_for(world, &person.client).await?);
+        agree(record, &state, &self.state)
+            .with_context(|| format!("converge: {id} and the oracle differ"))?;
+
+        // A lazy client may lack members, but none that it has may be wrong.
+        let (picture, mut owed) = (person.picture.borrow(), state);
+        ensure!(picture.is_joined, "join: {id} is joined, and is not shown the room");
+        ensure!(!picture.is_partial, "join: {id} still has partial state");
+        let is_joined = |(kind, user): &&(String, String)| {
+            kind == MEMBER && record.membership(&self.state, user) == "join"
+        };
+        let (told, count) = (picture.joined_members, owed.keys().filter(is_joined).count() as u64);
+        let is_right = told.is_none_or(|told| told == count);
+        ensure!(is_right, "converge: {id} was told of {told:?} members, and there are {count}");
+        let added_up = &picture.state;
+        if picture.is_lazy {
+            owed.retain(|key, _| key.0 != MEMBER || added_up.contains_key(key));
+        }
+        world.count("states compared");
+        agree(record, added_up, &owed)
+            .with_context(|| format!("converge: the syncs of {id} do not add up to the state"))
+    }
+}
+
+async fn at_home(world: &World, client: &Client) -> Result<AtHome> {
+    let rooms = match client.get("/joined_rooms").await {
+        Err(failure) if failure.is("M_UNKNOWN_TOKEN") => return Ok(AtHome::LockedOut),
+        rooms => rooms?,
+    };
+    if items(&rooms["joined_rooms"]).iter().any(|room| *room == world.room) {
+        return Ok(AtHome::Joined(state_for(world, client).await?));
+    }
+    Ok(AtHome::Out)
+}
+
+/// Of the states that the oracle allows, the first that most servers with repair have.
+fn final_state(
+    world: &World,
+    record: &Record,
+    answers: &[(&Person, AtHome)],
+) -> Result<NamedState> {
+    let claims = answers.iter().filter_map(|(person, answer)| match answer {
+        AtHome::Joined(state) if world.home_of(person).manner != Manner::Passive => Some(state),
+        _ => None,
+    });
+    let claims = Vec::from_iter(claims);
+    let mut best: Option<(usize, NamedState)> = None;
+    for state in record.final_states() {
+        let state = state?;
+        let votes = claims.iter().filter(|&&claim| *claim == state).count();
+        if best.as_ref().is_none_or(|&(most, _)| votes > most) {
+            world.count_many(
+                "states that count an event whose ancestor is lost",
+                best.is_some().into(),
+            );
+            best = Some((votes, state));
+        }
+        if votes == claims.len() {
+            break;
+        }
+    }
+    best.map(|(_, state)| state).context("the oracle allows no state")
+}
+
+pub(super) async fn state_for(world: &World, client: &Client) -> Result<NamedState> {
+    let events = client.get(&world.path("state")).await;
+    let events = events.with_context(|| format!("join: {} cannot get the state", client.id))?;
+    Ok(state_of(items(&events)))
+}
+
+pub(super) fn agree(record: &Record, these: &NamedState, those: &NamedState) -> Result<()> {
+    let mut keys = these.keys().chain(those.keys());
+    let Some(key) = keys.find(|&key| these.get(key) != those.get(key)) else { return Ok(()) };
+    let [this, that] = [these, those].map(|state| match state.get(key) {
+        Some(&id) => record.get(id).map_or(id.to_string(), |entry| entry.pdu.to_string()),
+        None => "nothing".to_owned(),
+    });
+    bail!("{key:?} is {this} and {that}")
+}

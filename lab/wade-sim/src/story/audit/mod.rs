@@ -1,0 +1,131 @@
+//! What must be so once the faults have passed. "Limit N" is one of the promises' limits in the design.
+
+mod members;
+mod record;
+mod saved;
+mod shown;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tokio::time::sleep;
+
+use self::{
+    members::{Room, agree, state_for},
+    record::Record,
+    shown::{Reader, Timeline},
+};
+use super::{SILENCE, Twist, people::Person, world::World};
+use crate::{client::Client, kernel::now, pdu::MEMBER, server::Manner};
+
+const JOIN_LIMIT: Duration = Duration::from_secs(3);
+/// Long enough for a server to fetch the state at an old event.
+const FETCHING: Duration = Duration::from_mins(2);
+
+pub(super) fn rooms_are_full(world: &World) -> Result<()> {
+    for person in world.living() {
+        let (picture, id) = (person.picture.borrow(), &person.client.id);
+        if person.settled_since(world).is_some() {
+            // A join loses in resolution to a change of the join rule that it crossed.
+            let is_in = picture.is_joined || world.has(Twist::JoinRules);
+            ensure!(is_in, "join: {id} joined, and is not shown the room");
+            ensure!(
+                !(picture.is_joined && picture.is_partial),
+                "join: {id} still has partial state"
+            );
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn all(world: &World) -> Result<()> {
+    let record = &Record::read(world)?;
+    saved::check_receipts(world, record)?;
+    let room = &Room::survey(world, record).await?;
+    let honest = &shown::honest_messages(world, record, &room.state)?;
+    let (active, passive): (Vec<&Person>, Vec<&Person>) =
+        room.members.iter().partition(|person| world.home_of(person).manner != Manner::Passive);
+
+    for &person in &active {
+        room.check_state(world, record, person).await?;
+    }
+    for &person in &room.members {
+        let timeline = Timeline::as_held(world, &person.client).await?;
+        saved::check_held(world, record, room, person, &timeline.ids()).await?;
+        // What another homeserver shows of the events that it holds is its own affair (limit 4).
+        if world.home_of(person).manner != Manner::Passive {
+            Reader { world, record, person, honest }.check_unasked(&timeline)?;
+        }
+    }
+    for &person in &active {
+        if world.has(Twist::ScrollBack) {
+            let timeline = Timeline::scrolled_back(world, &person.client).await?;
+            Reader { world, record, person, honest }.check_scrolled_back(&timeline)?;
+        }
+        if let Some(failure) = person.repeat_last_message(world).await? {
+            bail!("order: {} repeats a transaction, and gets {failure}", person.client.id);
+        }
+    }
+
+    let speaker = active.iter().find(|person| world.home_of(person).manner == Manner::Wade);
+    let speaker = &speaker.context("saved: no Wade server is left in the room")?.client;
+    // Other homeservers are promised no more than that our next event cites what counts (ruling 3).
+    if !passive.is_empty() {
+        speaker.put(&world.path("send/m.room.message/last"), json!({ "body": "Well" })).await?;
+        sleep(SILENCE).await;
+        for person in passive {
+            room.check_state(world, record, person).await?;
+        }
+    }
+    a_latecomer_joins(world, record, room, speaker).await?;
+    a_removed_user_is_not_heard(world, &active).await
+}
+
+/// A new server gets its answer within 3 s, be that a refusal (limit 6), and then the final state.
+async fn a_latecomer_joins(
+    world: &World,
+    record: &Record,
+    room: &Room<'_>,
+    member: &Client,
+) -> Result<()> {
+    world.latecomer.start().await?;
+    let zoe = Client::new("zoe", world.latecomer.host, &world.network);
+    zoe.register().await?;
+    let join = async || {
+        let (path, asked) = (format!("/join/{}?via=s{}", world.room, member.host), now());
+        let answer = zoe.post(&path, json!({})).await;
+        ensure!(now() - asked <= JOIN_LIMIT, "join: a latecomer waited {:?}", now() - asked);
+        Ok(answer)
+    };
+    let rules = record.event_in(&room.state, "m.room.join_rules", "");
+    if rules.is_none_or(|rules| rules.content["join_rule"] != "public") {
+        let refusal = join().await?.err().context("join: a closed room lets a latecomer in")?;
+        ensure!(refusal.is_final(), "join: a closed room answers a latecomer with {refusal}");
+        world.count("latecomers refused");
+        member.post(&world.path("invite"), json!({ "user_id": zoe.id })).await?;
+    }
+    join().await?.context("join: a latecomer is refused")?;
+
+    let mut state = state_for(world, &zoe).await?;
+    state.remove(&(MEMBER.to_owned(), zoe.id));
+    agree(record, &state, &room.state).context("converge: a latecomer and the oracle differ")
+}
+
+/// The server-server API's "Soft failure": an event on parents from before its sender's removal
+/// is valid, and is kept from clients all the same.
+async fn a_removed_user_is_not_heard(world: &World, members: &[&Person]) -> Result<()> {
+    let Some(rogue) = &world.rogue else { return Ok(()) };
+    let spam = [rogue.evade_removal(world)?];
+    for Person { client, .. } in members {
+        rogue.push(world, client.host, &spam).await?;
+    }
+    sleep(FETCHING).await;
+    for Person { client, picture, .. } in members {
+        let is_listed = Timeline::as_held(world, client).await?.ids().contains(&spam[0].id());
+        let is_shown = is_listed || picture.borrow().shown.contains(&spam[0].id());
+        ensure!(!is_shown, "converge: {} is shown {}, which must soft-fail", client.id, spam[0]);
+        world.count("soft failures checked");
+    }
+    Ok(())
+}

@@ -1,0 +1,205 @@
+//! Every event that was ever made, who still holds it, and what an independent resolution makes of it.
+//!
+//! The events are read from the disks, those that were lost included. Nothing else is: verdicts and
+//! states come from the lab's oracle, which shares no code with the server.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Index,
+};
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use wade_lab_check::{NamedState, Verdict, WholeRoom, history::Id};
+
+use crate::{
+    disk::Events,
+    network::Host,
+    pdu::{MEMBER, Pdu},
+    server::Manner,
+    story::world::World,
+};
+
+/// How a server holds an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Holding {
+    /// It lacks one of the event's auth events.
+    Pending,
+    Stored,
+}
+
+/// What the promises demand for an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// It and all its ancestors survive, so it must spread and have its say in the state.
+    Sound,
+    /// It must spread, but an ancestor is lost, so it need not be shown or counted (limit 1).
+    CutOff,
+    /// Nothing is demanded, because every copy is destroyed (limit 1), or only other homeservers
+    /// have one (limit 4), or its server signed it for a handshake that was never finished.
+    Lost,
+}
+
+pub(super) struct Entry {
+    pub pdu: Pdu,
+    pub verdict: Verdict,
+    pub fate: Fate,
+    pub holders: BTreeMap<Host, Holding>,
+    /// Whether some copy that can spread is not a redacted one.
+    pub has_content: bool,
+}
+
+pub(super) struct Record {
+    oracle: WholeRoom,
+    entries: BTreeMap<Id, Entry>,
+    /// Parents first.
+    order: Vec<Id>,
+}
+
+impl Record {
+    pub(super) fn read(world: &World) -> Result<Self> {
+        let (mut pdus, mut copies) = gather(world)?;
+        let oracle = WholeRoom::new(&world.version, pdus.values().map(|pdu| pdu.json.clone()))?;
+        let cited: BTreeSet<Id> = pdus.values().flat_map(Pdu::cited).collect();
+        let (mut entries, mut order) = (BTreeMap::<Id, Entry>::new(), Vec::new());
+        for (id, verdict) in oracle.events() {
+            let Some(pdu) = pdus.remove(&id) else { continue };
+            ensure!(verdict != Verdict::Pending, "saved: {pdu} cites an event that no disk had");
+            let copies = copies.remove(&id).unwrap_or_default();
+            let holders = BTreeMap::from_iter(copies.iter().map(|copy| (copy.host, copy.holding)));
+            let is_origin = |host| pdu.origin() == Some(host);
+            let passes_it_on = |&host: &Host| {
+                world.servers[host].manner != Manner::Passive
+                    || is_origin(host) && !world.is_rogue(host)
+            };
+            let is_unfinished = pdu.kind == MEMBER
+                && !cited.contains(&id)
+                && holders.keys().all(|&host| is_origin(host));
+            let fate = if is_unfinished || !holders.keys().any(passes_it_on) {
+                Fate::Lost
+            } else if pdu.cited().all(|id| entries[&id].fate == Fate::Sound) {
+                Fate::Sound
+            } else {
+                Fate::CutOff
+            };
+            tracing::debug!("{pdu} on {:?} is {verdict:?}, {fate:?}, {holders:?}", pdu.prev_events);
+            let has_content =
+                copies.iter().any(|it| passes_it_on(&it.host) && it.content == pdu.content);
+            entries.insert(id, Entry { pdu, verdict, fate, holders, has_content });
+            order.push(id);
+        }
+        ensure!(pdus.is_empty(), "a server has stored an event under a wrong ID");
+        oracle.confirm()?;
+        Ok(Self { oracle, entries, order })
+    }
+
+    /// Parents first.
+    pub(super) fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.order.iter().map(|id| &self.entries[id])
+    }
+
+    pub(super) fn get(&self, id: Id) -> Option<&Entry> {
+        self.entries.get(&id)
+    }
+
+    /// `events` and all that they descend from.
+    pub(super) fn ancestry(&self, events: impl IntoIterator<Item = Id>) -> BTreeSet<Id> {
+        self.walk(events, |_| true)
+    }
+
+    fn walk(
+        &self,
+        from: impl IntoIterator<Item = Id>,
+        is_passable: impl Fn(&Entry) -> bool,
+    ) -> BTreeSet<Id> {
+        let (mut unvisited, mut reached) = (Vec::from_iter(from), BTreeSet::new());
+        while let Some(id) = unvisited.pop() {
+            if is_passable(&self[id]) && reached.insert(id) {
+                unvisited.extend(&self[id].pdu.prev_events);
+            }
+        }
+        reached
+    }
+
+    pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {
+        Ok(self.oracle.state_after(pdu.prev_events.iter().copied())?)
+    }
+
+    pub(super) fn event_in(&self, state: &NamedState, kind: &str, key: &str) -> Option<&Pdu> {
+        Some(&self.get(*state.get(&(kind.to_owned(), key.to_owned()))?)?.pdu)
+    }
+
+    pub(super) fn membership<'a>(&'a self, state: &NamedState, user: &str) -> &'a str {
+        self.event_in(state, MEMBER, user).and_then(Pdu::membership).map_or("leave", |it| it.1)
+    }
+
+    /// The states that the room may end in: the resolution of all sound events. There are others
+    /// only if some events are not sound. Those may count or not, as a peer can tell the state
+    /// before one, and a server may or may not know what a lost event descended from.
+    pub(super) fn final_states(&self) -> impl Iterator<Item = Result<NamedState>> {
+        let is_doubtful = |entry: &&Entry| {
+            entry.verdict == Verdict::Accepted
+                && entry.fate != Fate::Sound
+                && !entry.holders.is_empty()
+        };
+        let doubtful =
+            Vec::from_iter(self.entries().rev().filter(is_doubtful).map(|it| it.pdu.id()));
+        let mut choices = vec![Vec::new(), doubtful.clone()];
+        choices.extend(doubtful.iter().map(|&one| vec![one]));
+        for (at, &one) in doubtful.iter().enumerate() {
+            choices.extend(doubtful[..at].iter().map(|&other| vec![one, other]));
+        }
+        let readings = choices.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]);
+        readings.map(|(counted, sees_through_losses)| self.resolve(counted, sees_through_losses))
+    }
+
+    /// The current state by ruling 3: the resolution of the accepted events without an accepted
+    /// descendant, among the sound ones and `also`.
+    fn resolve(&self, also: Vec<Id>, sees_through_losses: bool) -> Result<NamedState> {
+        let sound = self.entries().filter(|it| it.fate == Fate::Sound).map(|it| it.pdu.id());
+        let mut heads = BTreeSet::from_iter(sound.chain(also));
+        heads.retain(|&id| self[id].verdict == Verdict::Accepted);
+        let parents = heads.iter().flat_map(|&id| self[id].pdu.prev_events.clone());
+        let behind = self.walk(parents, |it| sees_through_losses || !it.holders.is_empty());
+        Ok(self.oracle.state_after(heads.difference(&behind).copied())?)
+    }
+}
+
+impl Index<Id> for Record {
+    type Output = Entry;
+
+    fn index(&self, id: Id) -> &Entry {
+        &self.entries[&id]
+    }
+}
+
+/// An event on a disk that is still in use.
+struct Surviving {
+    host: Host,
+    holding: Holding,
+    content: Value,
+}
+
+type Copies = BTreeMap<Id, Vec<Surviving>>;
+
+fn gather(world: &World) -> Result<(BTreeMap<Id, Pdu>, Copies)> {
+    let (mut all, mut copies) = (Vec::new(), Copies::new());
+    all.extend(world.rogue.iter().flat_map(|rogue| rogue.made.borrow().clone()));
+    for server in &world.servers {
+        for disk in server.lost_disks() {
+            let Events { stored, pending } = disk.events(&world.room)?;
+            all.extend(stored.into_iter().chain(pending));
+        }
+        let Events { stored, pending } = server.disk().events(&world.room)?;
+        for (pdus, holding) in [(pending, Holding::Pending), (stored, Holding::Stored)] {
+            for pdu in pdus {
+                let copy = Surviving { host: server.host, holding, content: pdu.content.clone() };
+                copies.entry(pdu.id()).or_default().push(copy);
+                all.push(pdu);
+            }
+        }
+    }
+    // Of several copies the longest is kept, which is not a redacted one.
+    all.sort_by_key(|pdu| pdu.json.get().len());
+    Ok((all.into_iter().map(|pdu| (pdu.id(), pdu)).collect(), copies))
+}

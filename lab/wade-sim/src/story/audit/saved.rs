@@ -1,0 +1,122 @@
+//! Whether every event is on every server that it is owed to.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use ruma::{ServerName, api::federation::event::get_event::v1 as get_event};
+use wade_lab_check::history::Id;
+
+use super::{
+    members::Room,
+    record::{Entry, Fate, Holding, Record},
+};
+use crate::{
+    network::{Host, name_of},
+    pdu::{MESSAGE, Pdu},
+    server::Manner,
+    story::{
+        people::Person,
+        world::{ANSWERS, Receipt, World},
+    },
+};
+
+/// A branch that forked more than this many generations before a join forked "long before" it.
+/// It is as far as a server is expected to look back for a new event's missing ancestors.
+const LONG_BEFORE: u64 = 10;
+
+/// An event whose ID was returned is still on its own server, unless that lost its disk.
+pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
+    for &Receipt { event, origin, asked, answered } in &*world.receipts.borrow() {
+        let entry = record.get(event);
+        let entry = entry.with_context(|| format!("saved: {event} was never on any disk"))?;
+        let is_kept = entry.holders.contains_key(&origin);
+        let is_excused = world.servers[origin].has_lost(asked, answered);
+        ensure!(is_kept || is_excused, "saved: s{origin} has lost its own {}", entry.pdu);
+        match entry.fate {
+            Fate::Sound => {}
+            Fate::CutOff => world.count("events whose ancestor was lost with a disk"),
+            Fate::Lost => world.count("events lost with a disk"),
+        }
+    }
+    Ok(())
+}
+
+/// The events that `person`'s server must have without being asked for them.
+///
+/// By the graph, those are all that are not ancestors of a join that it made through a resident,
+/// except for the messages of a branch that forked long before such a join (limit 2). By the clock,
+/// they are also all that were sent once `person` was in for good.
+pub(super) fn owed_to<'a>(world: &World, record: &'a Record, person: &Person) -> Vec<&'a Entry> {
+    let joins = world.network.joins_sent_by(person.client.host);
+    let joins = Vec::from_iter(joins.into_iter().filter_map(|id| record.get(id)));
+    let mut excused = record.ancestry(joins.iter().map(|join| join.pdu.id()));
+    for join in joins {
+        excused.extend(on_old_branches(record, &join.pdu));
+    }
+    if let Some(since) = person.settled_since(world) {
+        for receipt in world.receipts.borrow().iter().filter(|it| it.asked >= since) {
+            excused.remove(&receipt.event);
+        }
+    }
+    let is_owed = |entry: &&Entry| entry.fate != Fate::Lost && !excused.contains(&entry.pdu.id());
+    record.entries().filter(is_owed).collect()
+}
+
+/// The messages that descend from nothing within [`LONG_BEFORE`] generations of `join`.
+fn on_old_branches(record: &Record, join: &Pdu) -> Vec<Id> {
+    let mut recent = record.ancestry([join.id()]);
+    recent.retain(|&id| record[id].pdu.depth + LONG_BEFORE >= join.depth);
+    let mut old = Vec::new();
+    for Entry { pdu, .. } in record.entries() {
+        if pdu.prev_events.iter().any(|parent| recent.contains(parent)) {
+            recent.insert(pdu.id());
+        } else if pdu.kind == MESSAGE {
+            old.push(pdu.id());
+        }
+    }
+    old
+}
+
+/// `shown` is what `person` finds in `/messages` without scrolling back.
+pub(super) async fn check_held(
+    world: &World,
+    record: &Record,
+    room: &Room<'_>,
+    person: &Person,
+    shown: &BTreeSet<Id>,
+) -> Result<()> {
+    let host = person.client.host;
+    let asker = room.servers().into_iter().find(|&other| other != host);
+    let is_receipt = |id| world.receipts.borrow().iter().any(|it| it.event == id);
+    for Entry { pdu, fate, holders, .. } in owed_to(world, record, person) {
+        // These were promised to nobody, and the state does not depend on them.
+        let is_rogues = pdu.origin().is_some_and(|origin| world.is_rogue(origin));
+        if is_rogues || *fate == Fate::CutOff && !is_receipt(pdu.id()) {
+            continue;
+        }
+        let repairs = |&(&host, _): &(&Host, _)| world.servers[host].manner != Manner::Passive;
+        let best = holders.iter().filter(repairs).map(|(_, &holding)| holding).max();
+        if holders.get(&host).copied() < best.or(Some(Holding::Pending)) {
+            bail!("saved: s{host} lacks {pdu}, which is {fate:?} and held by {holders:?}");
+        }
+        if let Some(asker) = asker.filter(|_| *fate == Fate::Sound && is_receipt(pdu.id())) {
+            let is_served = shown.contains(&pdu.id()) || serves(world, host, asker, pdu).await?;
+            ensure!(is_served, "saved: s{host} does not serve {pdu}, whose ancestors all survive");
+        }
+        world.count("events found where they are owed");
+    }
+    Ok(())
+}
+
+async fn serves(world: &World, host: Host, asker: Host, pdu: &Pdu) -> Result<bool> {
+    let request = get_event::Request::new(pdu.event_id.as_str().try_into()?);
+    match world
+        .as_peer(asker)?
+        .send_within(&ServerName::parse(name_of(host))?, request, ANSWERS)
+        .await
+    {
+        Ok(_) => Ok(true),
+        Err(wade_net::Error::Refused(refusal)) if refusal.status == 404 => Ok(false),
+        Err(error) => Err(error).with_context(|| format!("asking s{host} as s{asker}")),
+    }
+}

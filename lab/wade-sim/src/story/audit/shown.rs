@@ -1,0 +1,186 @@
+//! What a member finds in `/messages`: every honest message, and nothing that they must not see.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use wade_lab_check::{NamedState, Verdict, history::Id};
+
+use super::{
+    record::{Entry, Fate, Record},
+    saved::owed_to,
+};
+use crate::{
+    client::{Client, escape, items, text},
+    pdu::{MESSAGE, Pdu},
+    story::{people::Person, world::World},
+};
+
+/// Enough pages for the longest story, unless the server keeps offering empty ones.
+const MOST_PAGES: usize = 200;
+
+/// A client's events, oldest first.
+pub(super) struct Timeline(Vec<Value>);
+
+impl Timeline {
+    /// What the server has already. Going back would make it fetch what it lacks.
+    pub(super) async fn as_held(world: &World, client: &Client) -> Result<Self> {
+        Self::page_through(world, client, 'f').await.map(Self)
+    }
+
+    pub(super) async fn scrolled_back(world: &World, client: &Client) -> Result<Self> {
+        Ok(Self(Self::page_through(world, client, 'b').await?.into_iter().rev().collect()))
+    }
+
+    async fn page_through(world: &World, client: &Client, direction: char) -> Result<Vec<Value>> {
+        let (mut events, mut from) = (Vec::new(), String::new());
+        for _ in 0..MOST_PAGES {
+            let path = world.path(&format!("messages?dir={direction}&limit=100{from}"));
+            let page = client.get(&path).await;
+            let page = page.with_context(|| format!("saved: {} cannot read", client.id))?;
+            events.extend_from_slice(items(&page["chunk"]));
+            let is_at_present = direction == 'f' && page["end"] == page["start"];
+            match page["end"].as_str().filter(|_| !is_at_present) {
+                Some(end) => from = format!("&from={}", escape(end)),
+                None => return Ok(events),
+            }
+        }
+        bail!("saved: the pages of {} do not end", client.id)
+    }
+
+    pub(super) fn ids(&self) -> BTreeSet<Id> {
+        self.0.iter().map(|event| Id::of(&text(&event["event_id"]))).collect()
+    }
+
+    fn by_id(&self) -> BTreeMap<Id, &Value> {
+        self.0.iter().map(|event| (Id::of(&text(&event["event_id"])), event)).collect()
+    }
+}
+
+pub(super) struct Reader<'a> {
+    pub world: &'a World,
+    pub record: &'a Record,
+    pub person: &'a Person,
+    /// From [`honest_messages`].
+    pub honest: &'a BTreeSet<Id>,
+}
+
+impl Reader<'_> {
+    /// Before any scrolling back, the honest messages that the server is owed are shown.
+    pub(super) fn check_unasked(&self, timeline: &Timeline) -> Result<()> {
+        self.check_allowed(timeline)?;
+        self.check_withdrawals()?;
+        self.check_complete(timeline, owed_to(self.world, self.record, self.person), "")
+    }
+
+    /// The rest come on scrolling back (limit 2), and the room then begins at its beginning.
+    pub(super) fn check_scrolled_back(&self, timeline: &Timeline) -> Result<()> {
+        self.check_allowed(timeline)?;
+        self.check_complete(timeline, self.record.entries(), " on scrolling back")?;
+        let create = timeline.0.iter().position(|event| event["type"] == "m.room.create");
+        let (me, before) = (&self.person.client.id, create.unwrap_or(0));
+        ensure!(before == 0, "order: {me} finds {before} events before the room's creation");
+        Ok(())
+    }
+
+    fn check_complete<'a>(
+        &self,
+        timeline: &Timeline,
+        entries: impl IntoIterator<Item = &'a Entry>,
+        when: &str,
+    ) -> Result<()> {
+        let (me, shown) = (&self.person.client.id, timeline.by_id());
+        for Entry { pdu, .. } in entries {
+            if self.honest.contains(&pdu.id()) && self.may_see(pdu)? {
+                let event = shown.get(&pdu.id());
+                let event =
+                    event.with_context(|| format!("saved: {me} is not shown {pdu}{when}"))?;
+                let is_whole = event["content"] == pdu.content;
+                ensure!(is_whole, "saved: {me} is shown {pdu} without its content{when}");
+                self.world.count("honest messages found in /messages");
+            }
+        }
+        Ok(())
+    }
+
+    fn check_allowed(&self, timeline: &Timeline) -> Result<()> {
+        let (me, shown) = (&self.person.client.id, timeline.ids());
+        ensure!(shown.len() == timeline.0.len(), "order: {me} finds an event twice in /messages");
+        for Entry { pdu, verdict, .. } in shown.into_iter().filter_map(|id| self.record.get(id)) {
+            ensure!(pdu.kind != "org.matrix.dummy_event", "order: {me} is shown {pdu}");
+            let is_accepted = *verdict == Verdict::Accepted;
+            ensure!(is_accepted, "converge: {me} is shown {pdu}, which is {verdict:?}");
+            let is_secret = pdu.kind == MESSAGE && !self.may_see(pdu)?;
+            ensure!(!is_secret, "privacy: {me} is shown {pdu} despite the history visibility");
+        }
+        Ok(())
+    }
+
+    /// Whatever a sync showed and full state then refused has been withdrawn by a notice (ruling 6).
+    fn check_withdrawals(&self) -> Result<()> {
+        let (me, picture) = (&self.person.client.id, self.person.picture.borrow());
+        for Entry { pdu, verdict, fate, .. } in
+            picture.shown.iter().filter_map(|&id| self.record.get(id))
+        {
+            if *verdict != Verdict::Accepted && *fate != Fate::CutOff {
+                let is_withdrawn = picture.withdrawn.contains(&pdu.id());
+                ensure!(is_withdrawn, "converge: {me} was never told that {pdu} is {verdict:?}");
+                self.world.count("events shown under partial state and then withdrawn");
+            }
+        }
+        Ok(())
+    }
+
+    /// The client-server API's "Room History Visibility", for a user who is joined now.
+    fn may_see(&self, pdu: &Pdu) -> Result<bool> {
+        let state = self.record.state_before(pdu)?;
+        let setting = self.record.event_in(&state, "m.room.history_visibility", "");
+        let membership = self.record.membership(&state, &self.person.client.id);
+        Ok(match setting.and_then(|it| it.content["history_visibility"].as_str()) {
+            Some("joined") => membership == "join",
+            Some("invited") => ["join", "invite"].contains(&membership),
+            _ => true,
+        })
+    }
+}
+
+/// The messages that must be shown: those that survive, of people whom nobody removed (limit 3).
+/// It fails if the oracle rejects one, since its sender was entitled to speak (ruling 5).
+pub(super) fn honest_messages(
+    world: &World,
+    record: &Record,
+    state: &NamedState,
+) -> Result<BTreeSet<Id>> {
+    let mut honest = BTreeSet::new();
+    for person in &world.people {
+        let user = person.client.id.as_str();
+        let departs = |entry: &&Entry| {
+            let is_out = |(target, how)| target == user && ["leave", "ban"].contains(&how);
+            entry.verdict == Verdict::Accepted && entry.pdu.membership().is_some_and(is_out)
+        };
+        let departures = Vec::from_iter(record.entries().filter(departs).map(|it| &it.pdu));
+        if departures.iter().any(|pdu| pdu.sender != user) {
+            continue;
+        }
+        // One who left may have done so before a message or beside it, and is then not entitled.
+        let first_leave = departures.first().map(|leave| record.ancestry([leave.id()]));
+        if first_leave.is_none() && record.membership(state, user) != "join" {
+            continue;
+        }
+        let mut numbers = BTreeSet::new();
+        for Entry { pdu, verdict, fate, has_content, .. } in record.entries() {
+            let is_while_in = first_leave.as_ref().is_none_or(|it| it.contains(&pdu.id()));
+            if pdu.sender != user || pdu.kind != MESSAGE || *fate != Fate::Sound || !is_while_in {
+                continue;
+            }
+            let is_new = numbers.insert(pdu.content["number"].as_u64());
+            let has_forgotten = !world.home_of(person).losses.borrow().is_empty();
+            ensure!(is_new || has_forgotten, "order: one transaction made {pdu} and another");
+            if record.membership(&record.state_before(pdu)?, user) == "join" {
+                ensure!(*verdict == Verdict::Accepted, "saved: the honest {pdu} is {verdict:?}");
+                honest.extend(has_content.then(|| pdu.id()));
+            }
+        }
+    }
+    Ok(honest)
+}

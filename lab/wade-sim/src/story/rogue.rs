@@ -1,0 +1,197 @@
+//! A hostile member of the room. Its server is a real one, whose key also signs the events made here.
+//!
+//! Mallory was a moderator until she left or was banned, before anybody else joined. Trudy is an
+//! ordinary member, and keeps the server in the room.
+
+use std::{cell::RefCell, time::Duration};
+
+use anyhow::{Context, Result};
+use rand::{
+    RngExt,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use ruma::{
+    CanonicalJsonObject, MilliSecondsSinceUnixEpoch, RoomVersionId, ServerName, TransactionId,
+    api::federation::transactions::send_transaction_message::v1 as send,
+    signatures::{hash_and_sign_event, reference_hash},
+};
+use serde_json::{Value, json, value::to_raw_value};
+use tokio::time::sleep;
+
+use super::{
+    STORM, Twist, a_while,
+    world::{ANSWERS, FOUNDER, World},
+};
+use crate::{
+    client::Client,
+    kernel::now,
+    network::{Host, Network, name_of},
+    pdu::{MEMBER, MESSAGE, Pdu},
+};
+
+/// Above every person's level, and below the creator's.
+pub(super) const MALLORYS_LEVEL: u8 = 90;
+/// The most parents that an event may cite, and the most events in a transaction.
+const MAX_PARENTS: usize = 20;
+const MAX_PDUS: usize = 50;
+/// More heads than the server takes in unasked.
+const MOST_SIBLINGS: usize = 160;
+const POWER_LEVELS: &str = "m.room.power_levels";
+
+pub(super) struct Rogue {
+    pub host: Host,
+    pub mallory: Client,
+    pub trudy: Client,
+    /// The room's events from before anybody else joined.
+    pub beginning: RefCell<Vec<Pdu>>,
+    /// Every event that was made here, whether or not any server took it.
+    pub made: RefCell<Vec<Pdu>>,
+}
+
+impl Rogue {
+    pub(super) fn new(host: Host, network: &Network) -> Self {
+        let [mallory, trudy] = ["mallory", "trudy"].map(|name| Client::new(name, host, network));
+        Self { host, mallory, trudy, beginning: RefCell::default(), made: RefCell::default() }
+    }
+
+    /// Returns once the storm is over.
+    pub(super) async fn act(&self, world: &World, mut rng: StdRng) -> Result<()> {
+        let mut has_made_siblings = false;
+        while now() < world.founded + STORM {
+            sleep(Duration::from_millis(200) + a_while(Duration::from_secs(12), &mut rng)).await;
+            let joined = world.people.iter().filter(|person| !person.joins.borrow().is_empty());
+            let Some(person) = joined.choose(&mut rng) else { continue };
+            let host = person.client.host;
+            let held = world.servers[host].disk().events(&world.room)?.stored;
+            let mut events = Vec::new();
+            if world.has(Twist::Forgery) && host != FOUNDER {
+                events.extend(self.forge(world, &held, &person.client.id, &mut rng)?);
+            }
+            if world.has(Twist::OldParents) && rng.random_bool(0.3) {
+                let are_many = !has_made_siblings && rng.random_bool(0.2);
+                has_made_siblings |= are_many;
+                for _ in 0..if are_many { rng.random_range(1..=MOST_SIBLINGS) } else { 1 } {
+                    events.extend(self.cite_old_parents(world, &held, &mut rng)?);
+                }
+            }
+            self.push(world, host, &events).await?;
+        }
+        Ok(())
+    }
+
+    /// An event of Mallory's that follows the newest that `victim`'s server holds. Her old
+    /// membership allows it, and only a server with full state knows that she has lost that.
+    fn forge(
+        &self,
+        world: &World,
+        held: &[Pdu],
+        victim: &str,
+        rng: &mut StdRng,
+    ) -> Result<Option<Pdu>> {
+        let Some(join) = held.iter().rfind(|pdu| pdu.is_join_of(victim)) else { return Ok(None) };
+        let newest = held.iter().max_by_key(|pdu| pdu.depth).unwrap_or(join);
+        let (event, cited) = match rng.random_range(0..8) {
+            0..3 => (message(rng.random()), None),
+            3..5 => (state("m.room.topic", "", json!({ "topic": "Forged" })), None),
+            5..7 => {
+                let mut levels = self.first(|pdu| pdu.kind == POWER_LEVELS)?.content;
+                levels["events_default"] = 80.into();
+                (state(POWER_LEVELS, "", levels), None)
+            }
+            _ => (state(MEMBER, victim, json!({ "membership": "ban" })), Some(join)),
+        };
+        world.count("events forged");
+        self.sign(world, &self.mallory, event, &[newest], cited).map(Some)
+    }
+
+    /// A message of Trudy's, whose parents are drawn from all that came after her join.
+    fn cite_old_parents(
+        &self,
+        world: &World,
+        held: &[Pdu],
+        rng: &mut StdRng,
+    ) -> Result<Option<Pdu>> {
+        let floor = self.beginning.borrow().iter().map(|pdu| pdu.depth).max();
+        let is_new = |pdu: &&Pdu| Some(pdu.depth) >= floor && pdu.origin() != Some(self.host);
+        let candidates = Vec::from_iter(held.iter().filter(is_new));
+        let count = if rng.random() { 1 } else { rng.random_range(1..=MAX_PARENTS) };
+        let parents = Vec::from_iter(candidates.sample(rng, count).copied());
+        if parents.is_empty() {
+            return Ok(None);
+        }
+        world.count("events on old parents");
+        self.sign(world, &self.trudy, message(rng.random()), &parents, None).map(Some)
+    }
+
+    /// A message of Mallory's from the time when she was a member: valid, but to be soft-failed.
+    pub(super) fn evade_removal(&self, world: &World) -> Result<Pdu> {
+        let join = self.first(|pdu| pdu.is_join_of(&self.mallory.id))?;
+        self.sign(world, &self.mallory, message(0), &[&join], None)
+    }
+
+    /// Sends `events` to a server, which may be down or refuse them.
+    pub(super) async fn push(&self, world: &World, to: Host, events: &[Pdu]) -> Result<()> {
+        let (us, them) = (ServerName::parse(name_of(self.host))?, ServerName::parse(name_of(to))?);
+        for some in events.chunks(MAX_PDUS) {
+            let time = MilliSecondsSinceUnixEpoch::now();
+            let mut request = send::Request::new(TransactionId::new(), us.clone(), time);
+            request.pdus = some.iter().map(|pdu| pdu.json.clone()).collect();
+            let answer = world.as_peer(self.host)?.send_within(&them, request, ANSWERS).await;
+            tracing::info!("the rogue pushes {} events to {them}: {:?}", some.len(), answer.err());
+        }
+        Ok(())
+    }
+
+    fn first(&self, is_wanted: impl Fn(&Pdu) -> bool) -> Result<Pdu> {
+        let beginning = self.beginning.borrow();
+        beginning
+            .iter()
+            .find(|pdu| is_wanted(pdu))
+            .cloned()
+            .context("the room's beginning is short")
+    }
+
+    /// Completes `event`, citing the first power levels and the sender's first join.
+    fn sign(
+        &self,
+        world: &World,
+        sender: &Client,
+        mut event: Value,
+        parents: &[&Pdu],
+        also_cited: Option<&Pdu>,
+    ) -> Result<Pdu> {
+        let version = RoomVersionId::try_from(world.version.as_str())?;
+        let rules = version.rules().context("the room's version is unknown")?;
+        let mut auth = vec![
+            self.first(|pdu| pdu.kind == POWER_LEVELS)?,
+            self.first(|pdu| pdu.is_join_of(&sender.id))?,
+        ];
+        if !rules.authorization.room_create_event_id_as_room_id {
+            auth.push(self.first(|pdu| pdu.kind == "m.room.create")?);
+        }
+        event["auth_events"] = auth.iter().chain(also_cited).map(|it| &*it.event_id).collect();
+        event["prev_events"] = parents.iter().map(|it| &*it.event_id).collect();
+        event["depth"] = parents.iter().map(|it| it.depth + 1).max().into();
+        event["origin_server_ts"] = json!(MilliSecondsSinceUnixEpoch::now());
+        event["room_id"] = json!(world.room);
+        event["sender"] = json!(sender.id);
+
+        let mut object: CanonicalJsonObject = serde_json::from_value(event)?;
+        let key = world.servers[self.host].identity()?.key_pair;
+        hash_and_sign_event(&name_of(self.host), &key, &mut object, &rules.redaction)?;
+        let id = format!("${}", reference_hash(&object, &rules)?);
+        let pdu = Pdu::parse(&id, &to_raw_value(&object)?)?;
+        tracing::info!("the rogue makes {pdu} on {:?}", pdu.prev_events);
+        self.made.borrow_mut().push(pdu.clone());
+        Ok(pdu)
+    }
+}
+
+fn message(number: u32) -> Value {
+    json!({ "type": MESSAGE, "content": { "msgtype": "m.text", "body": format!("Spam {number}") } })
+}
+
+fn state(kind: &str, state_key: &str, content: Value) -> Value {
+    json!({ "type": kind, "state_key": state_key, "content": content })
+}

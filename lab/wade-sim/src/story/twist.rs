@@ -1,0 +1,78 @@
+//! The ways in which a seed can depart from a public room among honest servers.
+
+use std::{collections::BTreeSet, str::FromStr};
+
+use clap::ValueEnum;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub(crate) enum Twist {
+    /// The state is slow to come, and a removed moderator acts on a lost membership meanwhile.
+    Forgery,
+    /// Joins go through a resident that lies about the state.
+    Liar,
+    /// The room may be private or restricted, and its join rule changes.
+    JoinRules,
+    /// History visibility starts anywhere, and changes.
+    Visibility,
+    /// Servers die for good, and the founder loses its disk like any other.
+    Deaths,
+    /// Moderators fight over the power levels, across partitions.
+    Quarrel,
+    /// Users send hundreds of messages at once, which is more than any one page or request holds.
+    Flood,
+    /// A member cites old parents and many parents, and makes more heads than an event can cite.
+    OldParents,
+    /// In the end every member scrolls back to the room's creation.
+    ScrollBack,
+}
+
+impl Twist {
+    /// The chance that a seed has it. A flood costs as much as ten other seeds.
+    fn chance(self) -> f64 {
+        if self == Self::Flood { 0.03 } else { 0.2 }
+    }
+}
+
+/// Which twists each seed has.
+#[derive(Clone, Debug)]
+pub(crate) enum Twists {
+    /// Drawn from those that the server is known to pass.
+    Usual,
+    /// Drawn from all.
+    Any,
+    Exactly(BTreeSet<Twist>),
+}
+
+impl Twists {
+    /// The server is known to fail some seeds with these: docs/simulator.md says how.
+    const FAILING: &[Twist] =
+        &[Twist::Forgery, Twist::Liar, Twist::Visibility, Twist::Quarrel, Twist::OldParents];
+
+    pub(crate) fn of_seed(&self, seed: u64) -> BTreeSet<Twist> {
+        let mut rng = StdRng::seed_from_u64(!seed);
+        let drawn =
+            Twist::value_variants().iter().copied().filter(|it| rng.random_bool(it.chance()));
+        match self {
+            Self::Usual => drawn.filter(|twist| !Self::FAILING.contains(twist)).collect(),
+            Self::Any => drawn.collect(),
+            Self::Exactly(twists) => twists.clone(),
+        }
+    }
+}
+
+impl FromStr for Twists {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        Ok(match text {
+            "usual" => Self::Usual,
+            "any" => Self::Any,
+            "none" => Self::Exactly(BTreeSet::new()),
+            names => {
+                let twists = names.split(',').map(|name| Twist::from_str(name, false));
+                Self::Exactly(twists.collect::<Result<_, _>>()?)
+            }
+        })
+    }
+}
