@@ -2,9 +2,13 @@
 // `nio_user.py` obeys the same commands.
 
 const { obey } = require("./obey.cjs");
+const { createCipheriv, createDecipheriv, createHash, randomBytes } = require("node:crypto");
 const sdk = require("matrix-js-sdk");
 
 let client;
+
+const unpadded = (bytes) => bytes.toString("base64").replace(/=+$/, "");
+const sha256 = (bytes) => unpadded(createHash("sha256").update(bytes).digest());
 
 const commands = {
   async log_in({ url, user, password, encrypts }) {
@@ -51,6 +55,33 @@ const commands = {
 
   join: async ({ room }) => (await client.joinRoom(room)).roomId,
   say: async ({ room, text }) => (await client.sendTextMessage(room, text)).event_id,
+
+  // The library leaves it to clients to encrypt attachments ("Sending encrypted attachments").
+  async send_encrypted_file({ room, name, text }) {
+    const [key, iv] = [randomBytes(32), Buffer.concat([randomBytes(8), Buffer.alloc(8)])];
+    const encrypted = createCipheriv("aes-256-ctr", key, iv).update(text);
+    const options = { type: "application/octet-stream", includeFilename: false };
+    const file = {
+      v: "v2",
+      url: (await client.uploadContent(encrypted, options)).content_uri,
+      key: { kty: "oct", alg: "A256CTR", ext: true, key_ops: ["encrypt", "decrypt"], k: key.toString("base64url") },
+      iv: unpadded(iv),
+      hashes: { sha256: sha256(encrypted) },
+    };
+    await client.sendMessage(room, { msgtype: "m.file", body: name, file });
+  },
+
+  async open_encrypted_file({ room, name }) {
+    const events = client.getRoom(room).getLiveTimeline().getEvents();
+    const { file } = events.find((event) => event.getContent().body === name).getContent();
+    const url = client.mxcUrlToHttp(file.url, undefined, undefined, undefined, false, true, true);
+    const response = await fetch(url, { headers: { authorization: `Bearer ${client.getAccessToken()}` } });
+    const encrypted = Buffer.from(await response.arrayBuffer());
+    if (sha256(encrypted) !== file.hashes.sha256) throw Error(`another file, with status ${response.status}`);
+    const [key, iv] = [Buffer.from(file.key.k, "base64url"), Buffer.from(file.iv, "base64")];
+    return createDecipheriv("aes-256-ctr", key, iv).update(encrypted).toString();
+  },
+
   set_topic: ({ room, topic }) => client.setRoomTopic(room, topic),
   redact: ({ room, event }) => client.redactEvent(room, event),
   invite: ({ room, user }) => client.invite(room, user),

@@ -64,6 +64,15 @@ async fn tells(sender: &mut Person, readers: &mut [&mut Person], room: &str, tex
     }
 }
 
+async fn sends_a_file(sender: &mut Person, reader: &mut Person, room: &str, name: &str) {
+    let text = format!("A line of {name}\n").repeat(10_000);
+    sender.does("send_encrypted_file", json!({ "room": room, "name": name, "text": text })).await;
+    reader.reads(room, name).await;
+    assert!(
+        reader.does("open_encrypted_file", json!({ "room": room, "name": name })).await == text
+    );
+}
+
 async fn is_cross_signed_for(user: &mut Person, observer: &mut Person) {
     user.does("cross_sign", json!({})).await;
     let is_signed = async || (observer.knows_devices(user.id(), 1).await == [true]).then_some(());
@@ -72,13 +81,15 @@ async fn is_cross_signed_for(user: &mut Person, observer: &mut Person) {
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
-async fn messages_and_cross_signing_cross_servers() {
+async fn messages_files_and_cross_signing_cross_servers() {
     let mut pair = Pair::new().await;
     let Pair { wanda, sam, room, .. } = &mut pair;
     is_cross_signed_for(wanda, sam).await;
     is_cross_signed_for(sam, wanda).await;
+    sends_a_file(wanda, sam, room, "wandas.txt").await;
+    sends_a_file(sam, wanda, room, "sams.txt").await;
     for person in [wanda, sam] {
-        assert_only_ciphertext(&person.account, room, 2).await;
+        assert_only_ciphertext(&person.account, room, 4).await;
     }
 }
 
@@ -92,6 +103,7 @@ async fn a_device_that_is_added_while_wade_is_down_can_read_and_be_read() {
     wade.start().await;
     tells(wanda, &mut [sam, &mut phone], room, "To both").await;
     tells(&mut phone, &mut [wanda], room, "From the phone").await;
+    sends_a_file(wanda, &mut phone, room, "later.txt").await;
 }
 
 #[tokio::test]
@@ -106,4 +118,5 @@ async fn a_device_that_is_added_while_synapse_is_down_can_read_and_be_read() {
     synapse.restart().await;
     tells(sam, &mut [wanda, &mut phone], room, "To both").await;
     tells(&mut phone, &mut [sam], room, "From the phone").await;
+    sends_a_file(sam, &mut phone, room, "later.txt").await;
 }
