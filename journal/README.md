@@ -28,6 +28,8 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [Each event has a provisional verdict and a final one](two-verdicts.md)
 - [The state behind a join comes from peers](the-join-boundary.md)
 - [A costly resolution runs in the background](resolving-in-the-background.md)
+- [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
+- [Messages do not wait long for a state](showing-messages-early.md)
 - [Backfilled events are authorized by the state at our join](authorizing-history.md)
 
 ## Joining

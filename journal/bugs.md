@@ -37,3 +37,5 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | Element Web, by hand | A new user got no cross-signing and so no recovery: Element sets it up only if `/versions` has `org.matrix.e2e_cross_signing`. | `element_is_told_that_it_can_set_up_cross_signing` | "client: name cross-signing and room summaries in /versions" |
 | the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | "clients: mend what Element showed" |
 | the same | The settings said "Unable to load email addresses": ruma leaves an empty list out. | `the_empty_list_of_addresses_is_there_for_elements_settings` | the same |
+| the simulator, with forgeries | An event whose state had been assumed was offered again, and leaving the pending list ended the search for its state. The room stayed partial for ever. | `an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again` | `4fd185a` |
+| random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `so_they_do_if_some_states_are_denied` | `a2091b4` |

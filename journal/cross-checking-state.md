@@ -171,4 +171,5 @@ a different state for good.
 
 ## Whether it still stands
 
-Yes. Only the state at the join now waits for every witness.
+Yes. Only the state at the join now waits for every witness. A later one is used on the first answer and checked
+afterwards, since a correction is safe at any time, and one silent witness used to hold up each of them.

@@ -93,7 +93,9 @@ timeline (`b0226fc`).
 ## What failed
 
 **We went on after 1.5 s if no peer answered,** and after 30 s of catching up. The server then signed on old heads. In
-the test a user's sync read "Three One Two". Ruling 13 now forbids signing while we know that we are behind.
+the test a user's sync read "Three One Two". Ruling 13 now forbids signing while we know that we are behind: after a restore,
+or once a peer shows an event of ours that we lack. After an ordinary start we still go on, or every restart during a
+partition would silence our users.
 
 **Rejoining could be abused** (`fd69384`). An invite erased the record of a leave, so a room's only witness could replay
 the old join. A server that denied our join could stall until the list of members was stale, and could make itself the

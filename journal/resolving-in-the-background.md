@@ -84,5 +84,5 @@ first.
 
 ## Whether it still stands
 
-In part. Costly resolutions still run in the background. But messages no longer wait for them, and each is charged to
-the server that caused it. The limits on pending events are now quotas (ruling 11).
+In part. Costly resolutions still run in the background. But [messages no longer wait](showing-messages-early.md) for
+them, and [each is charged](merging-deep-forks.md) to the server that caused it. The allowance is now 2,000 reads. The limits on pending events are now quotas (ruling 11).

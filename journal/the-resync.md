@@ -243,3 +243,7 @@ until six chunks were loaded at once.
 
 Yes. Most figures here are from overloaded machines; [docs/performance.md](../docs/performance.md) has those from quiet
 ones. With 60 million messages the source's scattered reads take full state to 97 s, which is not mended.
+
+Two things were added. Wade and plain servers are asked in separate lanes: one failed request to a Wade resident used to
+start a plain download, with no way back. And a ban list of thousands of entries now comes in the chunks, where it used to
+be in the answer to the join.

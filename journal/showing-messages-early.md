@@ -1,0 +1,57 @@
+# Messages do not wait long for a state
+
+## The problem
+
+An event cannot be authorized until the state before it is known, and in a busy room every later event soon descends
+from the one that waits. So one event could stop a whole timeline, in three ways that looked unrelated:
+
+- A member cites ten old parents. Every server that joined after them must ask a peer for ten states.
+- A boundary event turns up just after the resync, and a witness is silent about it for 10 s.
+- A partition heals, and each merging event waits for a resolution of thousands of conflicts.
+
+We knew from reading the engine as an attacker, and then from tests. In
+`messages_go_on_behind_one_that_cites_many_old_parents_and_changes_of_state_wait` the peer withholds the states, and no
+later message was shown until the test gave up.
+
+## Options
+
+| | what it covers | |
+|---|---|---|
+| Assume a state for two more rounds after the resync (`31d66d7`) | only the second case, and only while the room is partial | built, and now deleted |
+| Assume the current state for the waiting event | all three | not built: state changes would count on a guess, under a state that clients take for complete |
+| Go back to partial state | all three | not built: any member could have every newcomer refuse `/members` at will |
+| Show the messages, and let everything else wait | all three | built (`a2091b4`) |
+
+## The choice
+
+A message that has waited 700 ms for a state is *shown early* if its own auth events and the current state allow it. It
+stays pending. It is no head, so nothing is built on it here, and it is authorized like any other event when the state
+comes. If it then fails it is withdrawn, with the notice that partial state already needed. State changes and redactions
+wait, and count only once authorized.
+
+This is as strict as the soft-failure check, so a banned user gains nothing. What can be shown and then withdrawn is a
+message from someone who may speak now, and might not at the place where they put it.
+
+With the states withheld, later messages used to wait for as long as the peer did. Now they are 0.7 s late.
+
+## What failed
+
+The first rule was "a message waits a second, for whatever reason". It had to be changed five times.
+
+- **A message must not pass a parent that is merely on its way.** After a partition the newest message arrives first,
+  and its sender's earlier ones would all be too late for the sync timeline. So a backlog still delays live messages:
+  see [deep forks](merging-deep-forks.md).
+- **But it may pass a parent whose key is being sought.** Witnesses are asked for a key only when its owner has been
+  silent for 3 s, and in 8 of 30 seeds of `wild` a newcomer read nothing for about 4 s or more. The one that we traced had this
+  cause. That server's later messages need the key too, so they cannot overtake.
+- **A new member's first message fails the current state,** since the join is waiting too. So the join may stand in for
+  the membership, if the current state allows it.
+- **Then a user who had left could speak,** by citing their old join as a parent: it was fetched, and so was waiting. The
+  simulator found that in a third of its seeds with forgeries. The join must replace the membership that we have.
+- **A message whose state nobody ever supplies** used to be withdrawn when the room turned full. It now stays, on the same
+  terms. Otherwise it would be withdrawn, and shown again 700 ms later.
+
+## Whether it still stands
+
+Yes. It has two prices. A state change that its sender's own later message has passed is left out of the sync timeline,
+and comes in the state. And a user of ours who was kicked on the waiting branch goes on reading until that is known.
