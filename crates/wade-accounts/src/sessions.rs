@@ -13,6 +13,7 @@ use wade_store::{
     Batch, Store,
     devices::{Device, TokenHash},
 };
+use wade_tasks::spawn;
 
 use crate::tokens::{Tokens, hash, now};
 
@@ -104,7 +105,7 @@ impl Sessions {
             batch.see_device(hash, now, address.to_string());
             // A slow or full disk must not keep users from reading, so the commit is waited for
             // only if it ends a refresh token.
-            let recording = tokio::spawn(async move { store.commit(batch).await });
+            let recording = spawn(async move { store.commit(batch).await });
             if device.has_unused_tokens {
                 recording.await.ok();
             }

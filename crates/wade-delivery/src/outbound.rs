@@ -37,6 +37,7 @@ use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
 use wade_rooms::{Rooms, Status};
 use wade_store::{Batch, Store};
+use wade_tasks::{spawn, spawn_service};
 
 pub use self::delegates::{DelegateService, Job, Unfit};
 use self::{
@@ -73,8 +74,11 @@ impl Delivery {
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
         let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
-        tokio::spawn(follow(rooms.clone(), gossip, delegates.clone(), inputs.clone()));
-        tokio::spawn(follow_edus(edus.clone(), inputs.clone()));
+        spawn_service(
+            "new events to deliver",
+            follow(rooms.clone(), gossip, delegates.clone(), inputs.clone()),
+        );
+        spawn_service("new EDUs to deliver", follow_edus(edus.clone(), inputs.clone()));
         let driver = Driver {
             machine: Machine::new(us.clone(), cursors, intervals(), Instant::now()),
             sender: Arc::new(Sender::new(us, rooms.clone(), transport.clone(), digests, edus)),
@@ -86,7 +90,7 @@ impl Delivery {
             store,
             transport,
         };
-        tokio::spawn(driver.run(incoming));
+        spawn_service("delivery", driver.run(incoming));
         Ok((Self(inputs), DelegateService::new(delegates, inbox)))
     }
 
@@ -197,7 +201,7 @@ impl Driver {
         let (sender, delegates) = (self.sender.clone(), self.delegates.clone());
         let (queued, latest) = oneshot::channel();
         let earlier = OptionFuture::from(self.last_queued.replace(latest));
-        self.consignments.push_back(tokio::spawn(async move {
+        self.consignments.push_back(spawn(async move {
             let stretch = sender.stretches.for_delegates(&room, consignment.range.clone()).await;
             earlier.await;
             let fates = match stretch {
@@ -215,6 +219,6 @@ impl Driver {
 
     fn report(&self, work: impl Future<Output = Input> + Send + 'static) {
         let inputs = self.inputs.clone();
-        tokio::spawn(async move { inputs.send(work.await).await.ok() });
+        spawn(async move { inputs.send(work.await).await.ok() });
     }
 }

@@ -29,6 +29,7 @@ use wade_resync::{
     room_locks::RoomLocks,
 };
 use wade_rooms::{Room, Rooms};
+use wade_tasks::{spawn, spawn_service};
 
 use self::{catch_up::CatchUp, driver::Driver, round::Round};
 use crate::inbound::Inbox;
@@ -79,7 +80,7 @@ impl Repair {
         if !catch_up_wait.is_zero() {
             rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }
-        tokio::spawn(catch_up.supervise(rooms.clone()));
+        spawn_service("catching up", catch_up.supervise(rooms.clone()));
         (Self { claims: handle, shared: shared.clone() }, supervise(rooms, shared, claims))
     }
 
@@ -112,7 +113,7 @@ impl PullBacklog for Repair {
         let PeerClients { keys, backlogs, .. } = &self.shared.peer_clients;
         if keys.shares(peer, Extension::Heads) && backlogs.begin(room) {
             let round = self.round(room, peer);
-            tokio::spawn(async move {
+            spawn(async move {
                 if let Err(failure) = round.pull(&[event]).await {
                     tracing::debug!(room = %round.room.id(), "a backlog was not pulled: {failure}");
                 }

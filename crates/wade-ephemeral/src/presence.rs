@@ -23,6 +23,7 @@ use wade_store::{
     Store,
     change_index::{Cursor, Kind, Subject},
 };
+use wade_tasks::spawn_service;
 
 use self::devices::Devices;
 use crate::sharing::{Sharing, require_own_user};
@@ -91,7 +92,7 @@ impl Presence {
     ) -> Self {
         let presence = Self(Arc::new(Shared { us, mode, store, sharing, users: Mutex::default() }));
         if mode == PresenceMode::On {
-            tokio::spawn(presence.clone().expire());
+            spawn_service("presence expiry", presence.clone().expire());
             let receiver = presence.clone();
             handlers.register(EDU_TYPE, move |origin, edu| receiver.clone().receive(origin, edu));
         }

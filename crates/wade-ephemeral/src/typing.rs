@@ -18,6 +18,7 @@ use tokio::{
 use wade_edus::EduHandlers;
 use wade_http::Result;
 use wade_store::{Store, change_index::Kind};
+use wade_tasks::spawn_service;
 
 use crate::sharing::Sharing;
 
@@ -54,7 +55,7 @@ impl Typing {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let (typists, started) = Default::default();
         let typing = Self(Arc::new(Shared { store, sharing, typists, started }));
-        tokio::spawn(typing.clone().expire());
+        spawn_service("typing expiry", typing.clone().expire());
         let receiver = typing.clone();
         handlers.register(EDU_TYPE, move |origin, edu| receiver.clone().receive(origin, edu));
         typing

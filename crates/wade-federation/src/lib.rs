@@ -37,6 +37,7 @@ use wade_resync::{
 };
 use wade_rooms::Rooms;
 use wade_store::Store;
+use wade_tasks::spawn_service;
 
 use self::api::{
     Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers,
@@ -132,7 +133,10 @@ impl Federation {
             reminders,
         )
         .await?;
-        tokio::spawn(key_revocation::supervise(rooms.clone(), peer_clients.clone()));
+        spawn_service(
+            "key revocation",
+            key_revocation::supervise(rooms.clone(), peer_clients.clone()),
+        );
         let us = identity.server_name.clone();
         let checks = CrossChecks::start(us.clone(), rooms.clone(), peer_clients.clone());
         let digests = Digests::new(keys.clone(), rooms.clone(), checks);
@@ -144,11 +148,10 @@ impl Federation {
             inbox.clone(),
             catch_up_wait,
         );
-        tokio::spawn(fetch::supervise(
-            rooms.clone(),
-            peer_clients.clone(),
-            Arc::new(repair.clone()),
-        ));
+        spawn_service(
+            "fetching",
+            fetch::supervise(rooms.clone(), peer_clients.clone(), Arc::new(repair.clone())),
+        );
         let gossip = Gossip::new(gossip::Parts {
             rooms: rooms.clone(),
             rosters: rosters.clone(),
@@ -157,10 +160,10 @@ impl Federation {
             repair: repair.clone(),
         });
         if settings.repair {
-            tokio::spawn(repairing);
+            spawn_service("repairs", repairing);
         }
         if extension_mode == ExtensionMode::Extended {
-            tokio::spawn(gossip.clone().supervise());
+            spawn_service("gossip rooms", gossip.clone().supervise());
         }
         let remote = Remote::new(
             identity.clone(),
@@ -171,9 +174,9 @@ impl Federation {
             rejoin_after,
         );
         remote.resume_joins().await?;
-        tokio::spawn(remote.clone().backfill_unasked());
-        tokio::spawn(remote.clone().watch_join_confirmations());
-        tokio::spawn(remote.clone().heed(reminded));
+        spawn_service("backfills", remote.clone().backfill_unasked());
+        spawn_service("join confirmations", remote.clone().watch_join_confirmations());
+        spawn_service("lost memberships", remote.clone().heed(reminded));
         let parts = outbound::Parts {
             us,
             store: store.clone(),

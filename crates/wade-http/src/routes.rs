@@ -12,6 +12,8 @@ use axum::{
 use futures_util::future::BoxFuture;
 use http::{Method, StatusCode};
 use ruma::api::{IncomingRequest, error::ErrorCode, path_builder::PathBuilder};
+use tracing::Instrument;
+use wade_tasks::spawn;
 
 use crate::{
     Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies, UnreadBody,
@@ -192,8 +194,9 @@ fn mount(router: Router, route: &Route, endpoint: &Endpoint) -> Router {
     let handler = move |request: Request| async move {
         let (method, started) = (request.method().clone(), Instant::now());
         let arity = path.matches('{').count();
-        let response = dispatch(endpoint, request, arity).await.into_response();
         // The route and not the URI, whose query may hold an access token.
+        let span = tracing::info_span!("request", %method, route = path);
+        let response = dispatch(endpoint, request, arity).instrument(span).await.into_response();
         let status = response.status().as_u16();
         tracing::debug!(status, took = ?started.elapsed(), "{method} {path}");
         response
@@ -216,7 +219,7 @@ async fn run(handling: BoxFuture<'static, Result<Response>>, is_safe: bool) -> R
     if is_safe {
         return handling.await;
     }
-    tokio::spawn(handling).await.map_err(MatrixError::internal)?
+    spawn(handling).await.map_err(MatrixError::internal)?
 }
 
 /// The patterns that match `path`. An empty state key may be left out, with or without its slash.

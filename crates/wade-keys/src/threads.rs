@@ -1,14 +1,15 @@
 //! Threads for the work that nobody is waiting for, which the kernel runs when others let it.
 
-use std::{future, panic, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
     runtime::{self, Runtime},
     sync::Semaphore,
-    task::{self, JoinHandle},
+    task,
     time::Instant,
 };
+use wade_tasks::joined;
 
 /// A tenth of a busy processor. With less, a neighbour that never rests would keep a resync from
 /// its ten minutes, and a lock that such a thread held would be held for too long (journal/the-resync.md).
@@ -105,14 +106,4 @@ pub(crate) async fn on_one_of<T: Send + 'static>(
         work()
     }))
     .await
-}
-
-/// The result of a task that nobody aborts.
-pub async fn joined<T>(task: JoinHandle<T>) -> T {
-    match task.await.map_err(task::JoinError::try_into_panic) {
-        Ok(result) => result,
-        Err(Ok(cause)) => panic::resume_unwind(cause),
-        // The runtime is shutting down.
-        Err(Err(_)) => future::pending().await,
-    }
 }

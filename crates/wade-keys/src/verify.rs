@@ -16,8 +16,8 @@ use tokio::{
 };
 use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, SignatureError, Unverified, Verified};
 use wade_rooms::Room;
+use wade_tasks::spawn;
 
-pub use crate::threads::joined;
 use crate::{
     KeyNeed, KeyRing, Route, WayIn, Witnesses,
     key_ring::{Asker, KeyUse, Provenance},
@@ -243,7 +243,7 @@ impl Verifier {
         needs.retain(|need| !self.has_key(way, need));
         if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
             let (keys, copy) = (self.keys.clone(), way.clone());
-            let search = tokio::spawn(async move {
+            let search = spawn(async move {
                 let witnesses = copy.witnesses().await;
                 keys.search(needs, &witnesses, copy.route.key_use(), copy.asker()).await;
             });

@@ -9,6 +9,7 @@ use wade_store::{
     Batch, Store,
     media::{MediaKey, MediaRecord},
 };
+use wade_tasks::spawn;
 
 use crate::{
     answer::MediaFile,
@@ -56,7 +57,7 @@ impl Cache {
         }
         let (cache, draft) = (self.clone(), make.await?);
         // A task of its own, so that a caller who hangs up leaves no file without a row.
-        let adding = tokio::spawn(async move {
+        let adding = spawn(async move {
             let _turn = turn;
             cache.add(key, draft).await
         });

@@ -13,6 +13,7 @@ use rustls::pki_types::ServerName as CertificateName;
 use tokio::{net::TcpStream, sync::Semaphore, time};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
+use wade_tasks::spawn_worker;
 
 use crate::{
     Error, Network, Settings, SetupError, Stream,
@@ -116,7 +117,7 @@ impl Connector {
             .handshake(TokioIo::new(stream))
             .await
             .map_err(Error::unreachable)?;
-        tokio::spawn(async move {
+        spawn_worker("outgoing connection", async move {
             // Whoever is waiting for an answer hears of a failure through `sender`.
             driver.await.ok();
             drop(socket);

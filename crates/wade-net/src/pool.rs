@@ -12,6 +12,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{self, Instant},
 };
+use wade_tasks::spawn_service;
 
 use crate::connect::{Connection, MAX_CONNECTIONS};
 
@@ -58,7 +59,9 @@ impl Pool {
     }
 
     pub(crate) async fn turn(&self, name: &ServerName) -> Turn {
-        self.sweeper.call_once(|| drop(tokio::spawn(sweep(Arc::downgrade(&self.servers)))));
+        self.sweeper.call_once(|| {
+            spawn_service("idle connections", sweep(Arc::downgrade(&self.servers)));
+        });
         let server = Arc::clone(self.servers.lock().entry(name.to_owned()).or_insert_with(|| {
             Arc::new(Server {
                 turns: Semaphore::new(MAX_PER_SERVER).into(),

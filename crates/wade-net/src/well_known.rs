@@ -13,6 +13,7 @@ use tokio::{
     time::{self, Instant},
 };
 use url::{Position, Url};
+use wade_tasks::{Backoff, spawn};
 
 use crate::{
     Error, body,
@@ -27,8 +28,7 @@ const MAX_SERVERS: usize = 16_384;
 const DEFAULT_LIFETIME: Duration = Duration::from_hours(24);
 const MIN_LIFETIME: Duration = Duration::from_mins(1);
 const MAX_LIFETIME: Duration = Duration::from_hours(48);
-const FIRST_ERROR_LIFETIME: Duration = Duration::from_secs(15);
-const MAX_ERROR_LIFETIME: Duration = Duration::from_hours(1);
+const ERROR_LIFETIME: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(1));
 
 pub(crate) struct WellKnown {
     connector: Arc<Connector>,
@@ -57,7 +57,7 @@ impl WellKnown {
         let url = format!("https://{server}:{}/.well-known/matrix/server", self.https_port);
         let connector = self.connector.clone();
         // A task of its own, so that a slow outcome is remembered even if every caller gives up.
-        let refresh = tokio::spawn(async move {
+        let refresh = spawn(async move {
             let outcome = time::timeout(FETCH_TIMEOUT, fetch(&connector, &url)).await;
             answer.record(outcome.unwrap_or(Err(Error::TimedOut)));
             answer.delegate.clone()
@@ -79,8 +79,7 @@ impl Answer {
             Ok((delegate, lifetime)) => (Some(delegate), lifetime, 0),
             Err(error) => {
                 tracing::debug!(%error, "no delegation found");
-                let backoff = FIRST_ERROR_LIFETIME * 2u32.pow(self.failures.min(16));
-                (None, backoff.min(MAX_ERROR_LIFETIME), self.failures + 1)
+                (None, ERROR_LIFETIME.nth(self.failures), self.failures + 1)
             }
         };
         *self = Self { delegate, expires: Some(Instant::now() + lifetime), failures };

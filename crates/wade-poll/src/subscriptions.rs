@@ -23,6 +23,7 @@ use wade_store::{
     Store,
     change_index::{Cursor, Kinds, Subject},
 };
+use wade_tasks::spawn_service;
 
 /// So that one user's first syncs, which are slow, cannot take all the readers.
 const READS_PER_USER: usize = 2;
@@ -62,7 +63,7 @@ impl Subscriptions {
         let head = store.changes().head();
         let (next_id, by_subject) = Default::default();
         let shared = Arc::new(Shared { store, reads_per_room, next_id, by_subject });
-        tokio::spawn(shared.clone().ring_from(head));
+        spawn_service("waking syncs", shared.clone().ring_from(head));
         Self(shared)
     }
 

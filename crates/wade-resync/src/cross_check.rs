@@ -24,6 +24,7 @@ use std::collections::HashMap;
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::sync::mpsc;
 use wade_rooms::{Room, Rooms};
+use wade_tasks::spawn_service;
 
 use self::driver::{Driver, Handle};
 use crate::peer_client::PeerClients;
@@ -37,7 +38,7 @@ pub struct CrossChecks(mpsc::Sender<(Room, OwnedServerName)>);
 impl CrossChecks {
     pub fn start(us: OwnedServerName, rooms: Rooms, peer_clients: PeerClients) -> Self {
         let (disputes, inbox) = mpsc::channel(MAX_DISPUTES);
-        tokio::spawn(supervise(us, rooms, peer_clients, inbox));
+        spawn_service("cross-checks", supervise(us, rooms, peer_clients, inbox));
         Self(disputes)
     }
 

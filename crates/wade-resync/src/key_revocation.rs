@@ -14,11 +14,13 @@ use tokio::time;
 use wade_graph::{Event, EventIndex, Pdu, Unverified};
 use wade_keys::{Dispute, Witnesses, verify::Verifier};
 use wade_rooms::{Authenticity, Result, Room, Rooms, View};
+use wade_tasks::Backoff;
 
 use crate::peer_client::{PeerClients, Sighting};
 
 const ASK_OWNERS_EVERY: Duration = Duration::from_hours(1);
-const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+/// Between two passes. Their number is bounded, so the pause need not be.
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::MAX);
 /// The pauses double, so witnesses that stay silent are waited for during about three days.
 const MAX_PASSES: u32 = 17;
 
@@ -55,7 +57,7 @@ pub async fn supervise(rooms: Rooms, peer_clients: PeerClients) {
             None => Ok(Pass::Inconclusive),
         };
         let pass = pass.inspect_err(|error| tracing::warn!(?dispute, "the audit failed: {error}"));
-        (*due, *passes) = (Instant::now() + SHORTEST_PAUSE * 2_u32.pow(*passes), *passes + 1);
+        (*due, *passes) = (Instant::now() + BACKOFF.nth(*passes), *passes + 1);
         // The first pass misses what had been verified and not yet stored.
         if *passes > 1 && pass.is_ok_and(|pass| pass == Pass::Conclusive) || *passes == MAX_PASSES {
             keys.close(dispute);

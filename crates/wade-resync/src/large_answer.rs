@@ -17,10 +17,11 @@ use tokio::task;
 use wade_graph::{Listed, Unverified};
 use wade_keys::{
     WayIn,
-    verify::{Awaited, Verifier, joined, parse, usable},
+    verify::{Awaited, Verifier, parse, usable},
 };
 use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
+use wade_tasks::{joined, spawn};
 
 use self::index::Place;
 pub use self::{
@@ -116,7 +117,7 @@ impl LargeAnswers {
                 sort_out(&room.view(), places.into_iter().filter_map(read))
             };
             let (verifier, way) = (self.verifier.clone(), way.clone());
-            joined(tokio::spawn(async move { verifier.verify_in_bulk(&way, read, awaited).await }))
+            joined(spawn(async move { verifier.verify_in_bulk(&way, read, awaited).await }))
         };
         let starts = (0..places.len()).step_by(BATCH);
         let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);

@@ -26,6 +26,7 @@ use wade_graph::{Digest, FullState, Identity};
 use wade_keys::threads::Background;
 use wade_protocol::manifest::Manifest;
 use wade_rooms::{Room, View};
+use wade_tasks::spawn_worker;
 
 use self::plan::Plan;
 pub use self::{
@@ -181,7 +182,10 @@ impl Snapshots {
         let snapshots = rooms.entry(room.to_owned()).or_default();
         snapshots.drain(..snapshots.len().saturating_sub(MAX_STOCKS - 1));
         snapshots.push(Snapshot { chunk_file: chunk_file.clone(), plan });
-        tokio::spawn(self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&chunk_file)));
+        spawn_worker(
+            "snapshot expiry",
+            self.clone().clear_when_idle(room.to_owned(), Arc::downgrade(&chunk_file)),
+        );
         Ok(chunk_file)
     }
 

@@ -17,6 +17,7 @@ use tokio::{
 };
 use wade_graph::Identity;
 use wade_store::Batch;
+use wade_tasks::{spawn, spawn_worker};
 
 use self::queue::{Arrivals, Job, Queued};
 pub(crate) use self::queue::{Queue, Urgency};
@@ -62,7 +63,7 @@ impl Writer {
             is_status_behind: queue.is_status_behind.clone(),
             jobs: queue.jobs.downgrade(),
         };
-        tokio::spawn(Arc::new(writer).run(engine, arrivals));
+        spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
         (queue, watcher)
     }
 
@@ -127,7 +128,7 @@ impl Writer {
     fn start(&self, merge: MergeJob) {
         let (cache, Some(jobs)) = (self.cache.clone(), self.jobs.upgrade()) else { return };
         let queue = Queue { jobs, is_status_behind: self.is_status_behind.clone() };
-        tokio::spawn(async move {
+        spawn(async move {
             let (store, caches, job) = (cache.store.clone(), cache.caches.clone(), merge.clone());
             let permit = caches.resolving.acquire().await;
             let resolution = store.read(move |_| job.work_out(&cache)).await;

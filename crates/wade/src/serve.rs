@@ -63,6 +63,7 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
             let outcome = tokio::select! {
                 () = stop_signal => Ok(()),
                 damage = home.store.damage() => Err(damage).with_context(|| home.storage.cannot_use()),
+                name = wade_tasks::failed_service() => Err(anyhow::anyhow!("the task \"{name}\" has panicked")),
                 () = availability::lost(lease.as_ref()) => {
                     // All that this process remembers is out of date, and must not be used again.
                     tracing::warn!("this process has lost the right to write, and starts over");

@@ -18,6 +18,7 @@ use tokio::{
 };
 use wade_protocol::gossip::Role;
 use wade_rooms::Room;
+use wade_tasks::spawn_worker;
 
 use super::{
     Hub, Parts,
@@ -88,7 +89,7 @@ impl Driver {
             parts,
         };
         let entries = driver.entries.subscribe();
-        tokio::spawn(driver.run(inbox));
+        spawn_worker("gossip", driver.run(inbox));
         Hub { inputs, entries }
     }
 

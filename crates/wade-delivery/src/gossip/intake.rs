@@ -13,6 +13,7 @@ use wade_graph::{Unverified, Verified};
 use wade_keys::{Refused, Route, WayIn, verify::Verifier};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::{Arrival, LogIndex, Room};
+use wade_tasks::spawn_worker;
 
 use super::{
     Parts,
@@ -73,7 +74,7 @@ impl Intake {
         driver: mpsc::Sender<Input>,
     ) -> Self {
         let (queue, runs) = mpsc::unbounded_channel();
-        tokio::spawn(Worker { room, parts, seen: seen.clone(), driver }.run(runs));
+        spawn_worker("gossip intake", Worker { room, parts, seen: seen.clone(), driver }.run(runs));
         Self { seen, queue, space: Semaphore::new(MAX_WAITING_BYTES as usize).into() }
     }
 

@@ -12,6 +12,7 @@ use wade_keys::{KeyNeed, Route, WayIn, verify::parse};
 use wade_protocol::gossip::{Request, Role};
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::Room;
+use wade_tasks::spawn;
 
 use super::{
     Parts,
@@ -95,9 +96,7 @@ impl Link {
         if !stripped.is_empty() {
             let (inbox, room) = (self.parts.inbox.clone(), self.room.id().to_owned());
             let neighbour = self.neighbour.clone();
-            tokio::spawn(
-                async move { inbox.take(Route::Gossip, room, stripped, &neighbour).await },
-            );
+            spawn(async move { inbox.take(Route::Gossip, room, stripped, &neighbour).await });
         }
         self.intake.offer(&self.neighbour, copies).await;
         Ok(())

@@ -9,6 +9,7 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
+use wade_tasks::Backoff;
 
 pub(super) const OUTBOUND_NEIGHBOURS: usize = 3;
 
@@ -27,8 +28,7 @@ pub(super) const ROTATION: Duration = Duration::from_secs(15);
 pub(super) const STRANDING: Duration = Duration::from_secs(30);
 
 /// A host that has failed us is not chosen again for this long, which doubles each time.
-const MIN_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_mins(5);
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(5));
 
 /// Between failures and new choices, as a fraction of the time for which we have had no stream.
 const OUTAGE_DIVISOR: u32 = 8;
@@ -91,7 +91,7 @@ impl Neighbours {
         now: Instant,
         candidates: Vec<OwnedServerName>,
     ) -> Vec<OwnedServerName> {
-        self.resting.retain(|_, (until, _)| now < *until + MAX_BACKOFF);
+        self.resting.retain(|_, (until, _)| now < *until + BACKOFF.longest);
         let is_free = |server: &OwnedServerName| {
             self.all().all(|neighbour| neighbour != server)
                 && self.resting.get(server).is_none_or(|(until, _)| *until <= now)
@@ -144,7 +144,7 @@ impl Neighbours {
     pub(super) fn ended(&mut self, now: Instant, server: &ServerName) {
         if let Some(host) = self.hosts.extract_if(.., |host| host.server == server).last() {
             let last = self.resting.get(server).filter(|_| now < host.since + SHORTEST_STAY);
-            let rest = last.map_or(MIN_BACKOFF, |(_, rest)| MAX_BACKOFF.min(*rest * 2));
+            let rest = last.map_or(BACKOFF.first, |(_, rest)| BACKOFF.after(*rest));
             self.resting.insert(host.server, (now + rest, rest));
             self.is_rotating = false;
         }
@@ -177,8 +177,8 @@ impl Neighbours {
 
     fn pause(&self, now: Instant, found_nobody: bool) -> Duration {
         match self.alone_since {
-            Some(since) => ((now - since) / OUTAGE_DIVISOR).clamp(SHORTEST_PAUSE, MAX_BACKOFF),
-            None if found_nobody => MIN_BACKOFF,
+            Some(since) => ((now - since) / OUTAGE_DIVISOR).clamp(SHORTEST_PAUSE, BACKOFF.longest),
+            None if found_nobody => BACKOFF.first,
             None => SHORTEST_PAUSE,
         }
     }

@@ -18,6 +18,7 @@ use tokio::{
 };
 use wade_resync::failure::Failure;
 use wade_rooms::{Error, Result, Room, Rooms};
+use wade_tasks::spawn;
 
 use super::{Shared, driver::peers_of, machine::Peers, round::Round};
 
@@ -61,7 +62,7 @@ impl CatchUp {
     /// Holds back the first request for `room`. Peers have `timeout` to name their heads.
     pub(super) fn after_start(&self, room: Room, timeout: Duration) {
         let (this, block) = (self.clone(), room.block_sends());
-        tokio::spawn(async move {
+        spawn(async move {
             block.matters().await;
             let (began, level) = (Instant::now(), this.attempt(&room, timeout).await);
             let (room, took) = (room.id(), began.elapsed());

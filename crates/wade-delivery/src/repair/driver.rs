@@ -13,6 +13,7 @@ use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
 use wade_protocol::Extension;
 use wade_rooms::{LogIndex, Result, Room, Status, View};
+use wade_tasks::spawn_worker;
 
 use super::{
     Claim, Shared,
@@ -36,10 +37,10 @@ impl Driver {
     pub(super) fn spawn(room: Room, shared: Arc<Shared>) -> mpsc::Sender<Claim> {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
-        tokio::spawn(merge::merge_lasting_forks(room.clone(), shared.clone()));
+        spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
         let driver =
             Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
-        tokio::spawn(driver.run(claims));
+        spawn_worker("repair", driver.run(claims));
         handle
     }
 

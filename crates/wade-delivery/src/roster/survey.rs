@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use ruma::{OwnedRoomId, OwnedServerName};
 use tokio::{sync::Mutex, task::JoinHandle, time};
 use wade_rooms::{Room, Rooms};
+use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Roster, Rosters};
 
@@ -31,9 +32,8 @@ const NEWCOMERS_PAUSE: Duration = Duration::from_secs(3);
 /// To answer, before a stranger is taken for plain. It may have been starting, as we were.
 const CHANCES: usize = 2;
 
-/// Between two passes over those that have not answered. It doubles each time.
-const SHORTEST_PAUSE: Duration = Duration::from_secs(10);
-const LONGEST_PAUSE: Duration = Duration::from_hours(6);
+/// Between two passes over those that have not answered.
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_hours(6));
 
 pub struct Survey {
     surveyor: Surveyor,
@@ -58,7 +58,7 @@ impl Survey {
         let is_idle = self.rooms.get(room.id()).is_none_or(JoinHandle::is_finished);
         if is_idle && self.surveyor.has_work_in(room) {
             let asking = self.surveyor.clone().ask_around(room.clone());
-            self.rooms.insert(room.id().to_owned(), tokio::spawn(asking));
+            self.rooms.insert(room.id().to_owned(), spawn_worker("key survey", asking));
         }
     }
 }
@@ -78,10 +78,10 @@ impl Surveyor {
         if !self.rosters.of(&room).is_surveyed {
             self.first_pass(&room).await;
         }
-        let mut pause = SHORTEST_PAUSE;
+        let mut pause = BACKOFF.first;
         while self.has_work_in(&room) {
             time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause = BACKOFF.after(pause);
             self.ask(&room, self.rosters.of(&room).unknown).await;
         }
     }

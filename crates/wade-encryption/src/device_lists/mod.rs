@@ -25,6 +25,7 @@ use wade_http::Result;
 use wade_limits::encryption as limits;
 use wade_rooms::Rooms;
 use wade_store::{Batch, Store, encryption::Reader};
+use wade_tasks::spawn_service;
 
 pub use self::changes::{DeviceListChanges, PartialRooms, Window};
 use self::{
@@ -51,7 +52,10 @@ impl DeviceLists {
         edu_handlers: &EduHandlers,
     ) -> Self {
         let (remote_keys, changed) = (RemoteKeys::new(), Arc::new(Notify::new()));
-        tokio::spawn(Announcer::new(store.clone(), rooms.clone(), edu_queue).run(changed.clone()));
+        spawn_service(
+            "device list updates",
+            Announcer::new(store.clone(), rooms.clone(), edu_queue).run(changed.clone()),
+        );
         Incoming::new(store.clone(), rooms.clone(), remote_keys.clone()).register(edu_handlers);
         Self { store, rooms, remote_keys, changed }
     }

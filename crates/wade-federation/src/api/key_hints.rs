@@ -25,6 +25,7 @@ use wade_protocol::{
     fast_join::{KeyHints, MAX_LISTED, PREFERENCE},
 };
 use wade_rooms::{Display, LogIndex, Result, Room, View};
+use wade_tasks::spawn;
 
 use super::{Api, peer::Peer};
 
@@ -57,7 +58,7 @@ impl Caller<Api> for Applicant {
             return Ok(Self { claims_to_be, is_fast_join, proof: None });
         };
         let (request, api) = (request.clone(), api.clone());
-        let proof = tokio::spawn(async move { Peer::authenticate(&request, &api).await });
+        let proof = spawn(async move { Peer::authenticate(&request, &api).await });
         Ok(Self {
             claims_to_be: claim.origin,
             is_fast_join,

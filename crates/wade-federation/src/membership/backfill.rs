@@ -8,7 +8,7 @@ use ruma::{OwnedEventId, OwnedServerName, UInt};
 use tokio::time::{self, Instant};
 use wade_keys::{
     Route, WayIn,
-    verify::{joined, parse, usable},
+    verify::{parse, usable},
 };
 use wade_net::Limits;
 use wade_protocol::backfill;
@@ -18,6 +18,7 @@ use wade_resync::{
     peer_client::Precedent,
 };
 use wade_rooms::{History, Room, Stop};
+use wade_tasks::{joined, spawn};
 
 use super::Remote;
 
@@ -62,7 +63,7 @@ impl Remote {
         let oldest = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|gap| gap.oldest)));
         let Some(before) = oldest().await? else { return Ok(false) };
         let (remote, room) = (self.clone(), room.clone());
-        let work = tokio::spawn(async move {
+        let work = spawn(async move {
             let _turn = remote.backfills.take(room.id()).await;
             match room.read(move |view| view.gap(stay)).await? {
                 Some(gap) if gap.oldest == before => remote.fill(&room, stay, gap.frontier).await,

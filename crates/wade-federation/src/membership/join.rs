@@ -17,11 +17,9 @@ use ruma::{
 };
 use serde::Deserialize;
 use tokio::{task::JoinHandle, time};
+use tracing::Instrument;
 use wade_graph::{AuthEvents, Listed, Membership, RoomVersion, Slot, Verified};
-use wade_keys::{
-    Route, WayIn, Witnesses,
-    verify::{Awaited, joined},
-};
+use wade_keys::{Route, WayIn, Witnesses, verify::Awaited};
 use wade_net::Begun;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
@@ -29,6 +27,7 @@ use wade_resync::{
 };
 use wade_rooms::{Error, JoinAnswer, Members, Room, View};
 use wade_store::joins::BegunJoin;
+use wade_tasks::{joined, spawn};
 
 use self::{fast_join::Prefetch, resume::may_have_been_taken};
 use super::{
@@ -77,9 +76,10 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
+        let span = tracing::info_span!("join", %room, %user);
         let (room, user) = (room.to_owned(), user.to_owned());
         let join = BegunJoin { room, user, via: via.to_vec(), content };
-        Ok(joined(tokio::spawn(self.clone().join_in_turn(join))).await?)
+        Ok(joined(spawn(self.clone().join_in_turn(join).instrument(span))).await?)
     }
 
     /// Waits, for a while, if `room` is about to get its first member from this server.
@@ -184,11 +184,11 @@ impl Remote {
         };
         enter.await.map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        tokio::spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
+        spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
         } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {
-            tokio::spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
+            spawn(sweep::sweep(self.peer_clients.clone(), room.clone(), resident.clone()));
         }
 
         // If another of our users is in the room, the join waits for its parents like any event.

@@ -24,6 +24,7 @@ use wade_resync::{
     room_locks::RoomLocks,
 };
 use wade_rooms::MembershipRecord;
+use wade_tasks::spawn_worker;
 
 use super::{Remote, content_of, membership_at_peer::MembershipAtPeer};
 
@@ -40,7 +41,7 @@ impl Remote {
         let turns = RoomLocks::default();
         while let Some(reminder) = reminders.recv().await {
             let (remote, turns) = (self.clone(), turns.clone());
-            tokio::spawn(async move {
+            spawn_worker("lost membership", async move {
                 // Most likely the peer has yet to hear of a leave or a kick.
                 time::sleep(remote.first_pause()).await;
                 if let Err(failure) = remote.look_into(&reminder, &turns).await {

@@ -9,29 +9,29 @@ use std::time::Duration;
 use tokio::time;
 use wade_resync::failure::RemoteError;
 use wade_rooms::Room;
+use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
 
 /// A plain peer expects no such request sooner (ruling 10), and by then most edges are in.
-const FIRST_PAUSE: Duration = Duration::from_secs(30);
-const LONGEST_PAUSE: Duration = Duration::from_mins(10);
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_mins(10));
 
 impl Remote {
     pub(crate) async fn backfill_unasked(self) {
         loop {
             for room in self.rooms.awaiting_backfill().await {
-                tokio::spawn(self.clone().backfill_while_due(room));
+                spawn_worker("backfill", self.clone().backfill_while_due(room));
             }
         }
     }
 
     async fn backfill_while_due(self, room: Room) {
-        let mut pause = FIRST_PAUSE;
+        let mut pause = BACKOFF.first;
         let has_passed = || room.until(|status| !status.is_due_for_backfill());
         while time::timeout(pause, has_passed()).await.is_err() {
             pause = match self.walk_on(&room).await {
                 Ok(true) => Duration::ZERO,
-                Ok(false) | Err(_) => (pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
+                Ok(false) | Err(_) => BACKOFF.after(pause),
             };
         }
     }

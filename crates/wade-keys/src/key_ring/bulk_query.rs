@@ -13,6 +13,7 @@ use tokio::{
     sync::watch,
     time::{self, Instant},
 };
+use wade_tasks::spawn;
 
 use super::{
     Asker, KeyNeed, KeyRing, KeyUse,
@@ -64,7 +65,7 @@ impl KeyRing {
         let needs =
             Vec::from_iter(needs.filter(|need| !self.meets(need, &room, KeyUse::OldEvents)));
         let (progress, news) = watch::channel(());
-        tokio::spawn(async move {
+        spawn(async move {
             let search = async {
                 let began = Instant::now();
                 let canvass = |share: &[KeyNeed]| keys.canvass(share.to_vec(), &witnesses);
@@ -92,7 +93,7 @@ impl KeyRing {
     /// that are left. A lone witness is heard only after the owner has had its chance.
     async fn canvass(&self, mut needs: Vec<KeyNeed>, witnesses: &Witnesses) -> Vec<KeyNeed> {
         let (keys, for_notaries, room) = (self.clone(), needs.clone(), &witnesses.room);
-        tokio::spawn(async move { keys.ask_notaries(&for_notaries, Asker::Rooms, || {}).await });
+        spawn(async move { keys.ask_notaries(&for_notaries, Asker::Rooms, || {}).await });
         // They are drawn by lot, since those that a room is joined through have enough to send.
         let mut first = Vec::from_iter(witnesses.all());
         first.shuffle(&mut rand::rng());
@@ -121,7 +122,7 @@ impl KeyRing {
         }
         if needs.is_empty() {
             // Otherwise the search that follows asks every witness again.
-            tokio::spawn(self.clone().hear_out(room.clone(), open));
+            spawn(self.clone().hear_out(room.clone(), open));
         }
         needs
     }

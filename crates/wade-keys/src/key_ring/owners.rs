@@ -11,6 +11,7 @@ use tokio::{
     time::{self, Instant},
 };
 use wade_limits::{Address, Leases, strangers::KEY_REQUESTS};
+use wade_tasks::{Backoff, spawn};
 
 const MAX_REMEMBERED: usize = 16_384;
 
@@ -24,8 +25,7 @@ pub(super) const SILENCE: Duration = Duration::from_secs(5);
 /// For this long after a request has failed, its owner counts as unreachable without a new one.
 const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(2);
 
-const MIN_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_mins(5);
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(5));
 /// After this long without a request, the back-off starts short again.
 const FORGET_AFTER: Duration = Duration::from_hours(1);
 
@@ -160,10 +160,10 @@ impl Owners {
         let (mut sent, mut repeats, mut previous_failure) = (Instant::now(), 0, None);
         if let Some(last) = requests.get(owner) {
             let Some((ended, reach)) = *last.ended.borrow() else { return Some(last.clone()) };
-            let backoff = MAX_BACKOFF.min(MIN_BACKOFF * 2u32.pow(last.repeats.min(16)));
+            let backoff = BACKOFF.nth(last.repeats);
             match if_asked_lately {
                 IfAskedLately::BackOff if ended.elapsed() < backoff => return None,
-                _ => sent = sent.max(ended + MIN_BACKOFF),
+                _ => sent = sent.max(ended + BACKOFF.first),
             }
             repeats = if ended.elapsed() < FORGET_AFTER { last.repeats + 1 } else { 0 };
             previous_failure = (reach == Reach::Failed).then_some(ended);
@@ -172,7 +172,7 @@ impl Owners {
         let (end, ended) = watch::channel(None);
         let (in_flight, awaited, usual_wait) =
             (self.in_flight.clone(), self.awaited.clone(), self.usual_wait.clone());
-        tokio::spawn(async move {
+        spawn(async move {
             let request = async move {
                 if sent > Instant::now() {
                     time::sleep_until(sent).await;

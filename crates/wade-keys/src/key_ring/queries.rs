@@ -21,6 +21,7 @@ use tokio::{
 };
 use wade_graph::Unverified;
 use wade_net::{Limits, Transport};
+use wade_tasks::spawn;
 
 use super::{KeyNeed, KeyRing, document::Document, key::Key};
 
@@ -130,7 +131,7 @@ impl Queries {
     async fn put_in_turn(self, source: OwnedServerName, query: Request) -> Option<Vec<Document>> {
         let turn = time::timeout(LIMITS.timeout, self.turns_at(&source).acquire_owned());
         let turn = turn.await.ok()?;
-        let asking = tokio::spawn(async move {
+        let asking = spawn(async move {
             let _turn = turn;
             self.put(source, query).await
         });

@@ -18,6 +18,7 @@ use tokio::{
     sync::watch,
     time::{self, Instant},
 };
+use wade_tasks::spawn;
 
 use super::{
     Asker, KeyNeed, KeyRing, KeyUse,
@@ -141,7 +142,7 @@ impl KeyRing {
         let for_others = needs.iter().filter(|need| !is_fruitless(need)).cloned().collect();
         let (keys, witnesses) = (self.clone(), witnesses.clone());
         let search = Search { keys, needs: for_others, witnesses, key_use, asker, progress };
-        tokio::spawn(search.run(slow));
+        spawn(search.run(slow));
         while !needs.is_empty() && news.changed().await.is_ok() {
             needs.retain(is_unmet);
         }
@@ -172,9 +173,7 @@ impl Search {
         // A slow notary's answer is still worth having for the next time.
         let (keys, needs, asker) = (self.keys.clone(), self.needs.clone(), self.asker);
         let (answered, mut answers) = watch::channel(());
-        tokio::spawn(async move {
-            keys.ask_notaries(&needs, asker, || answered.send_replace(())).await
-        });
+        spawn(async move { keys.ask_notaries(&needs, asker, || answered.send_replace(())).await });
         let notaries = time::timeout(SILENCE, async {
             while answers.changed().await.is_ok() {
                 self.report();
@@ -227,7 +226,7 @@ impl Search {
             join_all(slow.iter().map(KeyRequest::settled)).await;
         }
         self.report();
-        tokio::spawn(self.keys.clone().hear_out(room.clone(), answers));
+        spawn(self.keys.clone().hear_out(room.clone(), answers));
     }
 
     fn unmet(&self) -> Vec<KeyNeed> {

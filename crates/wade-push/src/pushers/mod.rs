@@ -23,6 +23,7 @@ use wade_store::{
     change_index::{Cursor, Kind, Subject},
     pushers::{PusherKey, PusherRecord},
 };
+use wade_tasks::{spawn_service, spawn_worker};
 
 use self::{gateway::Gateway, worker::Worker};
 use crate::notifications::Notifications;
@@ -51,7 +52,8 @@ impl Pushers {
         web: WebClient,
     ) -> Self {
         let running = BTreeMap::new();
-        tokio::spawn(
+        spawn_service(
+            "pushers",
             Supervisor { store: store.clone(), poller, notifications, web, running }.run(),
         );
         Self { store, adding: Arc::default() }
@@ -179,7 +181,7 @@ impl Supervisor {
         let Self { store, poller, notifications, web, .. } = self;
         let gateway = Gateway::new(web.clone(), &record);
         let (store, poller, notifications) = (store.clone(), poller.clone(), notifications.clone());
-        AbortOnDropHandle::new(tokio::spawn(async move {
+        AbortOnDropHandle::new(spawn_worker("pusher", async move {
             match gateway {
                 Ok(gateway) => {
                     Worker::new(store, poller, notifications, gateway, record).run().await

@@ -17,6 +17,7 @@ use wade_store::{
     change_index::Cursor,
     pushers::{PusherKey, PusherRecord},
 };
+use wade_tasks::Backoff;
 
 use super::{
     gateway::{Gateway, Outcome},
@@ -26,8 +27,7 @@ use crate::notifications::{Notifications, Recipient};
 
 /// The pause after each look. In a busy room a pusher thus takes many events at a time.
 const PAUSE: Duration = Duration::from_millis(500);
-const FIRST_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_hours(1);
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 /// How often the position is saved while nothing is pushed, so that a restart has little to redo.
 const SAVE_EVERY: Duration = Duration::from_mins(10);
 
@@ -68,18 +68,18 @@ impl Worker {
 
     /// Ends only if the gateway rejects the pusher's key.
     pub(super) async fn run(mut self) {
-        let mut backoff = FIRST_BACKOFF;
+        let mut backoff = BACKOFF.first;
         loop {
             match self.push_next().await {
                 Ok(Outcome::KeyRejected) => return,
                 Ok(Outcome::Done) => {
-                    backoff = FIRST_BACKOFF;
+                    backoff = BACKOFF.first;
                     sleep(PAUSE).await;
                 }
                 Err(error) => {
                     tracing::info!(user = %self.key.user_id, ?backoff, "cannot push: {error}");
                     sleep(backoff).await;
-                    backoff = MAX_BACKOFF.min(2 * backoff);
+                    backoff = BACKOFF.after(backoff);
                 }
             }
         }

@@ -15,6 +15,7 @@ use tokio::{
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
 use wade_rooms::{Display, LogIndex, Result, Room, Unchecked, View};
+use wade_tasks::spawn_worker;
 
 use super::{
     MAX_DISPUTES,
@@ -60,7 +61,7 @@ impl Driver {
         let handle = Handle { news: news.clone(), disputes: sender };
         let (machine, forgeries) = Default::default();
         let mut driver = Self { us, room, peer_clients, machine, forgeries, news, disputes };
-        tokio::spawn(async move {
+        spawn_worker("cross-check", async move {
             loop {
                 if let Err(error) = driver.step().await {
                     tracing::warn!(room = %driver.room.id(), "its state cannot be checked: {error}");

@@ -8,6 +8,7 @@ use std::{
 use ruma::OwnedServerName;
 use wade_graph::{EventIndex, Trust};
 use wade_rooms::View;
+use wade_tasks::Backoff;
 
 /// Ruling 10. It also gathers the edges of a join, so that one question covers them all.
 pub(super) const PLAIN_PEERS_WAIT: Duration = Duration::from_secs(30);
@@ -24,8 +25,7 @@ const MAX_SENDERS: usize = 32;
 /// After this many strangers have failed, the rest of them wait for the next round.
 const MAX_FAILURES: usize = 12;
 
-const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_hours(1));
 const MAX_WAITING_DISPUTES: usize = 8;
 
 /// Why we think that a server is in the room.
@@ -139,9 +139,12 @@ impl Machine {
         // A stranger can always mint an event that wins, so that earns it no more of our time.
         let is_forgiven = corrected > 0 && peer.trust() == Trust::Vouched;
         let has_been_quiet =
-            disputes.backoff_until.is_some_and(|until| until + LONGEST_PAUSE < now);
-        disputes.pause =
-            longer(if is_forgiven || has_been_quiet { Duration::ZERO } else { disputes.pause });
+            disputes.backoff_until.is_some_and(|until| until + BACKOFF.longest < now);
+        disputes.pause = BACKOFF.after(if is_forgiven || has_been_quiet {
+            Duration::ZERO
+        } else {
+            disputes.pause
+        });
         disputes.backoff_until = Some(now + disputes.pause);
     }
 
@@ -158,7 +161,7 @@ impl Machine {
                 }
                 None => {
                     case.failed.clear();
-                    case.pause = longer(case.pause);
+                    case.pause = BACKOFF.after(case.pause);
                     case.due = now + case.pause;
                 }
             }
@@ -223,7 +226,7 @@ impl Case {
 
     /// One that has failed may be the honest one, so it has about an hour to do better.
     fn awaits_somebody(&self) -> bool {
-        self.pause < LONGEST_PAUSE && self.failed.iter().any(|failed| failed.role != Role::Listed)
+        self.pause < BACKOFF.longest && self.failed.iter().any(|failed| failed.role != Role::Listed)
     }
 
     /// A server that only the state source has named proves nothing while there are better ones to await.
@@ -233,8 +236,4 @@ impl Case {
         self.heard.iter().any(is_witness)
             || !self.heard.is_empty() && !candidates.iter().any(is_witness)
     }
-}
-
-fn longer(pause: Duration) -> Duration {
-    (pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
 }

@@ -9,7 +9,7 @@ use ruma::OwnedServerName;
 use wade_graph::EventIndex;
 
 use super::machine::{
-    Candidate, Effect, LONGEST_PAUSE, Machine, PLAIN_PEERS_WAIT,
+    BACKOFF, Candidate, Effect, Machine, PLAIN_PEERS_WAIT,
     Role::{self, Listed, Sender, Vouched},
 };
 
@@ -157,7 +157,7 @@ fn a_server_that_only_the_resident_named_does_not_end_the_wait_for_a_witness() {
     assert!(asked.len() < 31 * 24, "{} questions", asked.len());
     assert_eq!(room.unchecked.len(), 1);
 
-    assert_eq!(names(&room.run(LONGEST_PAUSE, |_| true)), ["via"]);
+    assert_eq!(names(&room.run(BACKOFF.longest, |_| true)), ["via"]);
     assert!(room.unchecked.is_empty());
 }
 
@@ -166,7 +166,7 @@ fn with_nobody_else_in_the_room_the_check_waits_for_somebody() {
     let mut room = Room::new(&["hub"], vec![plain("hub", Vouched)]);
     assert_eq!(room.run(DAY, |_| true), []);
     room.candidates.push(plain("lurker", Listed));
-    assert_eq!(names(&room.run(LONGEST_PAUSE, |_| true)), ["lurker"]);
+    assert_eq!(names(&room.run(BACKOFF.longest, |_| true)), ["lurker"]);
     assert!(room.unchecked.is_empty());
 }
 

@@ -4,13 +4,13 @@ use std::{collections::HashSet, time::Duration};
 
 use ruma::{OwnedServerName, ServerName};
 use tokio::time::Instant;
+use wade_tasks::Backoff;
 
 const MAX_SEEDERS: usize = 8;
 
 /// A chunk that took longer is kept, and its seeder rests.
 const SLOW: Duration = Duration::from_millis(1500);
-const FIRST_BACKOFF: Duration = Duration::from_millis(250);
-const MAX_BACKOFF: Duration = Duration::from_secs(16);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(16));
 
 pub struct Seeders(Vec<Seeder>);
 
@@ -38,7 +38,7 @@ impl Seeders {
             server,
             in_flight: 0,
             backoff_until: now,
-            next_backoff: FIRST_BACKOFF,
+            next_backoff: BACKOFF.first,
         };
         Self(servers.into_iter().take(MAX_SEEDERS).map(seeder).collect())
     }
@@ -48,7 +48,7 @@ impl Seeders {
     pub fn choose(&mut self, now: Instant, tried: &[OwnedServerName]) -> Option<OwnedServerName> {
         let is_fit = |seeder: &&mut Seeder| {
             seeder.backoff_until <= now
-                && (seeder.in_flight == 0 || seeder.next_backoff == FIRST_BACKOFF)
+                && (seeder.in_flight == 0 || seeder.next_backoff == BACKOFF.first)
                 && !tried.contains(&seeder.server)
         };
         let seeder = self.0.iter_mut().filter(is_fit).min_by_key(|seeder| seeder.in_flight)?;
@@ -62,12 +62,12 @@ impl Seeders {
         seeder.in_flight -= 1;
         match how {
             Service::Lied => drop(self.0.remove(at)),
-            Service::Gave if now - asked < SLOW => seeder.next_backoff = FIRST_BACKOFF,
+            Service::Gave if now - asked < SLOW => seeder.next_backoff = BACKOFF.first,
             // Requests that were in flight together fail together, and count once.
             _ if asked < seeder.backoff_until => {}
             Service::Gave | Service::Failed => {
                 seeder.backoff_until = now + seeder.next_backoff;
-                seeder.next_backoff = MAX_BACKOFF.min(2 * seeder.next_backoff);
+                seeder.next_backoff = BACKOFF.after(seeder.next_backoff);
             }
         }
     }
@@ -98,7 +98,7 @@ mod tests {
         seeders.ended(now, &liar, now, Service::Lied);
 
         seeders.choose(now, &[]);
-        assert_eq!(ask(&mut seeders, now + 2 * MAX_BACKOFF), None);
+        assert_eq!(ask(&mut seeders, now + 2 * BACKOFF.longest), None);
     }
 
     #[test]
@@ -122,7 +122,7 @@ mod tests {
         seeders.ended(now, &slow, start, Service::Gave);
 
         assert_eq!(seeders.choose(now, &not_quick), None);
-        assert_eq!(seeders.choose(now + FIRST_BACKOFF, &not_quick), Some(slow));
-        assert_eq!(seeders.choose(now + FIRST_BACKOFF, &not_quick), None);
+        assert_eq!(seeders.choose(now + BACKOFF.first, &not_quick), Some(slow));
+        assert_eq!(seeders.choose(now + BACKOFF.first, &not_quick), None);
     }
 }

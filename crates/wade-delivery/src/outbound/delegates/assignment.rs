@@ -12,6 +12,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName};
 use wade_rooms::Destinations;
+use wade_tasks::Backoff;
 
 /// The most delegates that one event is handed to.
 pub(super) const GROUPS: usize = 64;
@@ -29,9 +30,8 @@ const DETOUR_LASTS: Duration = Duration::from_secs(10);
 /// A server that has just entered has no full state to fill gaps from, and no warm connections.
 pub(super) const PROBATION: Duration = Duration::from_mins(5);
 
-/// It doubles with each failure in a row.
-pub(super) const MIN_BACKOFF: Duration = Duration::from_secs(10);
-const MAX_BACKOFF: Duration = Duration::from_hours(1);
+/// How long a delegate that has failed is given no work.
+pub(super) const BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_hours(1));
 
 /// Which of a group's delegates is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,14 +45,14 @@ pub(super) enum Lane {
 #[derive(Default)]
 pub(super) struct Assignment {
     destinations: Destinations,
-    backoffs: HashMap<OwnedServerName, Backoff>,
+    backoffs: HashMap<OwnedServerName, Suspension>,
     /// With when each came, and its place in the ranking.
     strangers: HashMap<OwnedServerName, (Instant, usize)>,
     last_stranger: Option<Instant>,
     last_detour: Option<usize>,
 }
 
-struct Backoff {
+struct Suspension {
     until: Instant,
     /// How long the next would be.
     next: Duration,
@@ -64,7 +64,7 @@ impl Assignment {
         if self.destinations.servers().next().is_some() {
             for server in destinations.changed_since(&self.destinations) {
                 if destinations.contains(server) && !self.destinations.contains(server) {
-                    let rest = Backoff { until: now + PROBATION, next: MIN_BACKOFF };
+                    let rest = Suspension { until: now + PROBATION, next: BACKOFF.first };
                     self.backoffs.insert(server.clone(), rest);
                 } else if !destinations.contains(server) {
                     self.backoffs.remove(server);
@@ -86,16 +86,20 @@ impl Assignment {
 
     pub(super) fn failed(&mut self, now: Instant, delegate: &ServerName) {
         if self.may_serve(now, delegate) {
-            self.rest(now, delegate, self.backoffs.get(delegate).map_or(MIN_BACKOFF, |it| it.next));
+            self.rest(
+                now,
+                delegate,
+                self.backoffs.get(delegate).map_or(BACKOFF.first, |it| it.next),
+            );
         }
     }
 
     pub(super) fn dismiss(&mut self, now: Instant, delegate: &ServerName) {
-        self.rest(now, delegate, MAX_BACKOFF);
+        self.rest(now, delegate, BACKOFF.longest);
     }
 
     fn rest(&mut self, now: Instant, delegate: &ServerName, length: Duration) {
-        let rest = Backoff { until: now + length, next: MAX_BACKOFF.min(2 * length) };
+        let rest = Suspension { until: now + length, next: BACKOFF.after(length) };
         self.backoffs.insert(delegate.to_owned(), rest);
     }
 

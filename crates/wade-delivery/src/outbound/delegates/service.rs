@@ -18,6 +18,7 @@ use wade_http::MatrixError;
 use wade_keys::Route;
 use wade_protocol::delegation::Report;
 use wade_rooms::{Room, View};
+use wade_tasks::spawn_worker;
 
 use super::{
     ATTEMPTS, Delegates, Distribution, Fate,
@@ -68,7 +69,10 @@ impl DelegateService {
         let turns = quotas.admit(Instant::now(), origin, jobs.iter().map(Job::bytes));
         for (job, turn) in jobs.into_iter().zip(turns.ok_or(MatrixError::limit_exceeded(DISTRUST))?)
         {
-            tokio::spawn(self.clone().work(room.clone(), origin.clone(), job, turn));
+            spawn_worker(
+                "delivery as a delegate",
+                self.clone().work(room.clone(), origin.clone(), job, turn),
+            );
         }
         Ok(quotas.collect(origin, room.id()))
     }

@@ -12,6 +12,7 @@ use tokio::{
 };
 use wade_net::{Limits, Transport};
 use wade_protocol::delegation::{Delegation, MAX_DELEGATIONS, Report, Request, Task};
+use wade_tasks::spawn_worker;
 
 use crate::outbound::load::{Payload, TIMEOUT};
 
@@ -33,7 +34,10 @@ struct Open {
 impl Line {
     pub(super) fn open(transport: Transport, room: &RoomId, delegate: &ServerName) -> Self {
         let (line, waiting) = mpsc::channel(MAX_WAITING);
-        tokio::spawn(converse(transport, room.to_owned(), delegate.to_owned(), waiting));
+        spawn_worker(
+            "delegation",
+            converse(transport, room.to_owned(), delegate.to_owned(), waiting),
+        );
         Self(line)
     }
 

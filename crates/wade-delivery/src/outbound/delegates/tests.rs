@@ -10,7 +10,7 @@ use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::rooms::Span;
 
 use super::{
-    assignment::{Assignment, GROUPS, Lane, MIN_BACKOFF, PROBATION},
+    assignment::{Assignment, BACKOFF, GROUPS, Lane, PROBATION},
     quotas::{DISTRUST, Quotas},
     spot_check::sample,
 };
@@ -79,7 +79,7 @@ fn a_newcomer_carries_only_after_its_probation_and_a_failure_rests_ever_longer()
     assert!(assignment.may_serve(now, &wade[0]) && !assignment.may_serve(now, &wade[1]));
 
     now += PROBATION;
-    for rest in [MIN_BACKOFF, 2 * MIN_BACKOFF, 4 * MIN_BACKOFF] {
+    for rest in [BACKOFF.first, 2 * BACKOFF.first, 4 * BACKOFF.first] {
         assert!(assignment.may_serve(now, &wade[1]));
         assignment.failed(now, &wade[1]);
         assignment.served(now, &wade[1]);

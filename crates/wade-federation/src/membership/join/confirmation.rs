@@ -12,10 +12,11 @@ use ruma::{
 };
 use tokio::time::{self, Instant};
 use wade_graph::{Event, EventIndex, Graph, Slot};
-use wade_keys::{Witnesses, verify::joined};
+use wade_keys::Witnesses;
 use wade_resync::failure::Result;
 use wade_rooms::{Room, View};
 use wade_store::joins::BegunJoin;
+use wade_tasks::{Backoff, joined, spawn, spawn_worker};
 
 use crate::membership::{
     Remote, content_of,
@@ -55,7 +56,7 @@ impl Remote {
             for room in self.rooms.awaiting_join_confirmation().await {
                 let Some(event) = room.status().unconfirmed else { continue };
                 let remote = self.clone();
-                tokio::spawn(async move {
+                spawn_worker("join confirmation", async move {
                     tokio::select! {
                         _ = room.until(|status| status.unconfirmed != Some(event)) => {}
                         () = remote.watch(&room, event) => {}
@@ -92,7 +93,8 @@ impl Remote {
             }
             let is_urgent =
                 (is_partial || !deniers.is_empty()) && began.elapsed() < WATCH * timeout;
-            pause = (pause * 2).min(if is_urgent { timeout / 4 } else { LONGEST_PAUSE });
+            let longest = if is_urgent { timeout / 4 } else { LONGEST_PAUSE };
+            pause = Backoff::new(Duration::ZERO, longest).after(pause);
         }
     }
 
@@ -199,7 +201,7 @@ impl Remote {
             let resumed = join_all(begun.iter().map(|(at, join)| remote.resume(join, *at))).await;
             resumed.into_iter().collect()
         };
-        joined(tokio::spawn(all)).await
+        joined(spawn(all)).await
     }
 
     async fn is_merely_unknown(

@@ -10,6 +10,7 @@ use wade_protocol::{
     Extended, Extension,
     fast_join::{KeyHints, MAX_LISTED, Offer, PREFERENCE},
 };
+use wade_tasks::spawn;
 
 use super::feed::Feed;
 use crate::membership::{
@@ -67,7 +68,7 @@ impl Remote {
             needs.map(|(server, ids, at)| KeyNeed::new(server, ids.iter().map(|id| &**id), *at));
         let (needs, clients) = (needs.collect(), self.peer_clients.clone());
         let way = WayIn::outside(Route::JoinAnswer, room, &join.server);
-        let keys = tokio::spawn(async move {
+        let keys = spawn(async move {
             let speakers = async { clients.keys.meet(speakers.iter().take(MAX_LISTED)) };
             tokio::join!(biased; clients.verifier.find_keys(&way, needs), speakers);
         });

@@ -14,12 +14,13 @@ use tokio::{
 use wade_graph::{RoomVersion, Verified};
 use wade_keys::{
     Route, WayIn,
-    verify::{Verifier, joined, usable},
+    verify::{Verifier, usable},
 };
 use wade_net::Limits;
 use wade_protocol::feed::{Page, Request};
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, History, Room, Rooms};
+use wade_tasks::{joined, spawn};
 
 use crate::membership::handshake::Signed;
 
@@ -46,11 +47,11 @@ struct Checked {
 impl Feed {
     pub(super) fn open(peer_clients: PeerClients, rooms: Rooms, join: Signed) -> Self {
         let (sender, room) = oneshot::channel();
-        tokio::spawn(async move {
+        spawn(async move {
             let check = |page| {
                 let way = WayIn::among(Route::JoinFeed, &rooms, join.event.room_id(), &join.server);
                 let work = check(peer_clients.verifier.clone(), way, join.version, page);
-                joined(tokio::spawn(work))
+                joined(spawn(work))
             };
             let mut pages = Box::pin(pages(&peer_clients, &join).map(check).buffered(PAGES_AHEAD));
             let (mut early, mut room) = (Vec::new(), room);

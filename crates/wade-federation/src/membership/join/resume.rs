@@ -11,11 +11,12 @@ use tokio::time;
 use wade_resync::failure::{Failure, Result};
 use wade_rooms::Error;
 use wade_store::{Batch, Store, StreamPosition, joins::BegunJoin};
+use wade_tasks::{Backoff, spawn_worker};
 
 use crate::membership::Remote;
 
-/// The pauses double from this, so the attempts span about an hour.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
+/// With these pauses the attempts span about an hour.
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 const ATTEMPTS: u32 = 13;
 
 impl Remote {
@@ -28,7 +29,7 @@ impl Remote {
 
     pub(super) fn finish_later(&self, join: BegunJoin, began: StreamPosition) {
         let remote = self.clone();
-        tokio::spawn(async move {
+        spawn_worker("unfinished join", async move {
             if let Err(failure) = remote.resume(&join, began).await {
                 let BegunJoin { room, user, .. } = join;
                 tracing::warn!(%room, %user, "a join could not be finished: {failure}");
@@ -37,7 +38,7 @@ impl Remote {
     }
 
     pub(super) async fn resume(&self, join: &BegunJoin, began: StreamPosition) -> Result<()> {
-        let mut pauses = (1..ATTEMPTS).map(|n| FIRST_PAUSE * 2u32.pow(n - 1));
+        let mut pauses = (1..ATTEMPTS).map(|n| BACKOFF.nth(n - 1));
         loop {
             let turn = self.joins.turns.take(&join.room).await;
             let (user, room) = (join.user.clone(), join.room.clone());

@@ -15,12 +15,13 @@ use tokio::time;
 use wade_graph::{Body, Unverified};
 use wade_keys::{
     Route, WayIn,
-    verify::{joined, parse, usable},
+    verify::{parse, usable},
 };
 use wade_limits::sizes;
 use wade_net::Limits;
 use wade_resync::peer_client::PeerClients;
 use wade_rooms::{Arrival, NeededAs, Room, Status};
+use wade_tasks::{joined, spawn};
 
 /// In a room with fewer servers the usual search will do, and plain peers expect no other (ruling 10).
 pub(super) const FEWEST_SERVERS: usize = 100;
@@ -49,7 +50,7 @@ pub(super) async fn sweep(peer_clients: PeerClients, room: Room, resident: Owned
     let verify = |events| {
         let (verifier, way) =
             (peer_clients.verifier.clone(), WayIn::new(Route::JoinFeed, &room, &resident));
-        joined(tokio::spawn(async move { verifier.verify(&way, events).await }))
+        joined(spawn(async move { verifier.verify(&way, events).await }))
     };
     let pages = stream::unfold(walk, Walk::next_page).take(MAX_PAGES);
     let mut pages = Box::pin(pages.map(verify).buffered(MAX_PAGES));

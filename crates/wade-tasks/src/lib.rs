@@ -1,0 +1,21 @@
+//! Starting tasks, and pausing between their attempts.
+//!
+//! Every task of the server starts here, as one of three kinds:
+//!
+//! | | lasts | logs under | if it panics |
+//! |---|---|---|---|
+//! | [`spawn`] | for one piece of its caller's work | its caller's span | whoever [waits for it](joined) panics |
+//! | [`spawn_worker`] | as long as a room, a peer or a job needs it | its own name | that is logged and counted |
+//! | [`spawn_service`] | as long as the server | its own name | [the server stops](failed_service) |
+//!
+//! A task is stopped by being dropped: with its owner's `JoinSet` or `AbortOnDropHandle`, or with
+//! the runtime. None needs notice, since the server must survive a crash at any moment anyway.
+//! This crate never knows what a task does.
+
+mod backoff;
+mod spawn;
+
+pub use self::{
+    backoff::Backoff,
+    spawn::{failed_service, joined, spawn, spawn_service, spawn_worker},
+};
