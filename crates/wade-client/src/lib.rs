@@ -18,6 +18,7 @@ mod push;
 mod rate_limit;
 mod reading;
 mod receipts;
+mod reports;
 mod rooms;
 mod routes;
 mod services;

@@ -8,7 +8,7 @@ use wade_http::{Routes, SLIDING_SYNC_PATH};
 
 use crate::{
     account, account_data, devices, directory, discovery, encryption, filters, media, presence,
-    profile, push, receipts, rooms, services::Services, sync, third_party, typing, voip,
+    profile, push, receipts, reports, rooms, services::Services, sync, third_party, typing, voip,
 };
 
 type Api = Routes<Services>;
@@ -27,6 +27,7 @@ pub(crate) fn all(services: Services) -> Api {
         profile,
         push,
         receipts,
+        reports,
         rooms,
         sync,
         third_party,
@@ -171,13 +172,19 @@ fn receipts(routes: Api) -> Api {
     routes.serve(receipts::create).serve(receipts::read_markers)
 }
 
+fn reports(routes: Api) -> Api {
+    routes.serve(reports::event).serve(reports::room).serve(reports::user)
+}
+
 fn rooms(routes: Api) -> Api {
     routes
         .serve(rooms::aliases::get)
         .serve(rooms::aliases::create)
         .serve(rooms::aliases::delete)
         .serve(rooms::aliases::list)
+        .serve(rooms::context::context)
         .serve(rooms::create::create)
+        .serve(rooms::dates::nearest_event)
         .serve(rooms::history::event)
         .serve(rooms::history::messages)
         .serve(rooms::members::join)
@@ -192,6 +199,11 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::members::unban)
         .serve(rooms::preview::initial_sync)
         .serve(rooms::preview::events)
+        .serve(rooms::relations::all)
+        .serve(rooms::relations::by_rel_type)
+        .serve(rooms::relations::by_both_types)
+        .serve(rooms::relations::threads)
+        .serve(rooms::search::search)
         .serve(rooms::send::send_message)
         .serve(rooms::send::redact)
         .serve(rooms::send::send_state)

@@ -9,6 +9,7 @@ use wade_directory::Directory;
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
+use wade_index::Indexer;
 use wade_media::Media;
 use wade_net::WebClient;
 use wade_poll::Poller;
@@ -22,7 +23,7 @@ use crate::{
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Aliases, Memberships, Patience},
+    rooms::{Aliases, Memberships, Patience, search::Searches},
     settings::Settings,
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
@@ -54,6 +55,7 @@ services! {
     one_time_keys: OneTimeKeys,
     filters: Filters,
     limiters: Arc<Limiters>,
+    indexer: Indexer,
     media: Media,
     memberships: Memberships,
     nonces: Arc<Nonces>,
@@ -68,6 +70,7 @@ services! {
     receipts: Receipts,
     remote: Remote,
     rooms: Rooms,
+    searches: Searches,
     sent_members: SentMembersCache,
     sessions: Sessions,
     settings: Arc<Settings>,
@@ -87,7 +90,14 @@ impl Services {
         push_gateways: WebClient,
     ) -> Self {
         let Features {
-            directory, encryption, media, openid_tokens, edu_queue, edu_handlers, ..
+            indexer,
+            directory,
+            encryption,
+            media,
+            openid_tokens,
+            edu_queue,
+            edu_handlers,
+            ..
         } = features;
         let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
         let accounts = Accounts::new(us.clone(), store.clone());
@@ -126,6 +136,7 @@ impl Services {
             one_time_keys: encryption.one_time_keys,
             filters: Filters::new(store.clone()),
             limiters,
+            indexer,
             media,
             memberships: Memberships::new(store.clone(), rooms.clone(), remote.clone(), patience),
             nonces: Arc::default(),
@@ -138,6 +149,7 @@ impl Services {
             profiles: Profiles::new(us.clone(), store.clone(), lookups),
             remote,
             rooms,
+            searches: Searches::new(&store),
             sent_members: SentMembersCache::default(),
             settings: Arc::new(settings),
             sliding_connections: sliding::Connections::default(),

@@ -6,6 +6,7 @@
 
 pub(crate) mod about;
 mod chunk;
+mod dates;
 mod delegation;
 mod directory;
 mod encryption;
@@ -40,6 +41,7 @@ use wade_delivery::{
 use wade_directory::Directory;
 use wade_edus::EduHandlers;
 use wade_encryption::{IdentityKeys, OneTimeKeys};
+use wade_index::Indexer;
 use wade_keys::{KeyRing, verify::Verifier};
 use wade_media::Media;
 use wade_protocol::ExtensionMode;
@@ -84,6 +86,7 @@ parts! {
     directory: Directory,
     edu_handlers: EduHandlers,
     identity_keys: IdentityKeys,
+    indexer: Indexer,
     media: Media,
     one_time_keys: OneTimeKeys,
     openid_tokens: OpenIdTokens,
@@ -147,6 +150,7 @@ impl Api {
             .serve(about::well_known)
             .serve(keys::own_keys)
             .serve(keys::query_one)
+            .serve(dates::nearest_event)
             .serve(directory::hierarchy)
             .serve(directory::list)
             .serve(directory::search)

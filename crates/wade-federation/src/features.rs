@@ -5,18 +5,20 @@ use wade_accounts::OpenIdTokens;
 use wade_directory::Directory;
 use wade_edus::{EduHandlers, EduQueue};
 use wade_encryption::Encryption;
+use wade_index::Indexer;
 use wade_media::Media;
 use wade_net::Transport;
 use wade_rooms::Rooms;
 use wade_store::{Result, Store};
 
-/// The features that are not about rooms' events, and that other servers take part in.
+/// The features that both clients and other servers use.
 #[derive(Clone)]
 pub struct Features {
     pub edu_queue: EduQueue,
     pub edu_handlers: EduHandlers,
     pub directory: Directory,
     pub encryption: Encryption,
+    pub indexer: Indexer,
     pub media: Media,
     pub openid_tokens: OpenIdTokens,
 }
@@ -46,6 +48,7 @@ impl Features {
                 edu_queue.clone(),
                 &edu_handlers,
             ),
+            indexer: Indexer::start(store.clone(), rooms.clone()),
             media: Media::new(us.to_owned(), store.clone(), transport.clone(), media),
             openid_tokens: OpenIdTokens::default(),
             edu_queue,

@@ -193,6 +193,7 @@ impl Federation {
         Ok(Self {
             api: Api {
                 directory: features.directory,
+                indexer: features.indexer,
                 media: features.media,
                 openid_tokens: features.openid_tokens,
                 edu_handlers: features.edu_handlers,

@@ -1,6 +1,7 @@
 //! What our own users ask of other servers.
 
 mod backfill;
+mod dates;
 mod handshake;
 mod invite;
 mod join;

@@ -5,7 +5,7 @@
 //! totals, while members and users have a share each of a larger total.
 //!
 //! Every limit is named and explained in the modules [`strangers`], [`members`], [`users`],
-//! [`encryption`], [`media`] and [`sizes`]. There are three kinds:
+//! [`encryption`], [`media`], [`reading`] and [`sizes`]. There are three kinds:
 //!
 //! | limit | kept by | for | when it is reached |
 //! |---|---|---|---|
@@ -26,6 +26,7 @@ mod meter;
 mod payer;
 mod quota;
 mod rate;
+pub mod reading;
 pub mod sizes;
 pub mod strangers;
 pub mod users;

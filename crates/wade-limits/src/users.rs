@@ -37,3 +37,12 @@ pub const PUBLISHED_ROOMS: u64 = 200;
 /// those for servers that have been away the longest. Refusing new ones would let a few dead servers
 /// silence the user in every encrypted room.
 pub const QUEUED_EDU_BYTES: u64 = 64 * MIB as u64;
+
+/// Reports that wait for the operator, from one user.
+pub const REPORTS: u64 = 1000;
+
+/// The reason that is given for a report.
+pub const REPORT_REASON_BYTES: usize = 8192;
+
+/// Searches of messages or of users that are running or waiting. A newer one displaces an older.
+pub const SEARCHES: Budget = Budget { name: "user_searches", each: 4, total: usize::MAX };

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use wade_rooms::{Import, Imported};
+use wade_index::Indexer;
+use wade_rooms::{Import, Imported, Rooms};
 
 use crate::{data_dir::DataDir, home::Home, settings::Settings, storage::Storage};
 
@@ -29,6 +30,10 @@ pub(crate) async fn import(settings: Settings, path: &Path) -> Result<()> {
         outcome.map_err(|(_, error)| {
             anyhow!("{}, line {}: {error}; nothing was imported", path.display(), events.line)
         })?;
+    // Otherwise the server would spend its first moments on this.
+    let rooms = Rooms::open(home.store.clone(), home.identity.clone()).await?;
+    let room = rooms.get(&room_id).context("the imported room is missing")?;
+    Indexer::new(home.store.clone()).finish(&room).await.context("cannot index the room")?;
     println!("Imported {room_id}: {events} events, {rejected} rejected, {joined_members} members");
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedTransactionId, RoomId, UserId};
+use ruma::{EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedTransactionId, RoomId, UserId};
 use serde::{Serialize, Serializer};
 use serde_json::{
     Map,
@@ -28,7 +28,36 @@ pub(crate) struct ClientEvent {
     /// The state event that it replaced, with redactions applied.
     pub(super) replaced: Option<Arc<Event>>,
     pub(super) transaction_id: Option<OwnedTransactionId>,
+    pub(super) relations: Option<Box<Relations>>,
     format: Format,
+}
+
+/// An event's bundled aggregations.
+#[derive(Serialize)]
+pub(super) struct Relations {
+    #[serde(rename = "m.reference", skip_serializing_if = "Option::is_none")]
+    pub references: Option<References>,
+    #[serde(rename = "m.replace", skip_serializing_if = "Option::is_none")]
+    pub edit: Option<ClientEvent>,
+    #[serde(rename = "m.thread", skip_serializing_if = "Option::is_none")]
+    pub thread: Option<ThreadSummary>,
+}
+
+#[derive(Serialize)]
+pub(super) struct References {
+    pub chunk: Vec<Reference>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Reference {
+    pub event_id: OwnedEventId,
+}
+
+#[derive(Serialize)]
+pub(super) struct ThreadSummary {
+    pub latest_event: ClientEvent,
+    pub count: usize,
+    pub current_user_participated: bool,
 }
 
 impl ClientEvent {
@@ -39,6 +68,7 @@ impl ClientEvent {
             context,
             replaced: None,
             transaction_id: None,
+            relations: None,
             format: Format::default(),
         }
     }
@@ -94,6 +124,7 @@ impl Serialize for ClientEvent {
         wire.unsigned.prev_sender = self.replaced.as_deref().map(|event| event.sender());
         wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
         wire.unsigned.transaction_id = self.transaction_id.as_ref();
+        wire.unsigned.relations = self.relations.as_deref();
         if self.format.is_default() {
             return wire.serialize(serializer);
         }
@@ -146,4 +177,6 @@ struct Unsigned<'e> {
     replaces_state: Option<&'e EventId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     redacted_because: Option<Box<Wire<'e>>>,
+    #[serde(rename = "m.relations", skip_serializing_if = "Option::is_none")]
+    relations: Option<&'e Relations>,
 }

@@ -2,6 +2,7 @@
 //!
 //! Everything here blocks, and runs inside [`wade_rooms::Room::read`] or while an answer streams.
 
+mod bundling;
 mod event;
 mod filter;
 mod format;

@@ -1,9 +1,11 @@
 //! One device's view of one room.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
+use ruma::UserId;
 use wade_account_data::IgnoredUsers;
-use wade_graph::{AuthEvents, Event, HistoryVisibility, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, HistoryVisibility, Slot};
+use wade_index::Reader;
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
 
@@ -27,6 +29,10 @@ impl Viewer {
     /// For a user who is known to be joined.
     pub(crate) fn joined(view: &View, session: Session, ignored: IgnoredUsers) -> Self {
         Self { joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
+    }
+
+    pub(crate) fn ignoring_nobody(self) -> Self {
+        Self { ignored: IgnoredUsers::default(), ..self }
     }
 
     /// How far the user may read: to the present, to where they left, or not at all.
@@ -75,6 +81,22 @@ impl Viewer {
         self.cited(event, Slot::member(event.sender()))
     }
 
+    /// A member event for each sender, as it was when they spoke.
+    pub(crate) fn senders<'e>(
+        &self,
+        entries: impl IntoIterator<Item = &'e LogEntry>,
+    ) -> Result<Vec<EventIndex>> {
+        let (mut members, mut seen) = (Vec::new(), HashSet::new());
+        for LogEntry { event, .. } in entries.into_iter().filter(|e| seen.insert(e.event.sender()))
+        {
+            match event.target() == Some(event.sender()) {
+                true => members.push(event.index),
+                false => members.extend(self.cited_member(event)?.map(|cited| cited.index)),
+            }
+        }
+        Ok(members)
+    }
+
     fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
         let Some(slot) = event.slot() else { return Ok(None) };
         let before = self.view.meta(event.index)?.state_before();
@@ -86,5 +108,30 @@ impl Viewer {
 
     fn cited(&self, event: &Event, slot: Slot) -> Result<Option<Arc<Event>>> {
         Ok(AuthEvents::load(&self.view, &event.auth)?.in_slot(slot).cloned())
+    }
+}
+
+impl Reader for Viewer {
+    fn view(&self) -> &View {
+        &self.view
+    }
+
+    fn user(&self) -> &UserId {
+        &self.session.user_id
+    }
+
+    fn ignores(&self, sender: &UserId) -> bool {
+        self.ignored.contains(sender)
+    }
+
+    fn log_end(&self) -> Result<LogIndex> {
+        if self.joined_until == LogIndex::MAX {
+            return Ok(LogIndex::MAX);
+        }
+        Ok(self.reach()?.map_or(LogIndex::MIN, |mark| mark.log_end))
+    }
+
+    fn may_see(&self, entry: &LogEntry) -> Result<bool> {
+        Self::may_see(self, entry)
     }
 }

@@ -1,6 +1,6 @@
 //! Paging through a room's history, and fetching what is not here when a user scrolls back to it.
 
-use std::{collections::HashSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use ruma::api::{
     Direction,
@@ -8,12 +8,13 @@ use ruma::api::{
 };
 use serde::Serialize;
 use wade_federation::Remote;
-use wade_graph::{EventIndex, Pdu};
-use wade_http::{Json, JsonStream, MatrixError, Result};
+use wade_graph::Pdu;
+use wade_http::{Json, JsonStream, Result};
+use wade_index::Indexer;
 use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
 use wade_store::{Moment, Store};
 
-use super::{Patience, not_in_room};
+use super::{Patience, no_such_event, not_in_room};
 use crate::{
     reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
     session::Session,
@@ -24,21 +25,21 @@ const MAX_LIMIT: usize = 1000;
 const MAX_BACKFILLS: usize = 3;
 
 pub(crate) async fn event(
-    rooms: Rooms,
+    (rooms, indexer): (Rooms, Indexer),
     session: Session,
     request: event::Request,
 ) -> Result<Json<ClientEvent>> {
-    let hidden = || MatrixError::not_found("No such event, or you may not see it");
-    let room = rooms.caught_up(&request.room_id).await.ok_or_else(hidden)?;
+    let room = rooms.caught_up(&request.room_id).await.ok_or_else(no_such_event)?;
+    indexer.catch_up(&room).await;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
-        let event = view.find(&request.event_id)?.ok_or_else(hidden)?;
+        let event = view.find(&request.event_id)?.ok_or_else(no_such_event)?;
         let is_visible = match view.log_entry(event.index)? {
             Some(entry) => viewer.may_see(&entry)?,
             None => is_in_state(&viewer, &event)?,
         };
-        is_visible.then_some(()).ok_or_else(hidden)?;
-        Ok(Json(viewer.present(event, Context::Alone)?))
+        is_visible.then_some(()).ok_or_else(no_such_event)?;
+        Ok(Json(viewer.present_one_bundled(event)?))
     })
     .await
 }
@@ -61,7 +62,7 @@ struct Messages {
 }
 
 pub(crate) async fn messages(
-    (store, rooms, remote, patience): (Store, Rooms, Remote, Patience),
+    (store, rooms, remote, patience, indexer): (Store, Rooms, Remote, Patience, Indexer),
     session: Session,
     request: messages::Request,
 ) -> Result<JsonStream> {
@@ -87,6 +88,7 @@ pub(crate) async fn messages(
         Direction::Forward => pager.page(range, pager.limit()).await?,
         Direction::Backward => pager.page_back(&remote, range).await?,
     };
+    indexer.catch_up(&room).await;
     let render = move |store: &Store| {
         let now = store.latest_moment()?;
         pager.render(from.unwrap_or(Token::Place(first, now)), page, now)
@@ -163,25 +165,13 @@ impl Pager {
         };
         let end = rest.map(|rest| near_end(&rest, direction)).or(entries.last().map(past));
         let is_lazy = !self.request.filter.lazy_load_options.is_disabled();
-        let members = is_lazy.then(|| self.senders(&entries)).transpose()?;
-        let chunk = entries.into_iter().map(|entry| viewer.present(entry.event, Context::Alone));
+        let members = is_lazy.then(|| viewer.senders(&entries)).transpose()?;
+        let events = entries.into_iter().map(|entry| entry.event);
         Ok(Messages {
             start,
             end: end.map(|end| Token::Place(end, now)),
-            chunk: chunk.collect::<Result<_, _>>()?,
+            chunk: viewer.present_bundled(events, Context::Alone)?,
             state: members.map(|members| Listing::new(&viewer.view, members, Context::Alone)),
         })
-    }
-
-    /// A member event for each sender, as it was when they spoke.
-    fn senders(&self, entries: &[LogEntry]) -> Result<Vec<EventIndex>> {
-        let (mut members, mut seen) = (Vec::new(), HashSet::new());
-        for LogEntry { event, .. } in entries.iter().filter(|e| seen.insert(e.event.sender())) {
-            match event.target() == Some(event.sender()) {
-                true => members.push(event.index),
-                false => members.extend(self.viewer.cited_member(event)?.map(|cited| cited.index)),
-            }
-        }
-        Ok(members)
     }
 }

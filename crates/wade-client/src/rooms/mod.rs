@@ -1,21 +1,27 @@
 //! Making rooms, coming and going, speaking in them and reading them.
 
 pub(crate) mod aliases;
+pub(crate) mod context;
 pub(crate) mod create;
+pub(crate) mod dates;
 pub(crate) mod history;
 pub(crate) mod members;
 mod memberships;
 mod patience;
 pub(crate) mod preview;
+pub(crate) mod relations;
+pub(crate) mod search;
 pub(crate) mod send;
 pub(crate) mod state;
 
-use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId};
+use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId, UInt};
 use serde_json::value::RawValue;
 use wade_http::{MatrixError, Result};
+use wade_limits::reading;
 use wade_rooms::{Room, Rooms};
 
 pub(crate) use self::{aliases::Aliases, memberships::Memberships, patience::Patience};
+use crate::{reading::Viewer, session::Session};
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.
 const MAX_NESTING: usize = 100;
@@ -23,6 +29,23 @@ const MAX_NESTING: usize = 100;
 /// A room that is not here gets the same answer as one that is closed to the user.
 async fn find(rooms: &Rooms, id: &RoomId) -> Result<Room> {
     rooms.caught_up(id).await.ok_or_else(not_in_room)
+}
+
+/// Refuses a user who may read nothing of the room, before any work is done for them.
+async fn require_access(room: &Room, session: &Session) -> Result<()> {
+    let session = session.clone();
+    let reach = room.read(move |view| Viewer::new(view, session)?.reach()).await?;
+    reach.map(drop).ok_or_else(not_in_room)
+}
+
+fn no_such_event() -> MatrixError {
+    MatrixError::not_found("No such event, or you may not see it")
+}
+
+/// The size of a page that a client has asked for.
+fn page_size(asked: Option<UInt>, default: usize) -> usize {
+    let asked = asked.map(|asked| usize::try_from(asked).unwrap_or(usize::MAX));
+    asked.unwrap_or(default).clamp(1, reading::PAGE_EVENTS)
 }
 
 fn not_in_room() -> MatrixError {

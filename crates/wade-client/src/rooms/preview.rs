@@ -65,8 +65,8 @@ impl Chunk {
         entries: Vec<LogEntry>,
     ) -> Result<Self> {
         let now = store.latest_moment()?;
-        let events = entries.into_iter().map(|entry| viewer.present(entry.event, Context::Alone));
-        let chunk = events.collect::<Result<_, _>>()?;
+        let events = entries.into_iter().map(|entry| entry.event);
+        let chunk = viewer.present_bundled(events, Context::Alone)?;
         Ok(Self { start: Token::Place(range.start, now), end: Token::Place(range.end, now), chunk })
     }
 }

@@ -11,22 +11,25 @@ use ruma::{
 use wade_federation::Remote;
 use wade_graph::{AuthEvents, Draft, Slot};
 use wade_http::{MatrixError, Result};
+use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
-use super::{Aliases, Memberships, Patience, content_from, find, texts};
+use super::{Aliases, Memberships, Patience, content_from, find, relations, texts};
 use crate::session::Session;
 
 pub(crate) async fn send_message(
-    (rooms, patience, remote): (Rooms, Patience, Remote),
+    (rooms, patience, remote, indexer): (Rooms, Patience, Remote, Indexer),
     session: Session,
     request: send_message::Request,
 ) -> Result<send_message::Response> {
     let (kind, content) = (request.event_type.to_string(), content_from(request.body.json())?);
     let transaction = transaction(&session, format!("send/{kind}"), request.txn_id);
-    let draft = Draft { sender: session.user_id, kind: kind.into(), state_key: None, content };
+    let draft =
+        Draft { sender: session.user_id.clone(), kind: kind.into(), state_key: None, content };
     // A client with messages queued may not wait for the answer to its join, and would drop them.
     remote.arrival_in(&request.room_id).await;
     let room = find(&rooms, &request.room_id).await?;
+    relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
     Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
 }
 

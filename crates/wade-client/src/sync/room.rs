@@ -186,10 +186,16 @@ impl Window<'_> {
         now: Moment,
     ) -> Result<RoomEntry> {
         let Self { ask, viewer, .. } = self;
-        let present = |event| {
-            Ok(TimelineEvent::InLog(viewer.present(event, Context::InRoom)?.formatted(&ask.format)))
+        let events = timeline.entries.into_iter().map(|entry| entry.event);
+        // A client that has missed nothing is shown every child, and aggregates them itself.
+        let events = match timeline.limited || since.is_none() {
+            true => viewer.present_bundled(events, Context::InRoom)?,
+            false => {
+                events.map(|event| viewer.present(event, Context::InRoom)).collect::<Result<_>>()?
+            }
         };
-        let events = timeline.entries.into_iter().map(|entry| present(entry.event));
+        let events =
+            events.into_iter().map(|event| TimelineEvent::InLog(event.formatted(&ask.format)));
         if state.events.len() <= MAX_PRELOADED {
             viewer.view.preload(state.events.iter().copied())?;
         }
@@ -199,7 +205,7 @@ impl Window<'_> {
             since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;
         Ok(RoomEntry {
             timeline: TimelineSection {
-                events: events.collect::<Result<_>>()?,
+                events: events.collect(),
                 limited: timeline.limited,
                 prev_batch: Some(Token::Place(timeline.start, now)),
             },

@@ -247,12 +247,19 @@ impl Batch {
 
     /// Swaps a stripped copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
+        self.note_changed_event(room, event.hash());
         self.changes.put(
             Table::Events,
             room,
             event.index.0.into(),
             Record::pack(event, Body::Intact, &[]),
         );
+    }
+
+    /// Has the event indexed again.
+    pub(super) fn note_changed_event(&mut self, room: RoomNumber, event: EventHash) {
+        let sql = "INSERT INTO changed_events VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
+        self.push_at_position(sql, params![room, event]);
     }
 
     pub fn add_auth_edge(&mut self, room: RoomNumber, cited: EventIndex, citer: EventIndex) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use serde::{Deserialize, Serialize};
-use wade_graph::{EventIndex, RoomState};
+use wade_graph::{EventHash, EventIndex, RoomState};
 
 use super::RoomNumber;
 use crate::{
@@ -166,6 +166,7 @@ impl Batch {
     }
 
     pub fn add_withdrawal(&mut self, room: RoomNumber, event: &EventId) {
+        EventHash::of(event).into_iter().for_each(|hash| self.note_changed_event(room, hash));
         self.push_at_position(
             "INSERT INTO withdrawals VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING",
             params![room, event],

@@ -25,6 +25,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("receipts.sql"),
     include_str!("pushers.sql"),
     include_str!("media.sql"),
+    include_str!("log_index.sql"),
+    include_str!("reports.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -11,6 +11,7 @@ mod directory;
 mod disks;
 mod encryption;
 mod ephemeral;
+mod finding;
 mod gossip;
 mod harness;
 mod importing;

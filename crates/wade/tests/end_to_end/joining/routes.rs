@@ -6,10 +6,15 @@
 use std::collections::BTreeSet;
 
 use ruma::{
+    MilliSecondsSinceUnixEpoch,
+    api::Direction,
     api::federation::{
         authorization::get_event_authorization,
         backfill::get_backfill,
-        event::{get_event, get_missing_events, get_room_state, get_room_state_ids},
+        event::{
+            get_event, get_event_by_timestamp, get_missing_events, get_room_state,
+            get_room_state_ids,
+        },
         membership::{
             create_join_event, create_knock_event, create_leave_event, prepare_knock_event,
             prepare_leave_event,
@@ -74,6 +79,7 @@ const UNRELATED: &[&str] = &[
     "/user/devices/",
     "/user/keys/",
     "/user/{user_id}/",
+    "/users/{user_id}/report",
     "/version",
     "/voip/",
     "/_matrix/key/",
@@ -104,6 +110,7 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     let lazy = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
     let visitor = async || newcomer.user(&format!("v{}", rand::random::<u32>())).await;
     let within = |path: &str| format!("/rooms/{room}/{path}");
+    let v1 = |path: &str| format!("/_matrix/client/v1{}", within(path));
     let listing = format!("/directory/list/room/{room}");
     let spare = format!("/directory/room/{}", escape(&alias.replace('#', "#spare")));
 
@@ -113,6 +120,9 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "GET state/{event_type}/{state_key}" => {
             (Refused, bob.content(room, &format!("m.room.member/{omitted}")).await)
+        }
+        "GET context/{event_id}" => {
+            (Refused, bob.get(&within(&format!("context/{message}"))).await)
         }
         "POST kick" | "POST ban" | "POST unban" | "POST invite" => {
             (Refused, bob.post(&within(route.rsplit('/').next()?), target).await)
@@ -141,6 +151,20 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /joined_rooms" => (Same, bob.get("/joined_rooms").await),
         "GET aliases" => (Same, bob.get(&within("aliases")).await),
         "GET event/{event_id}" => (Same, bob.event(room, message).await),
+        "GET relations/{event_id}"
+        | "GET relations/{event_id}/{rel_type}"
+        | "GET relations/{event_id}/{rel_type}/{event_type}" => {
+            (Same, bob.get(&v1(&format!("relations/{message}"))).await)
+        }
+        "GET threads" => (Same, bob.get(&v1("threads")).await),
+        "GET timestamp_to_event" => {
+            (Same, bob.get(&v1("timestamp_to_event?ts=9999999999999&dir=b")).await)
+        }
+        "POST /search" => {
+            let criteria = json!({ "search_term": "Hello", "include_state": true });
+            let request = json!({ "search_categories": { "room_events": criteria } });
+            (Refused, bob.post("/search", request).await)
+        }
         "GET messages" => {
             let filter = escape(r#"{"lazy_load_members":true}"#);
             (Same, bob.get(&within(&format!("messages?dir=b&limit=2&filter={filter}"))).await)
@@ -150,6 +174,10 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             Flagged,
             bob.post(wade_http::SLIDING_SYNC_PATH, json!({ "lists": { "all": {} } })).await,
         ),
+        "POST report" => (Acts, bob.post(&within("report"), nothing).await),
+        "POST report/{event_id}" => {
+            (Acts, bob.post(&within(&format!("report/{message}")), nothing).await)
+        }
         "GET /notifications" => (Acts, bob.get("/notifications").await),
         "PUT typing/{user_id}" => (Acts, bob.types(room, 0).await),
         "POST receipt/{receipt_type}/{event_id}" => {
@@ -234,6 +262,14 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         "GET /hierarchy" => (Flagged, peer.ask(us, get_hierarchy::v1::Request::new(room)).await),
 
         "GET /event" => (Same, peer.ask(us, get_event::v1::Request::new(id)).await),
+        "GET /timestamp_to_event" => {
+            let request = get_event_by_timestamp::v1::Request::new(
+                room,
+                MilliSecondsSinceUnixEpoch::now(),
+                Direction::Backward,
+            );
+            (Same, peer.ask(us, request).await)
+        }
         "GET /event_auth" => {
             (Same, peer.ask(us, get_event_authorization::v1::Request::new(room, id)).await)
         }
@@ -304,6 +340,11 @@ fn routes_about_rooms(server: &Server) -> BTreeSet<String> {
             "/org.matrix.msc3231/",
             "/xyz.amorgan.knock/",
             "/org.matrix.msc2432/",
+            "/org.matrix.msc2946/",
+            "/org.matrix.msc3030/",
+            "/org.matrix.msc3856/",
+            "/org.matrix.msc4151/",
+            "/org.matrix.msc4260/",
         ] {
             path = if path.starts_with(version) { &path[version.len() - 1..] } else { path };
         }

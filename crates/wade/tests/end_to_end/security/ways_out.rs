@@ -20,6 +20,8 @@ const WITHOUT_EVENTS: &[&str] = &[
     "GET /v1/make_join/{}/{}",
     "GET /v1/make_knock/{}/{}",
     "GET /v1/make_leave/{}/{}",
+    "GET /v1/media/download/{}",
+    "GET /v1/media/thumbnail/{}",
     "GET /v1/openid/userinfo",
     "GET /v1/publicRooms",
     "GET /v1/query/directory",
@@ -148,6 +150,7 @@ impl Scene {
             way("POST /v1/get_missing_events/{}", &[room], "", Some(gap), early),
             way("GET /v1/state/{}", &[room], &at_last, None, late),
             way("GET /v1/state_ids/{}", &[room], &at_last, None, topic),
+            way("GET /v1/timestamp_to_event/{}", &[room], "?ts=9999999999999&dir=b", None, last),
             way("GET /v1/event_auth/{}/{}", &[room, last], "", None, "m.room.create"),
             way(
                 "POST /unstable/org.riverbendcommons.missed/{}",

@@ -1,0 +1,157 @@
+//! An event with those around it.
+
+use ruma::{
+    EventId,
+    api::{
+        Direction,
+        client::{context::get_context::v3::Request, filter::RoomEventFilter},
+    },
+};
+use serde::Serialize;
+use wade_federation::Remote;
+use wade_graph::{EventHash, EventIndex, Prefix, RoomState};
+use wade_http::{JsonStream, Result};
+use wade_index::{Indexer, Reader};
+use wade_limits::reading::{BACKFILLS, PAGE_EVENTS};
+use wade_rooms::{Display, Error, LogEntry, LogIndex, Room, Rooms, View};
+
+use super::{Patience, no_such_event, not_in_room, require_access};
+use crate::{
+    reading::{ClientEvent, Context, Listing, Scan, Token, Viewer, stream},
+    session::Session,
+};
+
+/// The entries on both sides of one, each side with the nearest first.
+pub(super) struct Surroundings {
+    pub before: Vec<LogEntry>,
+    pub after: Vec<LogEntry>,
+    start: LogIndex,
+    end: LogIndex,
+}
+
+#[derive(Serialize)]
+pub(super) struct Presented {
+    start: Token,
+    end: Token,
+    events_before: Vec<ClientEvent>,
+    events_after: Vec<ClientEvent>,
+}
+
+impl Surroundings {
+    /// They stay within one participation, since what came between two may not have been fetched.
+    pub(super) fn of(
+        viewer: &Viewer,
+        place: LogIndex,
+        [before, after]: [usize; 2],
+        filter: &RoomEventFilter,
+    ) -> Result<Self> {
+        let side = |range, direction, limit| {
+            let scan = Scan { direction, display: Display::Quiet, filter, limit };
+            viewer.page(range, scan).map(|page| page.entries)
+        };
+        let floor = LogIndex::floor_of(place.participation());
+        let ceiling = LogIndex::floor_of(place.participation() + 1).min(viewer.log_end()?);
+        let before = side(floor..place, Direction::Backward, before)?;
+        let after = side(place.next()..ceiling, Direction::Forward, after)?;
+        let [start, last] =
+            [&before, &after].map(|side| side.last().map_or(place, |it| it.log_index));
+        Ok(Self { before, after, start, end: last.next() })
+    }
+
+    pub(super) fn present(self, viewer: &Viewer) -> Result<Presented> {
+        let present = |side: Vec<LogEntry>| {
+            viewer.present_bundled(side.into_iter().map(|it| it.event), Context::Alone)
+        };
+        let now = viewer.view.store().latest_moment()?;
+        Ok(Presented {
+            start: Token::Place(self.start, now),
+            end: Token::Place(self.end, now),
+            events_before: present(self.before)?,
+            events_after: present(self.after)?,
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Response {
+    event: ClientEvent,
+    #[serde(flatten)]
+    surroundings: Presented,
+    state: Listing,
+}
+
+pub(crate) async fn context(
+    (rooms, remote, patience, indexer): (Rooms, Remote, Patience, Indexer),
+    session: Session,
+    Request { room_id, event_id, limit, filter, .. }: Request,
+) -> Result<JsonStream> {
+    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    require_access(&room, &session).await?;
+    let hash = EventHash::of(&event_id).ok_or_else(no_such_event)?;
+    backfill_to(&remote, &room, &event_id).await?;
+    let is_lazy = !filter.lazy_load_options.is_disabled();
+    if !is_lazy {
+        patience.full_state(&room).await?;
+    }
+    indexer.catch_up(&room).await;
+
+    let limit = usize::try_from(limit).unwrap_or(usize::MAX).min(2 * PAGE_EVENTS);
+    let response = room.read(move |view| -> Result<_> {
+        let viewer = Viewer::new(view, session)?;
+        let entry = viewer.find(hash)?.ok_or_else(no_such_event)?;
+        let around =
+            Surroundings::of(&viewer, entry.log_index, [limit / 2, limit - limit / 2], &filter)?;
+        let state = state_at(&viewer, around.end)?;
+        let events = if is_lazy {
+            let mut events =
+                viewer.senders([&entry].into_iter().chain(&around.before).chain(&around.after))?;
+            events.extend(events_in(view, state, Prefix::NOT_MEMBERS)?);
+            events
+        } else {
+            state.full().ok_or(Error::PartialState)?;
+            events_in(view, state, Prefix::ALL)?
+        };
+        Ok(Response {
+            event: viewer.present_one_bundled(entry.event)?,
+            surroundings: around.present(&viewer)?,
+            state: Listing::new(view, events, Context::Alone).filtered(filter, Default::default()),
+        })
+    });
+    Ok(stream(response.await?))
+}
+
+/// We know the whole state at no event from before our join, nor at one that came during partial
+/// state. The latest state that the user may see then stands in for it.
+fn state_at(viewer: &Viewer, place: LogIndex) -> Result<RoomState> {
+    let latest = viewer.reach()?.ok_or_else(not_in_room)?;
+    let next =
+        viewer.view.log(place..latest.log_end, Direction::Forward, Display::Hidden, 1)?.pop();
+    let next = next.filter(|next| next.log_index == place && !next.state.is_partial());
+    Ok(next.map_or(latest.state, |next| next.state))
+}
+
+pub(super) fn events_in(view: &View, state: RoomState, within: Prefix) -> Result<Vec<EventIndex>> {
+    state.known().entries(view, within).map(|entry| Ok(entry?.event)).collect()
+}
+
+/// History grows only at its old end, so a link to an old event is reached by fetching all that
+/// came after it. One request fetches a bounded part of that, and the next goes on from there.
+async fn backfill_to(remote: &Remote, room: &Room, event_id: &EventId) -> Result<()> {
+    for _ in 0..BACKFILLS {
+        let id = event_id.to_owned();
+        let gap = room.read(move |view| -> Result<_> {
+            let meta = view.find(&id)?.map(|event| view.meta(event.index)).transpose()?;
+            if meta.is_some_and(|meta| meta.log_index.or(meta.shown_early).is_some()) {
+                return Ok(None);
+            }
+            let mut participations = (0..=view.status().log_end.participation()).rev();
+            let gap = |participation| view.gap(participation).map(|gap| gap.map(|_| participation));
+            Ok(participations.find_map(|it| gap(it).transpose()).transpose()?)
+        });
+        match gap.await? {
+            Some(participation) if remote.backfill(room, participation).await? => {}
+            _ => break,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+//! Jumping to a date.
+
+use ruma::api::client::room::get_event_by_timestamp::v1::{Request, Response};
+use wade_federation::Remote;
+use wade_graph::HistoryVisibility;
+use wade_http::{MatrixError, Result};
+use wade_index::{Indexer, dates};
+use wade_limits::reading::BACKFILLS;
+use wade_rooms::Rooms;
+
+use super::{Patience, require_access};
+use crate::{reading::Viewer, session::Session};
+
+/// If the date lies in history that we have not fetched, we fetch some, so that the client can then
+/// show the event. If that does not reach it, other servers are asked.
+pub(crate) async fn nearest_event(
+    (rooms, remote, patience, indexer): (Rooms, Remote, Patience, Indexer),
+    session: Session,
+    Request { room_id, ts, dir, .. }: Request,
+) -> Result<Response> {
+    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    require_access(&room, &session).await?;
+    let time = ts.get().into();
+    let gap = || room.read(move |view| dates::gap_around(view, time));
+    for _ in 0..BACKFILLS {
+        match gap().await? {
+            Some(participation) if remote.backfill(&room, participation).await? => {}
+            _ => break,
+        }
+    }
+
+    let visibility = room.read(|view| HistoryVisibility::in_state(view, view.status().state));
+    if gap().await?.is_some()
+        && visibility.await? >= HistoryVisibility::Shared
+        && let Some(theirs) = remote.nearest_event(&room, ts, dir).await
+    {
+        return Ok(Response::new(theirs.event_id, theirs.origin_server_ts));
+    }
+    indexer.catch_up(&room).await;
+    room.read(move |view| {
+        let viewer = Viewer::new(view, session)?;
+        let entry = dates::nearest(view, time, dir, |entry| viewer.may_see(entry))?;
+        let event = entry.ok_or_else(|| MatrixError::not_found("No event is known there"))?.event;
+        Ok(Response::new(event.id().to_owned(), event.origin_server_ts()))
+    })
+    .await
+}

@@ -1,0 +1,208 @@
+//! An event's children, and a room's threads.
+
+use ruma::{
+    CanonicalJsonValue, OwnedEventId, OwnedRoomId, UInt,
+    api::{
+        Direction,
+        client::{
+            relations::{
+                get_relating_events::v1 as all,
+                get_relating_events_with_rel_type::v1 as by_rel_type,
+                get_relating_events_with_rel_type_and_event_type::v1 as by_both_types,
+            },
+            threads::get_threads::v1::{self as get_threads, IncludeThreads},
+        },
+        error::ErrorCode,
+    },
+};
+use serde::Serialize;
+use wade_graph::{Draft, EventHash};
+use wade_http::{Json, MatrixError, Result};
+use wade_index::{
+    Indexer, Reader,
+    relations::{self, ANNOTATION, Children, RECURSION_DEPTH, Relation, THREAD, Thread},
+};
+use wade_rooms::{ClientTransaction, LogIndex, Room, Rooms};
+use wade_store::Store;
+
+use super::{Patience, no_such_event, not_in_room, page_size};
+use crate::{
+    reading::{ClientEvent, Context, Token, Viewer},
+    session::Session,
+};
+
+const DEFAULT_LIMIT: usize = 20;
+
+type Parts = (Store, Rooms, Patience, Indexer);
+
+#[derive(Serialize)]
+pub(crate) struct Chunk {
+    chunk: Vec<ClientEvent>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_batch: Option<Token>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prev_batch: Option<Token>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recursion_depth: Option<u32>,
+}
+
+/// What the three requests for children have in common.
+struct Request {
+    room_id: OwnedRoomId,
+    event_id: OwnedEventId,
+    rel_type: Option<String>,
+    event_type: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
+    dir: Direction,
+    limit: Option<UInt>,
+    recurse: bool,
+}
+
+pub(crate) async fn all(
+    parts: Parts,
+    session: Session,
+    request: all::Request,
+) -> Result<Json<Chunk>> {
+    let all::Request { room_id, event_id, from, to, dir, limit, recurse, .. } = request;
+    let (rel_type, event_type) = (None, None);
+    children(
+        parts,
+        session,
+        Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse },
+    )
+    .await
+}
+
+pub(crate) async fn by_rel_type(
+    parts: Parts,
+    session: Session,
+    request: by_rel_type::Request,
+) -> Result<Json<Chunk>> {
+    let (rel_type, event_type) = (Some(request.rel_type.to_string()), None);
+    let by_rel_type::Request { room_id, event_id, from, to, dir, limit, recurse, .. } = request;
+    children(
+        parts,
+        session,
+        Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse },
+    )
+    .await
+}
+
+pub(crate) async fn by_both_types(
+    parts: Parts,
+    session: Session,
+    request: by_both_types::Request,
+) -> Result<Json<Chunk>> {
+    let (rel_type, event_type) =
+        (Some(request.rel_type.to_string()), Some(request.event_type.to_string()));
+    let by_both_types::Request { room_id, event_id, from, to, dir, limit, recurse, .. } = request;
+    children(
+        parts,
+        session,
+        Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse },
+    )
+    .await
+}
+
+async fn children(
+    (store, rooms, patience, indexer): Parts,
+    session: Session,
+    request: Request,
+) -> Result<Json<Chunk>> {
+    let Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse } =
+        request;
+    let (from, to) = (Token::parse(from.as_deref(), &store)?, Token::parse(to.as_deref(), &store)?);
+    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    indexer.catch_up(&room).await;
+    room.read(move |view| {
+        let viewer = Viewer::new(view, session)?;
+        let parent = EventHash::of(&event_id).ok_or_else(no_such_event)?;
+        viewer.find(parent)?.ok_or_else(no_such_event)?;
+
+        let place = |token: Option<Token>| token.map(|token| token.place(view)).transpose();
+        let (start, end) = match dir {
+            Direction::Forward => (place(from)?, place(to)?),
+            Direction::Backward => (place(to)?, place(from)?),
+        };
+        let range =
+            start.unwrap_or(LogIndex::MIN)..end.unwrap_or(LogIndex::MAX).min(viewer.log_end()?);
+        let children = Children { parent, rel_type, event_type, recurse };
+        let page = children.page(&viewer, range, dir, page_size(limit, DEFAULT_LIMIT))?;
+        let (events, now) =
+            (page.items.into_iter().map(|entry| entry.event), store.latest_moment()?);
+        Ok(Json(Chunk {
+            chunk: viewer.present_bundled(events, Context::Alone)?,
+            next_batch: page.next.map(|place| Token::Place(place, now)),
+            prev_batch: from,
+            recursion_depth: recurse.then_some(RECURSION_DEPTH),
+        }))
+    })
+    .await
+}
+
+pub(crate) async fn threads(
+    (store, rooms, patience, indexer): Parts,
+    session: Session,
+    request: get_threads::Request,
+) -> Result<Json<Chunk>> {
+    let wants_all = match request.include {
+        IncludeThreads::All => true,
+        IncludeThreads::Participated => false,
+        _ => return Err(MatrixError::invalid_param("`include` must be `all` or `participated`")),
+    };
+    let from = Token::parse(request.from.as_deref(), &store)?;
+    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
+    indexer.catch_up(&room).await;
+    room.read(move |view| {
+        let viewer = Viewer::new(view, session)?;
+        let reach = viewer.reach()?.ok_or_else(not_in_room)?.log_end;
+        let end = from.map_or(Ok(reach), |token| token.place(view))?.min(reach);
+        let is_wanted = |thread: &Thread| wants_all || thread.has_participated;
+        let page =
+            relations::threads(&viewer, end, page_size(request.limit, DEFAULT_LIMIT), is_wanted)?;
+        let now = store.latest_moment()?;
+        Ok(Json(Chunk {
+            chunk: viewer.present_bundled(page.items, Context::Alone)?,
+            next_batch: page.next.map(|place| Token::Place(place, now)),
+            prev_batch: None,
+            recursion_depth: None,
+        }))
+    })
+    .await
+}
+
+/// Refuses a reaction that the user has made already, and a thread on an event that has a relation.
+/// A request that is only repeated passes, and gets the event that it made the first time.
+pub(super) async fn check_new(
+    indexer: &Indexer,
+    room: &Room,
+    session: Session,
+    draft: &Draft,
+    transaction: &ClientTransaction,
+) -> Result<()> {
+    let relates_to = draft.content.get("m.relates_to").cloned().map(CanonicalJsonValue::into);
+    let Some(relation) = relates_to.as_ref().and_then(Relation::parse) else { return Ok(()) };
+    let (event_type, transaction) = (draft.kind.to_string(), transaction.clone());
+    if relation.rel_type == ANNOTATION {
+        indexer.catch_up(room).await;
+    }
+    room.read(move |view| {
+        let viewer = Viewer::new(view, session)?;
+        if relation.rel_type == THREAD
+            && viewer.find(relation.parent)?.is_some_and(|root| Relation::of(&root.event).is_some())
+        {
+            let why = "A thread cannot start from an event that has a relation";
+            return Err(MatrixError::bad_request(ErrorCode::Unknown, why));
+        }
+        if relation.rel_type == ANNOTATION
+            && let Some(earlier) = relation.sent_by(&viewer, &event_type)?
+            && view.transaction_of(earlier.event.index)? != Some(transaction)
+        {
+            let why = "You have sent that reaction already";
+            return Err(MatrixError::bad_request(ErrorCode::DuplicateAnnotation, why));
+        }
+        Ok(())
+    })
+    .await
+}

@@ -1,0 +1,275 @@
+//! Searching the messages of a user's rooms (Client-Server API, "Server Side Search").
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruma::{
+    OwnedEventId, OwnedRoomId, OwnedUserId, UInt,
+    api::client::{
+        filter::RoomEventFilter,
+        search::search_events::v3::{Criteria, GroupingKey, OrderBy, Request, SearchKeys},
+    },
+    events::StateEventType,
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+use wade_graph::{Graph, Pdu, Prefix};
+use wade_http::{JsonStream, MatrixError, Result};
+use wade_index::{
+    Reader,
+    search::{Match, Matches, Position, Search},
+    words::{Field, Query},
+};
+use wade_limits::{Leases, reading::SEARCHES_AT_ONCE, users};
+use wade_rooms::{Error, LogEntry, Rooms, View};
+use wade_store::{Store, accounts::Profile};
+
+use super::{
+    context::{Presented, Surroundings, events_in},
+    page_size,
+};
+use crate::{
+    reading::{ClientEvent, Context, Listing, Viewer, allows_event, stream},
+    session::Session,
+};
+
+const DEFAULT_LIMIT: usize = 10;
+
+/// The most events on each side of a result.
+const MAX_CONTEXT: usize = 10;
+
+/// Runs searches on threads of their own. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Searches {
+    store: Store,
+    running: Leases<OwnedUserId>,
+}
+
+impl Searches {
+    pub(crate) fn new(store: &Store) -> Self {
+        Self {
+            store: store.with_own_reads(SEARCHES_AT_ONCE),
+            running: Leases::new(users::SEARCHES),
+        }
+    }
+
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        user: OwnedUserId,
+        search: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.running.run(user, 1, self.store.read(search)).await?
+    }
+}
+
+#[derive(Serialize)]
+struct Response {
+    search_categories: BTreeMap<&'static str, RoomEvents>,
+}
+
+#[derive(Default, Serialize)]
+struct RoomEvents {
+    /// Those that the first page came across, which in a long history are not all.
+    count: usize,
+    highlights: Vec<String>,
+    results: Vec<SearchResult>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_batch: Option<String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    groups: BTreeMap<String, BTreeMap<String, Group>>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    state: BTreeMap<OwnedRoomId, Listing>,
+}
+
+#[derive(Serialize)]
+struct SearchResult {
+    rank: f64,
+    result: ClientEvent,
+    context: ResultContext,
+}
+
+#[derive(Serialize)]
+struct ResultContext {
+    #[serde(flatten)]
+    surroundings: Presented,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    profile_info: BTreeMap<OwnedUserId, Profile>,
+}
+
+#[derive(Serialize)]
+struct Group {
+    order: usize,
+    results: Vec<OwnedEventId>,
+}
+
+pub(crate) async fn search(
+    (searches, rooms): (Searches, Rooms),
+    session: Session,
+    request: Request,
+) -> Result<JsonStream> {
+    let Some(criteria) = request.search_categories.room_events else {
+        return Ok(stream(json!({ "search_categories": {} })));
+    };
+    let resumed = request.next_batch.as_deref().map(parse_token).transpose()?;
+    let results = searches.run(session.user_id.clone(), move |store| {
+        let viewers = viewers(store, &rooms, &session, &criteria.filter)?;
+        answer(&viewers, &criteria, resumed)
+    });
+    Ok(stream(Response { search_categories: [("room_events", results.await?)].into() }))
+}
+
+/// A token holds the first page's count, and where to go on.
+fn parse_token(token: &str) -> Result<(usize, Position)> {
+    let parts = token.split_once('_');
+    let parsed = parts.and_then(|(count, position)| count.parse().ok().zip(position.parse().ok()));
+    parsed.ok_or_else(|| MatrixError::invalid_param("That is not a token from a search"))
+}
+
+/// The rooms that the user is in or has left, as far as the filter allows. A room that the filter
+/// names brings along those that it has replaced.
+fn viewers(
+    store: &Store,
+    rooms: &Rooms,
+    session: &Session,
+    filter: &RoomEventFilter,
+) -> Result<Vec<Viewer>> {
+    let records = store.memberships(&session.user_id)?.into_iter();
+    let mut unvisited =
+        BTreeSet::from_iter(records.filter(|it| !it.is_forgotten).map(|it| it.room_id));
+    unvisited.retain(|id| !filter.not_rooms.contains(id));
+    let mut wanted = filter.rooms.clone().unwrap_or_else(|| unvisited.iter().cloned().collect());
+    let mut viewers = Vec::new();
+    while let Some(id) = wanted.pop() {
+        if let Some(room) = rooms.get(&id).filter(|_| unvisited.remove(&id)) {
+            let view = room.view();
+            wanted.extend(predecessor(&view)?);
+            viewers.push(Viewer::new(&view, session.clone())?);
+        }
+    }
+    Ok(viewers)
+}
+
+fn predecessor(view: &View) -> Result<Option<OwnedRoomId>> {
+    let create = view.status().state.event(view, StateEventType::RoomCreate)?;
+    let content: Value = create.and_then(|event| event.content_as()).unwrap_or_default();
+    Ok(content["predecessor"]["room_id"].as_str().and_then(|id| id.try_into().ok()))
+}
+
+fn answer(
+    viewers: &[Viewer],
+    criteria: &Criteria,
+    resumed: Option<(usize, Position)>,
+) -> Result<RoomEvents> {
+    // The rooms have been chosen already.
+    let mut filter = criteria.filter.clone();
+    filter.rooms = None;
+    let search = Search {
+        query: Query::new(&criteria.search_term),
+        fields: criteria
+            .keys
+            .as_ref()
+            .map_or(Field::ALL.into(), |keys| keys.iter().filter_map(field).collect()),
+        filter: |event: &Pdu| allows_event(&filter, event),
+        before: resumed.map_or(Position::END, |(_, position)| position),
+    };
+    let Matches { mut found, rest } = search.run(viewers)?;
+    let (count, limit) =
+        (resumed.map_or(found.len(), |it| it.0), page_size(filter.limit, DEFAULT_LIMIT));
+    let next = if criteria.order_by == Some(OrderBy::Recent) {
+        found.get(limit - 1).map(|last| last.position).or(rest)
+    } else {
+        // A later page could hold a better match, so there is one only if this has none at all.
+        found.sort_by(|a, b| b.rank.total_cmp(&a.rank));
+        rest.filter(|_| found.is_empty())
+    };
+
+    let mut page = RoomEvents {
+        count,
+        highlights: search.query.words().into(),
+        next_batch: next.map(|position| format!("{count}_{position}")),
+        ..RoomEvents::default()
+    };
+    for Match { reader, position, rank } in found.into_iter().take(limit) {
+        if let Some(entry) = viewers[reader].intact_at(position.place)? {
+            page.add(&viewers[reader], criteria, entry, rank)?;
+        }
+    }
+    Ok(page)
+}
+
+fn field(key: &SearchKeys) -> Option<Field> {
+    match key {
+        SearchKeys::ContentBody => Some(Field::Body),
+        SearchKeys::ContentName => Some(Field::Name),
+        SearchKeys::ContentTopic => Some(Field::Topic),
+        _ => None,
+    }
+}
+
+impl RoomEvents {
+    fn add(
+        &mut self,
+        viewer: &Viewer,
+        criteria: &Criteria,
+        entry: LogEntry,
+        rank: f64,
+    ) -> Result<()> {
+        let (view, event) = (&viewer.view, &entry.event);
+        for (key, name) in [
+            (GroupingKey::RoomId, view.id().as_str()),
+            (GroupingKey::Sender, event.sender().as_str()),
+        ] {
+            if criteria
+                .groupings
+                .group_by
+                .iter()
+                .any(|grouping| grouping.key.as_ref() == Some(&key))
+            {
+                let groups = self.groups.entry(key.to_string()).or_default();
+                let new = Group { order: groups.len(), results: Vec::new() };
+                groups.entry(name.to_owned()).or_insert(new).results.push(event.id().to_owned());
+            }
+        }
+        if criteria.include_state == Some(true)
+            && !self.state.contains_key(view.id())
+            && let Some(reach) = viewer.reach()?
+        {
+            reach.state.full().ok_or(Error::PartialState)?;
+            let events = events_in(view, reach.state, Prefix::ALL)?;
+            self.state.insert(view.id().to_owned(), Listing::new(view, events, Context::Alone));
+        }
+
+        let wanted = &criteria.event_context;
+        let bounded =
+            |limit: UInt| usize::try_from(limit).map_or(MAX_CONTEXT, |it| it.min(MAX_CONTEXT));
+        let limits = [wanted.before_limit, wanted.after_limit].map(bounded);
+        let around =
+            Surroundings::of(viewer, entry.log_index, limits, &RoomEventFilter::default())?;
+        let entries = [&entry].into_iter().chain(&around.before).chain(&around.after);
+        let profile_info = profiles(viewer, entries.filter(|_| wanted.include_profile))?;
+        let context = ResultContext { surroundings: around.present(viewer)?, profile_info };
+        self.results.push(SearchResult {
+            rank,
+            result: viewer.present_one_bundled(entry.event)?,
+            context,
+        });
+        Ok(())
+    }
+}
+
+/// The senders' profiles, as they were when they spoke.
+fn profiles<'e>(
+    viewer: &Viewer,
+    entries: impl Iterator<Item = &'e LogEntry>,
+) -> Result<BTreeMap<OwnedUserId, Profile>> {
+    let mut profiles = BTreeMap::new();
+    for index in viewer.senders(entries)? {
+        let member = viewer.view.shown(viewer.view.event(index)?)?.event;
+        let content: Value = member.content_as().unwrap_or_default();
+        let profile = Profile {
+            displayname: content["displayname"].as_str().map(Into::into),
+            avatar_url: content["avatar_url"].as_str().map(Into::into),
+        };
+        profiles.extend(member.target().map(|user| (user.to_owned(), profile)));
+    }
+    Ok(profiles)
+}

@@ -1,0 +1,79 @@
+//! A log, cut into blocks of equal length.
+
+use std::ops::Range;
+
+use ruma::api::Direction;
+use wade_graph::Event;
+use wade_rooms::{Display, LogIndex, Result, View};
+use wade_store::rooms::LogRow;
+
+/// Longer blocks mean fewer filters to test, and more events to read for each that matches.
+const ROWS: u64 = 128;
+
+/// How many blocks are read beyond each end of what has been indexed. More than one is only there
+/// while the indexer is behind.
+const UNINDEXED_BLOCKS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Block(pub(crate) u64);
+
+impl Block {
+    pub(crate) fn of(place: LogIndex) -> Self {
+        Self(place.0 / ROWS)
+    }
+
+    pub(crate) fn places(self) -> Range<LogIndex> {
+        LogIndex(self.0 * ROWS)..LogIndex((self.0 + 1) * ROWS)
+    }
+
+    pub(crate) fn is_within(self, stretch: &Range<LogIndex>) -> bool {
+        stretch.start <= self.places().start && self.places().end <= stretch.end
+    }
+
+    /// The blocks that have no summary: those at the ends of each stretch, which may still grow.
+    pub(crate) fn without_summary(view: &View) -> Result<Vec<Self>> {
+        let (indexed, mut blocks) = (view.store().indexed_stretches(view.number())?, Vec::new());
+        for stretch in stretches(view)? {
+            let participation = stretch.start.participation();
+            let indexed = indexed.get(&participation).cloned().unwrap_or(nothing_of(participation));
+            let below = Self::of(stretch.start).0..indexed.start.0.div_ceil(ROWS);
+            let above = Self::of(indexed.end).0..stretch.end.0.div_ceil(ROWS);
+            blocks.extend(below.rev().take(UNINDEXED_BLOCKS).map(Self));
+            blocks.extend(above.rev().take(UNINDEXED_BLOCKS).map(Self));
+        }
+        Ok(blocks)
+    }
+}
+
+/// The empty stretch from which a participation's index grows in both directions, as its log does.
+pub(crate) fn nothing_of(participation: u32) -> Range<LogIndex> {
+    LogIndex::start_of(participation)..LogIndex::start_of(participation)
+}
+
+/// The rows that each participation has so far, the latest participation first.
+pub(crate) fn stretches(view: &View) -> Result<Vec<Range<LogIndex>>> {
+    let outermost = |range, direction| -> Result<_> {
+        let mut rows = view.store().log(view.number(), range, direction, Display::Hidden, 1)?;
+        Ok(rows.pop().map(|row| row.log_index))
+    };
+    let (mut stretches, mut end) = (Vec::new(), LogIndex::MAX);
+    while let Some(last) = outermost(LogIndex::MIN..end, Direction::Backward)? {
+        end = LogIndex::floor_of(last.participation());
+        stretches.push(outermost(end..last, Direction::Forward)?.unwrap_or(last)..last.next());
+    }
+    Ok(stretches)
+}
+
+/// The rows at `places`, hidden ones too, with their events as they were sent. The events do not
+/// enter the room's cache, where they would displace those that the writer needs.
+pub(crate) fn read(view: &View, places: Range<LogIndex>) -> Result<Vec<(LogRow, Event)>> {
+    let (store, room) = (view.store(), view.number());
+    let rows = store.log(room, places, Direction::Forward, Display::Hidden, ROWS as usize)?;
+    let events =
+        store.events(room, view.id(), &Vec::from_iter(rows.iter().map(|row| row.event)))?;
+    Ok(rows.into_iter().zip(events).collect())
+}
+
+pub(crate) fn time_of(event: &Event) -> u64 {
+    event.origin_server_ts().get().into()
+}

@@ -1,0 +1,76 @@
+//! Listing the events that relate to one event.
+
+use std::ops::Range;
+
+use ruma::api::Direction;
+use wade_graph::{EventHash, Pdu};
+use wade_limits::reading::{RELATION_ROWS, UNFIT_EVENTS};
+use wade_rooms::{LogEntry, LogIndex, Result, View};
+
+use super::{Page, Relation};
+use crate::Reader;
+
+/// The generations that a recursive listing covers, which is what the specification asks for.
+pub const RECURSION_DEPTH: u32 = 3;
+
+/// Which of an event's children are wanted.
+#[derive(Clone, Debug)]
+pub struct Children {
+    pub parent: EventHash,
+    pub rel_type: Option<String>,
+    pub event_type: Option<String>,
+    /// Whether the children's own children are wanted too.
+    pub recurse: bool,
+}
+
+impl Children {
+    /// Up to `limit` of them, from one end of `range`.
+    pub fn page(
+        &self,
+        reader: &impl Reader,
+        range: Range<LogIndex>,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Page<LogEntry>> {
+        let (mut items, most_read) = (Vec::new(), limit + UNFIT_EVENTS);
+        let places = self.places(reader.view(), range, direction, most_read + 1)?;
+        for (read, place) in places.into_iter().enumerate() {
+            let entry = reader.intact_at(place)?.filter(|entry| self.includes(&entry.event));
+            if read == most_read || entry.is_some() && items.len() == limit {
+                let next = if direction == Direction::Forward { place } else { place.next() };
+                return Ok(Page { items, next: Some(next) });
+            }
+            items.extend(entry);
+        }
+        Ok(Page { items, next: None })
+    }
+
+    /// Where the candidates are, in the order of `direction`. The first `count` are sure to be there.
+    fn places(
+        &self,
+        view: &View,
+        range: Range<LogIndex>,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Vec<LogIndex>> {
+        let (store, room, rel_type) = (view.store(), view.number(), self.rel_type.as_deref());
+        let direct =
+            store.children(room, self.parent, rel_type, range.clone(), direction, count)?;
+        let mut places = Vec::from_iter(direct.into_iter().map(|row| row.log_index));
+        if self.recurse {
+            let indirect = store.indirect_children(room, self.parent, RELATION_ROWS)?;
+            places.extend(indirect.into_iter().filter(|place| range.contains(place)));
+        }
+        places.sort_unstable();
+        if direction == Direction::Backward {
+            places.reverse();
+        }
+        Ok(places)
+    }
+
+    fn includes(&self, event: &Pdu) -> bool {
+        let has_rel_type = |wanted| Relation::of(event).is_some_and(|it| it.rel_type == wanted);
+        self.event_type.as_deref().is_none_or(|wanted| event.type_name() == wanted)
+            && self.rel_type.as_deref().is_none_or(has_rel_type)
+    }
+}

@@ -1,0 +1,168 @@
+//! What counts as a word, and a Bloom filter of a block's words.
+
+use std::collections::HashSet;
+
+use ruma::events::TimelineEventType;
+use serde::Deserialize;
+use wade_graph::Pdu;
+use wade_limits::reading::{SEARCH_WORDS, WORD_FILTER_BYTES};
+
+/// A word is filed under its first so many characters. A word of a query that is as long as the
+/// first of these also finds the words that it begins.
+const PREFIX_LENGTHS: [usize; 2] = [4, 7];
+
+/// With these, one block in a hundred is read for a word that it lacks.
+const BITS_PER_KEY: usize = 10;
+const PROBES: u64 = 5;
+
+/// The parts of events that can be searched (Client-Server API, "Server Side Search").
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Body,
+    Name,
+    Topic,
+}
+
+impl Field {
+    pub const ALL: [Self; 3] = [Self::Body, Self::Name, Self::Topic];
+
+    pub(crate) fn text_of(event: &Pdu) -> Option<(Self, String)> {
+        #[derive(Deserialize)]
+        struct Body {
+            body: String,
+        }
+        #[derive(Deserialize)]
+        struct Name {
+            name: String,
+        }
+        #[derive(Deserialize)]
+        struct Topic {
+            topic: String,
+        }
+        Some(match event.kind() {
+            TimelineEventType::RoomMessage => (Self::Body, event.content_as::<Body>()?.body),
+            TimelineEventType::RoomName => (Self::Name, event.content_as::<Name>()?.name),
+            TimelineEventType::RoomTopic => (Self::Topic, event.content_as::<Topic>()?.topic),
+            _ => return None,
+        })
+    }
+}
+
+/// The runs of letters and digits in a text. In scripts that are written without spaces, each
+/// character is a word.
+pub fn split(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        text = text.trim_start_matches(|c: char| !c.is_alphanumeric());
+        let first = text.chars().next()?;
+        let end = match stands_alone(first) {
+            true => Some(first.len_utf8()),
+            false => text.find(|c: char| !c.is_alphanumeric() || stands_alone(c)),
+        };
+        let word;
+        (word, text) = text.split_at(end.unwrap_or(text.len()));
+        Some(word)
+    })
+}
+
+/// Thai and Lao, Burmese, Khmer, the Japanese syllabaries and the Chinese characters.
+fn stands_alone(c: char) -> bool {
+    matches!(c, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}'
+        | '\u{3040}'..='\u{30ff}' | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}')
+}
+
+/// The words that a text must all have, in lower case.
+#[derive(Clone, Debug)]
+pub struct Query(Vec<String>);
+
+impl Query {
+    pub fn new(term: &str) -> Self {
+        Self(split(&term.to_lowercase()).take(SEARCH_WORDS).map(str::to_owned).collect())
+    }
+
+    pub fn words(&self) -> &[String] {
+        &self.0
+    }
+
+    /// The share of the text's words that match. `None` unless every word of the query is found.
+    pub(crate) fn rank(&self, text: &str) -> Option<f64> {
+        let finds = |wanted: &String, word: &str| match wanted.chars().nth(PREFIX_LENGTHS[0] - 1) {
+            Some(_) => word.starts_with(wanted),
+            None => word == wanted,
+        };
+        let text = text.to_lowercase();
+        if !self.0.iter().all(|wanted| split(&text).any(|word| finds(wanted, word))) {
+            return None;
+        }
+        let matching = split(&text).filter(|word| self.0.iter().any(|wanted| finds(wanted, word)));
+        let matching = matching.count();
+        (matching > 0).then(|| matching as f64 / split(&text).count() as f64)
+    }
+}
+
+/// Its layout and its hash are part of the schema.
+pub(crate) struct WordFilter(pub(crate) Vec<u8>);
+
+impl WordFilter {
+    pub(crate) fn of(texts: impl Iterator<Item = String>) -> Self {
+        let mut all = HashSet::new();
+        texts.for_each(|text| all.extend(split(&text.to_lowercase()).flat_map(keys)));
+        let mut bytes = vec![0; (all.len() * BITS_PER_KEY).div_ceil(8).min(WORD_FILTER_BYTES)];
+        let length = bytes.len();
+        for (byte, bit) in all.into_iter().flat_map(|key| probes(key, length)) {
+            bytes[byte] |= bit;
+        }
+        Self(bytes)
+    }
+
+    /// False only if no text of the block matches.
+    pub(crate) fn may_match(&self, query: &Query) -> bool {
+        let has = |key| probes(key, self.0.len()).all(|(byte, bit)| self.0[byte] & bit != 0);
+        !self.0.is_empty() && query.0.iter().flat_map(|word| keys(word)).all(has)
+    }
+}
+
+/// Hashes of the word's prefixes. A word that is shorter than all of them is its own key.
+fn keys(word: &str) -> impl Iterator<Item = u64> {
+    let length = word.chars().count().max(PREFIX_LENGTHS[0]);
+    PREFIX_LENGTHS.into_iter().filter(move |&prefix| prefix <= length).map(|prefix| {
+        // FNV-1a, by character.
+        let mix = |hash: u64, c| (hash ^ u64::from(c)).wrapping_mul(0x100_0000_01b3);
+        word.chars().take(prefix).fold(0xcbf2_9ce4_8422_2325, mix)
+    })
+}
+
+/// The bytes and bits that stand for `key` in a filter of `length` bytes.
+fn probes(key: u64, length: usize) -> impl Iterator<Item = (usize, u8)> {
+    (0..PROBES).map(move |probe| {
+        // SplitMix64's first steps, since FNV leaves similar words with similar hashes.
+        let mixed = key.wrapping_add(probe.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let bit = (mixed >> 32) as usize % (8 * length);
+        (bit / 8, 1 << (bit % 8))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_passes_whatever_its_text_matches() {
+        let text = "Soldering at 350°C: ÜBERMORGEN, 明天见!";
+        let filter = WordFilter::of([text.to_owned()].into_iter());
+        for term in ["sold", "solderi", "SOLDERING at", "350", "c", "übermorgen", "明天"] {
+            let query = Query::new(term);
+            assert!(query.rank(text).is_some() && filter.may_match(&query), "{term}");
+        }
+        for term in ["", "?", "sol", "dering", "soldering iron", "今天"] {
+            assert_eq!(Query::new(term).rank(text), None, "{term}");
+        }
+    }
+
+    #[test]
+    fn a_filter_passes_few_of_the_words_that_it_lacks() {
+        let filter = WordFilter::of((1000..2000).map(|number| number.to_string()));
+        let passed = (2000..10_000).filter(|n| filter.may_match(&Query::new(&n.to_string())));
+        assert!(passed.count() < 160);
+    }
+}

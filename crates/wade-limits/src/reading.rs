@@ -1,0 +1,42 @@
+//! What one request may read of a room's history, however much of it others have written.
+
+use crate::MIB;
+
+/// The most events in a page of relations, threads or search results.
+pub const PAGE_EVENTS: usize = 100;
+
+/// Rows of the index of relations that are read to answer one question. A longer thread is counted
+/// as this long, and deeper relations are followed from only this many children.
+pub const RELATION_ROWS: usize = 5000;
+
+/// Events that are read and found unfit, because they are redacted or hidden or do not qualify,
+/// before a question about relations is answered with what there is.
+pub const UNFIT_EVENTS: usize = 200;
+
+/// The references that are bundled with an event.
+pub const BUNDLED_REFERENCES: usize = 50;
+
+/// Blocks of a log that are read to find the event nearest to a date. One is enough, unless senders
+/// have lied about the time.
+pub const DATE_BLOCKS: usize = 32;
+
+/// Pages of history that one request has fetched from other servers, to reach an event or a date.
+pub const BACKFILLS: usize = 20;
+
+/// The filter of one block's words. A block with more words than it suits is read more often.
+pub const WORD_FILTER_BYTES: usize = 4096;
+
+/// The words of a search term that count.
+pub const SEARCH_WORDS: usize = 16;
+
+/// Filters that one search request tests, which cover a million events. The next page goes on.
+pub const SEARCH_FILTERS: usize = 8192;
+
+/// Bytes of events that one search request reads, in about a second.
+pub const SEARCH_BYTES: usize = 64 * MIB;
+
+/// Matches at which a search stops counting.
+pub const SEARCH_MATCHES: usize = 1000;
+
+/// Searches that run at once. They have threads of their own, so they delay only each other.
+pub const SEARCHES_AT_ONCE: usize = 2;

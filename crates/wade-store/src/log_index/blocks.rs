@@ -1,0 +1,55 @@
+//! What is known of each whole block of a log without reading it. Times are in milliseconds.
+
+use crate::{Batch, Result, Store, rooms::RoomNumber, value::params};
+
+#[derive(Clone, Debug)]
+pub struct BlockSummary {
+    pub number: u64,
+    pub earliest: u64,
+    pub latest: u64,
+    /// A Bloom filter.
+    pub words: Vec<u8>,
+}
+
+impl Store {
+    /// The blocks with an event from `time` or before, those that reach latest first.
+    pub fn blocks_until(
+        &self,
+        room: RoomNumber,
+        time: u64,
+        limit: usize,
+    ) -> Result<Vec<BlockSummary>> {
+        let sql = "SELECT number, earliest, latest, words FROM log_blocks
+                   WHERE room = ?1 AND earliest <= ?2 ORDER BY latest DESC LIMIT ?3";
+        self.rows(sql, params![room, time, limit as u64]).map(summaries)
+    }
+
+    /// The blocks with an event from `time` or after, those that end soonest first.
+    pub fn blocks_since(
+        &self,
+        room: RoomNumber,
+        time: u64,
+        limit: usize,
+    ) -> Result<Vec<BlockSummary>> {
+        let sql = "SELECT number, earliest, latest, words FROM log_blocks
+                   WHERE room = ?1 AND latest >= ?2 ORDER BY latest LIMIT ?3";
+        self.rows(sql, params![room, time, limit as u64]).map(summaries)
+    }
+}
+
+fn summaries(rows: Vec<(u64, u64, u64, Vec<u8>)>) -> Vec<BlockSummary> {
+    let summary =
+        |(number, earliest, latest, words)| BlockSummary { number, earliest, latest, words };
+    rows.into_iter().map(summary).collect()
+}
+
+impl Batch {
+    pub fn set_block_summary(&mut self, room: RoomNumber, summary: BlockSummary) {
+        let BlockSummary { number, earliest, latest, words } = summary;
+        self.push(
+            "INSERT INTO log_blocks VALUES (?1, ?2, ?3, ?4, ?5)
+             ON CONFLICT (room, number) DO UPDATE SET words = excluded.words",
+            params![room, number, earliest, latest, words],
+        );
+    }
+}

@@ -1,0 +1,49 @@
+//! The index of rooms' logs: which events relate to which, and where dates and words are.
+
+mod blocks;
+mod relations;
+
+use std::{collections::BTreeMap, ops::Range};
+
+use wade_graph::EventHash;
+
+pub use self::{blocks::BlockSummary, relations::RelationRow};
+use crate::{
+    Batch, Result, Store, StreamPosition,
+    rooms::{LogIndex, RoomNumber},
+    value::params,
+};
+
+impl Store {
+    /// The stretch of each participation's log that has been indexed.
+    pub fn indexed_stretches(&self, room: RoomNumber) -> Result<BTreeMap<u32, Range<LogIndex>>> {
+        let sql = "SELECT participation, low, high FROM indexed_stretches WHERE room = ?1";
+        let rows = self.rows(sql, params![room])?.into_iter();
+        Ok(rows.map(|(participation, low, high)| (participation, low..high)).collect())
+    }
+
+    /// Events that are to be indexed again, each with the position at which it changed.
+    pub fn changed_events(
+        &self,
+        room: RoomNumber,
+        limit: u64,
+    ) -> Result<Vec<(EventHash, StreamPosition)>> {
+        let sql = "SELECT event, position FROM changed_events WHERE room = ?1 LIMIT ?2";
+        self.rows(sql, params![room, limit])
+    }
+}
+
+impl Batch {
+    pub fn set_indexed_stretch(&mut self, room: RoomNumber, stretch: &Range<LogIndex>) {
+        self.push(
+            "INSERT INTO indexed_stretches VALUES (?1, ?2, ?3, ?4)
+             ON CONFLICT (room, participation) DO UPDATE SET low = excluded.low, high = excluded.high",
+            params![room, stretch.start.participation(), stretch.start, stretch.end],
+        );
+    }
+
+    pub fn remove_changed_event(&mut self, room: RoomNumber, event: EventHash, at: StreamPosition) {
+        let sql = "DELETE FROM changed_events WHERE room = ?1 AND position = ?3 AND event = ?2";
+        self.push(sql, params![room, event, at]);
+    }
+}

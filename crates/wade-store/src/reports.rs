@@ -1,0 +1,61 @@
+//! What users have reported to the operator.
+
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
+
+use crate::{Batch, Result, Store, value::params};
+
+/// A report of an event has all three IDs, with the event's sender as the user.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reported {
+    pub room_id: Option<OwnedRoomId>,
+    pub event_id: Option<OwnedEventId>,
+    pub user_id: Option<OwnedUserId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub reporter: OwnedUserId,
+    pub subject: Reported,
+    pub reason: String,
+    /// In milliseconds since 1970.
+    pub time: u64,
+}
+
+impl Store {
+    /// The newest first.
+    pub fn reports(&self, offset: u64, limit: u64) -> Result<Vec<Report>> {
+        let sql = "SELECT reporter, room_id, event_id, user_id, reason, time FROM reports
+                   ORDER BY time DESC LIMIT ?2 OFFSET ?1";
+        let report =
+            |(reporter, room, event, user, reason, time): (_, String, String, String, _, _)| {
+                let subject = Reported {
+                    room_id: room.try_into().ok(),
+                    event_id: event.try_into().ok(),
+                    user_id: user.try_into().ok(),
+                };
+                Report { reporter, subject, reason, time }
+            };
+        Ok(self.rows(sql, params![offset, limit])?.into_iter().map(report).collect())
+    }
+
+    pub fn count_reports_by(&self, reporter: &UserId) -> Result<u64> {
+        let sql = "SELECT COUNT(*) FROM reports WHERE reporter = ?1";
+        Ok(self.value(sql, params![reporter])?.unwrap_or(0))
+    }
+}
+
+impl Batch {
+    /// It replaces the same user's earlier report of the same thing.
+    pub fn add_report(&mut self, Report { reporter, subject, reason, time }: Report) {
+        let Reported { room_id, event_id, user_id } = subject;
+        let ids =
+            [room_id.map(String::from), event_id.map(String::from), user_id.map(String::from)];
+        let [room, event, user] = ids.map(Option::unwrap_or_default);
+        self.push(
+            "INSERT INTO reports VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+             ON CONFLICT (reporter, room_id, event_id, user_id)
+             DO UPDATE SET reason = excluded.reason, time = excluded.time",
+            params![reporter, room, event, user, reason, time],
+        );
+    }
+}

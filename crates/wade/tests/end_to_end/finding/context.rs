@@ -1,0 +1,95 @@
+use ruma::{
+    MilliSecondsSinceUnixEpoch, UInt,
+    api::{Direction, federation::event::get_event_by_timestamp::v1::Request},
+};
+use serde_json::json;
+
+use super::{chatter, v1};
+use crate::{
+    harness::{Answer, Puppet, User, World, escape, eventually, texts},
+    joining::public_room,
+};
+
+/// Sends a message in a millisecond of its own, and gives its ID and its time.
+async fn landmark(user: &User, room: &str) -> (String, u64) {
+    let pass = async |time: u64| {
+        let has_passed =
+            async || (u64::from(MilliSecondsSinceUnixEpoch::now().get()) > time).then_some(());
+        eventually("the clock has moved on", has_passed).await;
+    };
+    pass(MilliSecondsSinceUnixEpoch::now().get().into()).await;
+    let id = user.say(room, "Landmark").await;
+    let time = user.event(room, &id).await.ok()["origin_server_ts"].as_u64().unwrap();
+    pass(time).await;
+    (id, time)
+}
+
+async fn jump(user: &User, room: &str, time: u64, direction: &str) -> Answer {
+    user.get(&v1(room, &format!("timestamp_to_event?ts={time}&dir={direction}"))).await
+}
+
+#[tokio::test]
+async fn the_context_of_an_event_has_what_the_user_may_see_and_tokens_to_go_on() {
+    let server = World::new().wade().await;
+    let ((ada, room), bob) = (&public_room(&server).await, server.user("bob").await);
+    ada.set_state(room, "m.room.history_visibility", json!({ "history_visibility": "joined" }))
+        .await;
+    let (secret, then) = landmark(ada, room).await;
+    bob.join(room, server.name()).await;
+    let mut ids = Vec::new();
+    for number in 1..=7 {
+        ids.push(ada.say(room, &number.to_string()).await);
+    }
+    ada.set_topic(room, "Later").await;
+
+    let context = bob.get(&format!("/rooms/{room}/context/{}?limit=4", ids[3])).await.ok();
+    assert_eq!(context["event"]["content"]["body"], "4");
+    assert_eq!(texts(&context["events_before"], "/content/body"), ["3", "2"]);
+    assert_eq!(texts(&context["events_after"], "/content/body"), ["5", "6"]);
+    assert!(texts(&context["state"], "/state_key").contains(&bob.id));
+    assert!(texts(&context["state"], "/content/topic").is_empty());
+    for (token, direction, rest) in [("start", "b", "1"), ("end", "f", "7")] {
+        let from = context[token].as_str().unwrap();
+        let page = bob.get(&format!("/rooms/{room}/messages?dir={direction}&from={from}")).await;
+        assert_eq!(texts(&page.ok()["chunk"], "/content/body"), [rest]);
+    }
+
+    let lazy = escape(r#"{"lazy_load_members":true}"#);
+    let alone =
+        bob.get(&format!("/rooms/{room}/context/{}?limit=0&filter={lazy}", ids[3])).await.ok();
+    assert_eq!(texts(&alone["state"], "/content/displayname"), ["ada"]);
+    bob.get(&format!("/rooms/{room}/context/{secret}")).await.refused(404, "M_NOT_FOUND");
+    assert_ne!(jump(&bob, room, then, "f").await.text("event_id"), secret);
+}
+
+#[tokio::test]
+async fn a_date_or_a_link_leads_to_its_event_even_from_before_the_join() {
+    let world = World::new();
+    let (hub, one, other, peer) =
+        tokio::join!(world.wade(), world.wade(), world.wade(), Puppet::new(&world));
+    let ((ada, room), bob, cat) =
+        (&public_room(&hub).await, one.user("bob").await, other.user("cat").await);
+    chatter(ada, room).await;
+    let (id, time) = landmark(ada, room).await;
+    chatter(ada, room).await;
+    tokio::join!(
+        bob.join(room, hub.name()),
+        cat.join(room, hub.name()),
+        peer.join(room, hub.name())
+    );
+
+    for user in [ada, &bob] {
+        for direction in ["f", "b"] {
+            assert_eq!(jump(user, room, time, direction).await.text("event_id"), id);
+        }
+        assert_ne!(jump(user, room, time + 1, "f").await.text("event_id"), id);
+        jump(user, room, 2 * time, "f").await.refused(404, "M_NOT_FOUND");
+        jump(user, room, 1, "b").await.refused(404, "M_NOT_FOUND");
+    }
+    let context = cat.get(&format!("/rooms/{room}/context/{id}")).await.ok();
+    assert_eq!(context["event"]["content"]["body"], "Landmark");
+
+    let time = MilliSecondsSinceUnixEpoch(UInt::new_saturating(time));
+    let request = Request::new(room.parse().unwrap(), time, Direction::Forward);
+    assert_eq!(peer.ask(hub.name(), request).await.text("event_id"), id);
+}
