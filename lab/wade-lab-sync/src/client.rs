@@ -28,14 +28,16 @@ impl Client {
         stream.set_nodelay(true)?;
         let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
-        let room = json!({ "state": { "lazy_load_members": true }, "timeline": { "limit": limit } });
+        let room =
+            json!({ "state": { "lazy_load_members": true }, "timeline": { "limit": limit } });
         let filter = json!({ "room": room }).to_string();
         let filter = format!("filter={}", utf8_percent_encode(&filter, NON_ALPHANUMERIC));
         let mut client = Self { connection, token: String::new(), filter, since: None };
 
         let name = format!("u{}", rand::random::<u64>());
         let body = json!({ "username": name, "auth": { "type": "m.login.dummy" } });
-        client.token = field(&client.call(Method::POST, "/register", body).await?, "access_token")?.into();
+        client.token =
+            field(&client.call(Method::POST, "/register", body).await?, "access_token")?.into();
         Ok(client)
     }
 

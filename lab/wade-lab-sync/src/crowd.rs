@@ -28,6 +28,9 @@ const TIMELINE_LIMIT: u32 = 20;
 pub(crate) struct Crowd {
     #[arg(long, default_value_t = 2000)]
     followers: usize,
+    /// Further members, who do not sync until the end.
+    #[arg(long, default_value_t = 2)]
+    away: usize,
     /// How many messages a second are sent into the crowd's room, however the server keeps up.
     #[arg(long, default_value_t = 1)]
     rate: u32,
@@ -52,9 +55,10 @@ impl Crowd {
             let mut client = Client::register(address, TIMELINE_LIMIT).await?;
             client.join(room).await.map(|()| client)
         };
-        let members = stream::iter(0..self.followers + SPEAKERS as usize).map(member);
+        let members = stream::iter(0..self.followers + self.away + SPEAKERS as usize).map(member);
         let mut followers: Vec<_> = members.buffer_unordered(32).try_collect().await?;
-        let speakers = followers.split_off(self.followers);
+        let speakers = followers.split_off(self.followers + self.away);
+        let away = followers.split_off(self.followers);
 
         let (origin, seen, mut tasks) = (Instant::now(), Arc::default(), JoinSet::new());
         for mut follower in followers {
@@ -63,7 +67,8 @@ impl Crowd {
         }
         let idle = direct_messages(address, length).await?;
         let (cpu, start) = (server.cpu_time()?, Instant::now());
-        let speaking = (0..).zip(speakers).map(|(nth, it)| self.speak(it, nth, room, origin, start));
+        let speaking =
+            (0..).zip(speakers).map(|(nth, it)| self.speak(it, nth, room, origin, start));
         let (busy, _) = tokio::try_join!(direct_messages(address, length), try_join_all(speaking))?;
         let cores = (server.cpu_time()? - cpu).div_duration_f64(start.elapsed());
         if let Some(ended) = tasks.try_join_next() {
@@ -78,6 +83,12 @@ impl Crowd {
         println!("crowd: {syncs} syncs, {limited} of them limited");
         let each = start.elapsed().mul_f64(cores) / u32::try_from(syncs)?;
         println!("server: {cores:.2} cores, {each:.0?} a sync, {} MiB", server.peak_memory_mib()?);
+        tasks.shutdown().await;
+        for mut member in away.into_iter().take(2) {
+            let start = Instant::now();
+            member.first_sync().await?;
+            println!("first sync of a member who was away: {:.1?}", start.elapsed());
+        }
         Ok(())
     }
 
@@ -101,7 +112,12 @@ impl Crowd {
 
 /// An answer's delay is that of the oldest message that was new to the client, even if the answer
 /// was limited and left that one out.
-async fn follow(mut client: Client, origin: Instant, rate: u32, seen: Arc<Mutex<Seen>>) -> Result<()> {
+async fn follow(
+    mut client: Client,
+    origin: Instant,
+    rate: u32,
+    seen: Arc<Mutex<Seen>>,
+) -> Result<()> {
     let mut newest_known = None;
     loop {
         let answer = client.sync(30_000).await?;
@@ -140,7 +156,8 @@ async fn direct_messages(address: SocketAddr, length: Duration) -> Result<Vec<Du
         }
         Ok(latencies)
     };
-    spawn_blocking(|| runtime::Builder::new_current_thread().enable_all().build()?.block_on(chat)).await?
+    spawn_blocking(|| runtime::Builder::new_current_thread().enable_all().build()?.block_on(chat))
+        .await?
 }
 
 struct Spread {

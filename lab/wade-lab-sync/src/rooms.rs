@@ -31,7 +31,10 @@ pub(crate) async fn measure(server: &Server, rooms: usize) -> Result<()> {
     for _ in 0..FIRST_SYNCS {
         users[1].first_sync().await?;
     }
-    println!("CPU of a first sync in {rooms} rooms: {:.0?}", (server.cpu_time()? - before) / FIRST_SYNCS);
+    println!(
+        "CPU of a first sync in {rooms} rooms: {:.0?}",
+        (server.cpu_time()? - before) / FIRST_SYNCS
+    );
     Ok(())
 }
 

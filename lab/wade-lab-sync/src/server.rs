@@ -44,7 +44,8 @@ impl Server {
         if let Some(cores) = cores {
             command.args(["--cpu-list", cores]).arg(program);
         }
-        let mut process = command.args(["serve", "--config"]).arg(file).kill_on_drop(true).spawn()?;
+        let mut process =
+            command.args(["serve", "--config"]).arg(file).kill_on_drop(true).spawn()?;
         while TcpStream::connect(address).await.is_err() {
             if let Some(status) = process.try_wait()? {
                 bail!("the server ended with {status}");

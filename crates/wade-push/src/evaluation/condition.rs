@@ -34,7 +34,6 @@ pub(super) enum Condition {
     Contains(Property, Value),
     MemberCount(RoomMemberCountIs),
     SenderMayNotify(String),
-    HasNoMentions,
     /// A kind that we do not know, which must not match.
     Never,
 }
@@ -97,7 +96,6 @@ impl Condition {
             }
             Self::MemberCount(range) => event.member_count.is_some_and(|n| range.contains(&n)),
             Self::SenderMayNotify(key) => sender_may_notify(event, room, key)?,
-            Self::HasNoMentions => !event.has_mentions,
             Self::Never => false,
         })
     }

@@ -3,6 +3,7 @@
 //! ruma has an evaluator, but it flattens the event and compiles each pattern anew for every user
 //! and event. Here an event is parsed once for all users, and rules are compiled once for all events.
 
+mod common;
 mod condition;
 mod glob;
 mod parsed_event;
@@ -13,11 +14,11 @@ use std::collections::HashMap;
 
 use ruma::{
     RoomId,
-    push::{Action, AnyPushRuleRef, Ruleset},
+    push::{Action, AnyPushRuleRef, PushCondition, Ruleset},
 };
 use wade_rooms::Result;
 
-use self::condition::Condition;
+use self::{common::Common, condition::Condition};
 pub(crate) use self::{condition::RoomContext, glob::Glob, parsed_event::ParsedEvent};
 
 /// These are switched off by an event's `m.mentions`, even an empty one.
@@ -34,6 +35,8 @@ pub(crate) struct CompiledRules {
 }
 
 pub(crate) struct Rule {
+    /// Its conditions are split into those that are decided once for all users, and the rest.
+    common: Common,
     conditions: Vec<Condition>,
     pub actions: Vec<Action>,
     pub notifies: bool,
@@ -48,9 +51,9 @@ impl CompiledRules {
         let (rules, everywhere, by_room) = Default::default();
         let mut all = Self { rules, everywhere, by_room };
         for rule in ruleset.iter().filter(|rule| rule.enabled()) {
-            let mut conditions = conditions_of(rule);
+            let (mut common, mut conditions) = conditions_of(rule);
             if LEGACY_MENTION_RULES.contains(&rule.rule_id()) {
-                conditions.insert(0, Condition::HasNoMentions);
+                common.add(Common::NO_MENTIONS);
             }
             // This one reads the room's power levels, so it is asked last.
             conditions.sort_by_key(|it| matches!(it, Condition::SenderMayNotify(_)));
@@ -59,6 +62,7 @@ impl CompiledRules {
                 None => all.everywhere.push(all.rules.len()),
             }
             all.rules.push(Rule {
+                common,
                 conditions,
                 actions: rule.actions().to_vec(),
                 notifies: rule.triggers_notification(),
@@ -83,7 +87,8 @@ impl<'r> RoomRules<'r> {
         event: &ParsedEvent,
         room: &RoomContext,
     ) -> Result<Option<&'r Rule>> {
-        'rules: for rule in &self.0 {
+        let common = Common::of_event(event, room)?;
+        'rules: for rule in self.0.iter().filter(|rule| common.includes(rule.common)) {
             for condition in &rule.conditions {
                 if !condition.holds(event, room)? {
                     continue 'rules;
@@ -95,14 +100,30 @@ impl<'r> RoomRules<'r> {
     }
 }
 
-fn conditions_of(rule: AnyPushRuleRef) -> Vec<Condition> {
-    match rule {
+fn conditions_of(rule: AnyPushRuleRef) -> (Common, Vec<Condition>) {
+    let only = match rule {
         AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) => {
-            rule.conditions.iter().map(Condition::new).collect()
+            return split(&rule.conditions);
         }
-        AnyPushRuleRef::Content(rule) => vec![Condition::BodyHas(Glob::new(&rule.pattern))],
-        AnyPushRuleRef::Room(rule) => vec![Condition::equals("room_id", rule.rule_id.as_str())],
-        AnyPushRuleRef::Sender(rule) => vec![Condition::equals("sender", rule.rule_id.as_str())],
-        _ => vec![Condition::Never],
+        AnyPushRuleRef::Content(rule) => Condition::BodyHas(Glob::new(&rule.pattern)),
+        AnyPushRuleRef::Room(rule) => Condition::equals("room_id", rule.rule_id.as_str()),
+        AnyPushRuleRef::Sender(rule) => Condition::equals("sender", rule.rule_id.as_str()),
+        _ => Condition::Never,
+    };
+    (Common::default(), vec![only])
+}
+
+fn split(conditions: &[PushCondition]) -> (Common, Vec<Condition>) {
+    let (mut common, mut rest) = (Common::default(), Vec::new());
+    for condition in conditions {
+        match Common::of_condition(condition) {
+            Some(known) => common.add(known),
+            None => rest.push(Condition::new(condition)),
+        }
+        if matches!(condition, PushCondition::EventPropertyContains(it) if it.key == r"content.m\.mentions.user_ids")
+        {
+            common.add(Common::MENTIONS_USERS);
+        }
     }
+    (common, rest)
 }

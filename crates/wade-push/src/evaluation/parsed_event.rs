@@ -1,9 +1,13 @@
 //! An event in the form that push rules read.
 
+use std::sync::OnceLock;
+
 use ruma::{OwnedUserId, UInt};
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use wade_graph::EventIndex;
+
+use super::Common;
 
 /// Hostile JSON takes a hundred times its length as a tree. The largest honest event takes less
 /// than this.
@@ -16,11 +20,12 @@ pub(crate) struct ParsedEvent {
     pub content: Value,
     /// `content.body` in lowercase.
     pub body: Option<String>,
-    pub has_mentions: bool,
     /// How many were joined when it was sent. `None` where that is unknown, as in partial state.
     pub member_count: Option<UInt>,
     /// `None` for an invite to a room that we are not in.
     pub index: Option<EventIndex>,
+    /// Worked out for the first user who evaluates the event.
+    pub(super) common: OnceLock<Common>,
 }
 
 impl ParsedEvent {
@@ -44,7 +49,7 @@ impl ParsedEvent {
             sender,
             state_key,
             body: content["body"].as_str().map(str::to_lowercase),
-            has_mentions: content.get("m.mentions").is_some(),
+            common: OnceLock::new(),
             content,
             member_count: None,
             index: None,
