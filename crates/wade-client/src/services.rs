@@ -108,7 +108,7 @@ impl Services {
             Ephemeral::start(us.clone(), store.clone(), rooms.clone(), edus, settings.presence);
         let poller = Poller::start(&store, rooms.clone());
         let Push { notifications, pushers } =
-            Push::start(store.clone(), rooms.clone(), poller.clone(), push_gateways);
+            Push::start(store.clone(), poller.clone(), push_gateways);
         let account_data = AccountData::new(store.clone());
         Self {
             sources: Sources {

@@ -6,7 +6,6 @@
 
 mod evaluation;
 mod notifications;
-mod on_write;
 mod pushers;
 mod rules;
 mod timeline;
@@ -30,11 +29,8 @@ pub struct Push {
 
 impl Push {
     /// Resumes each pusher where it was.
-    pub fn start(store: Store, rooms: wade_rooms::Rooms, poller: Poller, web: WebClient) -> Self {
+    pub fn start(store: Store, poller: Poller, web: WebClient) -> Self {
         let notifications = Notifications::new(store.clone());
-        if *on_write::IS_ON {
-            tokio::spawn(on_write::run(store.clone(), rooms, notifications.clone()));
-        }
         Self { pushers: Pushers::start(store, poller, notifications.clone(), web), notifications }
     }
 }

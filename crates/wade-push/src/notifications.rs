@@ -156,15 +156,6 @@ impl UserProgress {
 impl Recipient<'_> {
     /// For a room that the user is in, at `mark` or later.
     pub fn counts(&mut self, view: &View, mark: Mark) -> Result<UnreadCounts> {
-        if *crate::on_write::IS_ON {
-            let from =
-                self.user.receipts.get(view.id()).map(|it| it.everywhere).unwrap_or_default();
-            let user = &self.user.preferences().user_id;
-            let (notification_count, highlight_count) =
-                view.store().count_notifications(user, view.number(), from)?;
-            let main = crate::unread::Counts { notification_count, highlight_count };
-            return Ok(UnreadCounts { main, ..UnreadCounts::default() });
-        }
         self.advance(view, mark)?;
         Ok(self.user.rooms[view.id()].unread.counts())
     }
@@ -193,25 +184,6 @@ impl Recipient<'_> {
         let room = &self.user.rooms[view.id()];
         let start = spend(&mut self.budget, room.joined_at, mark.log_end);
         room.list(self.timelines, self.user.preferences(), view, start, mark)
-    }
-
-    pub(crate) fn between(
-        &mut self,
-        view: &View,
-        start: LogIndex,
-        mark: Mark,
-    ) -> Result<Vec<Notification>> {
-        let known = self.user.rooms.remove(view.id());
-        let room = RoomProgress::resume(known, view, &self.user.preferences().user_id, mark)?;
-        let found = room.list(
-            self.timelines,
-            self.user.preferences(),
-            view,
-            start.max(room.joined_at),
-            mark,
-        );
-        self.user.rooms.insert(view.id().to_owned(), room);
-        found
     }
 
     /// The actions for an invite, if it notifies.

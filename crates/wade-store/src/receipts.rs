@@ -92,30 +92,3 @@ impl Batch {
         }
     }
 }
-
-impl Store {
-    pub fn count_notifications(
-        &self,
-        user: &UserId,
-        room: crate::rooms::RoomNumber,
-        from: LogIndex,
-    ) -> Result<(u64, u64)> {
-        let sql =
-            "SELECT COUNT(*), CAST(COALESCE(SUM(is_highlight), 0) AS BIGINT) FROM notifications
-                   WHERE room = ?1 AND user_id = ?2 AND log_index >= ?3";
-        Ok(self.row(sql, params![room, user, from])?.unwrap_or_default())
-    }
-}
-
-impl Batch {
-    pub fn add_notification(
-        &mut self,
-        user: &UserId,
-        room: crate::rooms::RoomNumber,
-        at: LogIndex,
-        is_highlight: bool,
-    ) {
-        let sql = "INSERT INTO notifications VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING";
-        self.push(sql, params![room, user, at, is_highlight]);
-    }
-}

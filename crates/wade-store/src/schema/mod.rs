@@ -27,7 +27,6 @@ const SCRIPTS: &[&str] = &[
     include_str!("media.sql"),
     include_str!("log_index.sql"),
     include_str!("reports.sql"),
-    include_str!("notifications.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {
