@@ -186,9 +186,18 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::create::create)
         .serve(rooms::dates::nearest_event)
         .serve(rooms::history::event)
-        .serve(rooms::history::messages)
-        .serve(rooms::members::join)
-        .serve(rooms::members::join_by_id)
+        .serve_raw(
+            Method::GET,
+            "/_matrix/client/r0/rooms/{room_id}/messages",
+            rooms::history::messages,
+        )
+        .serve_raw(
+            Method::GET,
+            "/_matrix/client/v3/rooms/{room_id}/messages",
+            rooms::history::messages,
+        )
+        .serve_with_raw(rooms::members::join)
+        .serve_with_raw(rooms::members::join_by_id)
         .serve(rooms::members::knock)
         .serve(rooms::members::leave)
         .serve(rooms::members::forget)

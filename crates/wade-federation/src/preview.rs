@@ -28,12 +28,17 @@ pub(crate) fn stripped_state(events: Vec<RawStrippedState>) -> Vec<Raw<AnyStripp
         state_key: String,
         #[serde(rename = "type")]
         kind: String,
+        /// Clients are told when the room was created (MSC4311), and no other event's time.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        origin_server_ts: Option<ruma::UInt>,
     }
 
     let mut space = sizes::ROOM_PREVIEW;
     let strip = |event: &RawStrippedState| {
         let json = serde_json::to_string(event).ok().filter(|json| json.len() <= space)?;
-        let stripped = to_raw_value(&serde_json::from_str::<Stripped>(&json).ok()?).ok()?;
+        let mut stripped: Stripped = serde_json::from_str(&json).ok()?;
+        stripped.origin_server_ts.take_if(|_| stripped.kind != "m.room.create");
+        let stripped = to_raw_value(&stripped).ok()?;
         space = space.checked_sub(stripped.get().len())?;
         Some(Raw::from_json(stripped))
     };

@@ -92,6 +92,16 @@ impl Incoming {
         })
     }
 
+    /// Adds a parameter to the query, unless it has one of that name.
+    pub fn with_default_param(mut self, name: &str, value: &str) -> Result<Self> {
+        let (path, query) = (self.http.uri().path(), self.http.uri().query().unwrap_or_default());
+        if query.split('&').all(|pair| pair.split('=').next() != Some(name)) {
+            let uri = format!("{path}?{name}={value}&{query}");
+            *self.http.uri_mut() = uri.parse().map_err(MatrixError::invalid_param)?;
+        }
+        Ok(self)
+    }
+
     /// Parses the body alone.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T> {
         self.check_density()?;

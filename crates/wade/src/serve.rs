@@ -3,10 +3,11 @@
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use axum::Router;
+use axum::{Router, extract::Request};
 use futures_util::future::OptionFuture;
 use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 use wade_client::Registration;
 use wade_federation::{Features, Federation};
 use wade_http::Connections;
@@ -122,7 +123,20 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         features,
         gateways,
     );
-    Ok((client_api, federation.router()))
+    let federation_api = federation.router();
+    Ok(match settings.client_serves_federation {
+        true => (both_apis(client_api, federation_api.clone()), federation_api),
+        false => (client_api, federation_api),
+    })
+}
+
+fn both_apis(client_api: Router, federation_api: Router) -> Router {
+    const FOR_PEERS: [&str; 3] =
+        ["/_matrix/federation/", "/_matrix/key/", "/.well-known/matrix/server"];
+    Router::new().fallback(move |request: Request| {
+        let is_for_peers = FOR_PEERS.iter().any(|start| request.uri().path().starts_with(start));
+        if is_for_peers { federation_api } else { client_api }.oneshot(request)
+    })
 }
 
 fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {

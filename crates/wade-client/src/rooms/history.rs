@@ -9,7 +9,7 @@ use ruma::api::{
 use serde::Serialize;
 use wade_federation::Remote;
 use wade_graph::Pdu;
-use wade_http::{Json, JsonStream, Result};
+use wade_http::{Incoming, Json, JsonStream, Result};
 use wade_index::Indexer;
 use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
 use wade_store::{Moment, Store};
@@ -64,8 +64,10 @@ struct Messages {
 pub(crate) async fn messages(
     (store, rooms, remote, patience, indexer): (Store, Rooms, Remote, Patience, Indexer),
     session: Session,
-    request: messages::Request,
+    incoming: Incoming,
 ) -> Result<JsonStream> {
+    // The specification requires `dir`. Synapse does not, and some clients rely on that.
+    let request: messages::Request = incoming.with_default_param("dir", "f")?.parse()?;
     let from = Token::parse(request.from.as_deref(), &store)?;
     let (to, direction) = (Token::parse(request.to.as_deref(), &store)?, request.dir);
     let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;

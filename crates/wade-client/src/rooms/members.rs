@@ -1,35 +1,40 @@
 //! The endpoints with which users come and go.
 
-use ruma::api::client::{
-    knock::knock_room::v3 as knock,
-    membership::{
-        ban_user::v3 as ban,
-        forget_room::v3 as forget,
-        invite_user::v3::{self as invite, InvitationRecipient},
-        join_room_by_id::v3 as join_by_id,
-        join_room_by_id_or_alias::v3 as join,
-        joined_rooms::v3 as joined_rooms,
-        kick_user::v3 as kick,
-        leave_room::v3 as leave,
-        unban_user::v3 as unban,
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue,
+    api::client::{
+        knock::knock_room::v3 as knock,
+        membership::{
+            ban_user::v3 as ban,
+            forget_room::v3 as forget,
+            invite_user::v3::{self as invite, InvitationRecipient},
+            join_room_by_id::v3 as join_by_id,
+            join_room_by_id_or_alias::v3 as join,
+            joined_rooms::v3 as joined_rooms,
+            kick_user::v3 as kick,
+            leave_room::v3 as leave,
+            unban_user::v3 as unban,
+        },
     },
 };
+use serde_json::value::RawValue;
 use wade_graph::{Draft, Membership};
-use wade_http::{MatrixError, Result};
+use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
 
-use super::{Aliases, Memberships, find, texts};
+use super::{Aliases, Memberships, content_from, find, texts};
 use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
     (memberships, aliases): (Memberships, Aliases),
     session: Session,
     request: join::Request,
+    incoming: Incoming,
 ) -> Result<join::Response> {
     let (room_id, via) = aliases
         .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
         .await?;
-    memberships.join(&room_id, &session.user_id, via, request.reason).await?;
+    memberships.join(&room_id, &session.user_id, via, own_content(&incoming)?).await?;
     Ok(join::Response::new(room_id))
 }
 
@@ -37,9 +42,21 @@ pub(crate) async fn join_by_id(
     memberships: Memberships,
     session: Session,
     request: join_by_id::Request,
+    incoming: Incoming,
 ) -> Result<join_by_id::Response> {
-    memberships.join(&request.room_id, &session.user_id, Vec::new(), request.reason).await?;
+    memberships
+        .join(&request.room_id, &session.user_id, Vec::new(), own_content(&incoming)?)
+        .await?;
     Ok(join_by_id::Response::new(request.room_id))
+}
+
+/// As in Synapse, the body of a join goes into its member event: `reason`, and any field of the
+/// client's own.
+fn own_content(incoming: &Incoming) -> Result<CanonicalJsonObject> {
+    let mut content = content_from(&incoming.json::<Box<RawValue>>()?)?;
+    content
+        .retain(|name, value| name != "third_party_signed" && *value != CanonicalJsonValue::Null);
+    Ok(content)
 }
 
 pub(crate) async fn knock(

@@ -31,9 +31,11 @@ impl Memberships {
         id: &RoomId,
         user: &UserId,
         mut via: Vec<OwnedServerName>,
-        reason: Option<String>,
+        own_content: CanonicalJsonObject,
     ) -> Result<()> {
-        let mut content = self.introduction(user, reason).await?;
+        let mut content = self.introduction(user, None).await?;
+        // We sign the event, so an authoriser that the client named would pass for our word.
+        content.extend(own_content.into_iter().filter(|(name, _)| name != AUTHORISER));
         let room = self.rooms.caught_up(id).await.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
         match record.as_ref().map(|record| record.membership) {

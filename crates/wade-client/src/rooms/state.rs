@@ -12,7 +12,7 @@ use ruma::api::{
 };
 use serde::Serialize;
 use serde_json::value::to_raw_value;
-use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot};
+use wade_graph::{Entry, FullState, Lookup, Membership, Prefix, Slot, State};
 use wade_http::{JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
@@ -114,7 +114,7 @@ async fn reach(room: &Room, session: &Session, at: Option<Token>) -> Result<Mark
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
         let reach = viewer.reach()?.ok_or_else(not_in_room)?;
-        let asked = at.map(|at| at.mark(view)).transpose()?.flatten();
+        let asked = at.map(|at| mark_with_members(view, at)).transpose()?.flatten();
         match asked.filter(|asked| asked.log_end < reach.log_end) {
             None => Ok(reach),
             Some(asked) if viewer.may_see_state_at(asked)? => Ok(asked),
@@ -122,6 +122,17 @@ async fn reach(room: &Room, session: &Session, at: Option<Token>) -> Result<Mark
         }
     })
     .await
+}
+
+/// A timeline that begins with the create event has a `prev_batch` from before anybody had joined.
+/// Clients ask for the members there, and are given the room as it was once its creator was in it.
+fn mark_with_members(view: &View, at: Token) -> wade_rooms::Result<Option<Mark>> {
+    match (at, at.mark(view)?) {
+        (Token::Place(place, moment), Some(mark)) if mark.state.known() == State::EMPTY => {
+            Token::Place(place.next().next(), moment).mark(view)
+        }
+        (_, mark) => Ok(mark),
+    }
 }
 
 async fn full_state(

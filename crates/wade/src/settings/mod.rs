@@ -29,6 +29,7 @@ pub(crate) struct Settings {
     pub data_dir: PathBuf,
     pub log: Targets,
     pub client_listen: SocketAddr,
+    pub client_serves_federation: bool,
     pub client_public_url: Option<String>,
     pub access_token_lifetime: Duration,
     pub turn: Option<Turn>,
@@ -89,6 +90,7 @@ impl Settings {
         let data_dir: PathBuf = source.take("data_dir")?.unwrap_or_else(|| "data".into());
         let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
         let client_listen = source.take("client.listen")?;
+        let client_serves_federation = source.take("client.serve_federation")?.unwrap_or(false);
         let client_public_url: Option<String> = source.take("client.public_url")?;
         let rate_limits = match source.take("limits.rate_limits")? {
             Some(false) => RateLimits::Off,
@@ -136,6 +138,7 @@ impl Settings {
             // ruma narrates every authorization, so it stays quiet unless asked for by name.
             log: format!("ruma=error,{log}").parse().context("wrong value for `log`")?,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
+            client_serves_federation,
             client_public_url,
             access_token_lifetime: Duration::from_secs(lifetime_s.map_or(3600, |s| s.get().into())),
             turn: turn_secret.map(|shared_secret| Turn { uris: turn_uris, shared_secret }),

@@ -87,3 +87,14 @@ async fn sigterm_waits_for_neither_long_polls_nor_idle_connections() {
     assert!(server.stop().await.success());
     assert!(!server.log().contains("still busy"));
 }
+
+#[tokio::test]
+async fn the_client_listener_answers_other_servers_only_if_told_to() {
+    let mut server = World::new().wade().await;
+    let version = "/_matrix/federation/v1/version";
+    server.client().get(version).await.refused(404, "M_UNRECOGNIZED");
+    server.set("client.serve_federation", true).crash_and_restart().await;
+    server.client().get(version).await.ok();
+    server.client().delete(version).await.refused(405, "M_UNRECOGNIZED");
+    server.client().get("/_matrix/unknown").await.refused(404, "M_UNRECOGNIZED");
+}

@@ -167,3 +167,41 @@ async fn a_new_name_reaches_the_rooms_that_the_user_is_in_and_other_servers() {
     assert_eq!(cat.get(&name).await.text("displayname"), "Robert");
     cat.get(&format!("/profile/@nobody:{}", hub.name())).await.refused(404, "M_NOT_FOUND");
 }
+
+#[tokio::test]
+async fn a_join_carries_the_clients_own_fields_but_never_a_forged_authoriser() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = ada.create_public_room().await;
+    let body =
+        json!({ "foo": "bar", "membership": "ban", "join_authorised_via_users_server": ada.id });
+    bob.post(&format!("/join/{room}"), body).await.ok();
+    let content = ada.content(&room, &format!("m.room.member/{}", bob.id)).await.ok();
+    assert_eq!(content, json!({ "membership": "join", "displayname": "bob", "foo": "bar" }));
+}
+
+#[tokio::test]
+async fn the_members_at_the_start_of_a_rooms_first_timeline_are_its_creator() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let room = ada.create_public_room().await;
+    let start = entry(&ada, "join", &room).await["timeline"]["prev_batch"].take();
+    bob.join(&room, hub.name()).await;
+    assert_eq!(members(&ada, &room, &format!("at={}", start.as_str().unwrap())).await, [ada.id]);
+}
+
+#[tokio::test]
+async fn an_invite_shows_the_whole_create_event_and_no_history() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let ada = hub.user("ada").await;
+    let room = ada.create_room(json!({})).await;
+    for guest in [hub.user("bob").await, other.user("cat").await] {
+        ada.act(&room, "invite", &guest).await.ok();
+        let state = entry(&guest, "invite", &room).await["invite_state"]["events"].take();
+        let create = state.as_array().unwrap().iter().find(|it| it["type"] == "m.room.create");
+        assert!(create.unwrap()["origin_server_ts"].is_u64(), "{state}");
+        // Without `dir`, which is not what is wrong with the request.
+        guest.get(&format!("/rooms/{room}/messages")).await.refused(403, "M_FORBIDDEN");
+    }
+}
