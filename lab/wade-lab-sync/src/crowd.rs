@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::{
     runtime,
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 use crate::{client::Client, server::Server};
@@ -79,10 +79,12 @@ impl Crowd {
         let (idle, busy, syncs) = (Spread::of(idle)?, Spread::of(busy)?, delays.len());
         println!("direct message, idle: {idle}\ndirect message, beside the crowd: {busy}");
         println!("direct message, p95: {:.2} times idle", busy.p95.div_duration_f64(idle.p95));
-        println!("crowd, send to sync: {}", Spread::of(delays)?);
-        println!("crowd: {syncs} syncs, {limited} of them limited");
-        let each = start.elapsed().mul_f64(cores) / u32::try_from(syncs)?;
-        println!("server: {cores:.2} cores, {each:.0?} a sync, {} MiB", server.peak_memory_mib()?);
+        println!("server: {cores:.2} cores, {} MiB at most", server.peak_memory_mib()?);
+        if syncs > 0 {
+            println!("crowd, send to sync: {}", Spread::of(delays)?);
+            let each = length.mul_f64(cores) / u32::try_from(syncs)?;
+            println!("crowd: {syncs} syncs, {limited} of them limited, {each:.0?} of CPU for each");
+        }
         tasks.shutdown().await;
         for mut member in away.into_iter().take(2) {
             let start = Instant::now();
@@ -144,13 +146,21 @@ async fn direct_messages(address: SocketAddr, length: Duration) -> Result<Vec<Du
         reader.join(&room).await?;
         reader.first_sync().await?;
         let (end, mut latencies) = (Instant::now() + length, Vec::new());
-        while Instant::now() < end {
+        let mut due = Instant::now();
+        while due < end {
+            due += Duration::from_millis(rand::random_range(20..60));
             let send = async {
-                sleep(Duration::from_millis(rand::random_range(10..40))).await;
-                let start = Instant::now();
+                // A message that a stall has held up counts from when it was due. Otherwise the
+                // whole stall would be one sample.
+                let is_late = Instant::now() > due;
+                sleep_until(due).await;
+                let start = if is_late { due } else { Instant::now() };
                 sender.say(&room, "Hello").await.map(|()| start)
             };
-            let read = async { reader.sync(30_000).await.map(|_| Instant::now()) };
+            let read = async {
+                while !reader.sync(30_000).await?.contains("Hello") {}
+                Ok(Instant::now())
+            };
             let (start, arrival) = tokio::try_join!(send, read)?;
             latencies.push(arrival - start);
         }
