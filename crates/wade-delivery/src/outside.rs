@@ -5,7 +5,7 @@ use wade_graph::{Membership, Pdu, RoomVersion, Unverified};
 use wade_store::{Result, Store};
 
 /// The invite or knock with which `user` stands outside `room`, and a room version that gives it
-/// its ID. Versions that agree on that agree on the IDs and signatures of all member events.
+/// its ID. Versions that agree on that agree on the IDs and signatures of leaves and bans too.
 pub async fn outside_event(
     store: &Store,
     user: &UserId,
@@ -16,7 +16,7 @@ pub async fn outside_event(
     let record = record.filter(|r| matches!(r.membership, Membership::Invite | Membership::Knock));
     Ok(record.and_then(|record| {
         let (id, outside) = record.event_id.zip(record.outside)?;
-        RoomVersion::ALL.into_iter().find_map(|version| {
+        RoomVersion::ALL.into_iter().rev().find_map(|version| {
             let event = Unverified::parse(version, &outside.pdu).ok()?;
             (event.id() == id).then(|| (version, event.claimed().clone()))
         })

@@ -74,7 +74,13 @@ fn rooms_that_admit(view: &View, user: &UserId) -> Result<Option<Vec<OwnedRoomId
     let state = view.status().state;
     let rules = state.event(view, StateEventType::RoomJoinRules)?;
     let rules: Value = rules.and_then(|event| event.content_as()).unwrap_or_default();
-    if !matches!(rules["join_rule"].as_str(), Some("restricted" | "knock_restricted"))
+    let version = &view.version().rules().authorization;
+    let is_restricted = match rules["join_rule"].as_str() {
+        Some("restricted") => version.restricted_join_rule,
+        Some("knock_restricted") => version.knock_restricted_join_rule,
+        _ => false,
+    };
+    if !is_restricted
         || matches!(
             state.known_membership(view, user)?,
             Some(Membership::Join | Membership::Invite | Membership::Ban)

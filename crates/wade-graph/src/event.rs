@@ -1,12 +1,13 @@
 //! One event by itself: its format, its signatures, its redaction, and how the rules are to read it.
 
 pub(crate) mod excerpt;
+pub(crate) mod level_values;
 mod pdu;
 pub(crate) mod receipt;
 pub(crate) mod redaction;
 pub(crate) mod restated;
 
-pub use self::{
+pub use self::{level_values::spell_levels_as_integers, 
     pdu::Pdu,
     receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},
 };

@@ -6,22 +6,32 @@ use ruma::{
 };
 
 /// A room version that Wade supports, so that its rules always exist.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+///
+/// Before version 6 events need not be canonical JSON, and everything here relies on that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RoomVersion {
+    V6,
+    V7,
+    V8,
+    V9,
     V10,
     V11,
     V12,
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("room version {0} is not supported")]
+#[error("room version {0} is not supported, only versions 6 to 12")]
 pub struct UnsupportedVersion(pub String);
 
 impl RoomVersion {
-    pub const ALL: [Self; 3] = [Self::V10, Self::V11, Self::V12];
+    pub const ALL: [Self; 7] = [Self::V6, Self::V7, Self::V8, Self::V9, Self::V10, Self::V11, Self::V12];
 
     pub fn id(self) -> RoomVersionId {
         match self {
+            Self::V6 => RoomVersionId::V6,
+            Self::V7 => RoomVersionId::V7,
+            Self::V8 => RoomVersionId::V8,
+            Self::V9 => RoomVersionId::V9,
             Self::V10 => RoomVersionId::V10,
             Self::V11 => RoomVersionId::V11,
             Self::V12 => RoomVersionId::V12,
@@ -30,6 +40,10 @@ impl RoomVersion {
 
     pub fn rules(self) -> &'static RoomVersionRules {
         match self {
+            Self::V6 => &RoomVersionRules::V6,
+            Self::V7 => &RoomVersionRules::V7,
+            Self::V8 => &RoomVersionRules::V8,
+            Self::V9 => &RoomVersionRules::V9,
             Self::V10 => &RoomVersionRules::V10,
             Self::V11 => &RoomVersionRules::V11,
             Self::V12 => &RoomVersionRules::V12,

@@ -10,12 +10,12 @@ use ruma::{
         events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField as Level},
     },
 };
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, value::{RawValue, to_raw_value}};
 
 use super::{AuthEvents, Unauthorized, subject::Subject};
 use crate::{
     Pdu, RoomVersion,
-    event::restated::{AUTHORIZER, STAND_IN},
+    event::{level_values::{are_comparable, are_integers, is_empty_sequence, users_are_readable}, restated::{AUTHORIZER, STAND_IN}},
 };
 
 const LEVELS: [Level; 7] = [
@@ -111,25 +111,29 @@ impl AuthEvents {
         version: RoomVersion,
         pdu: &Pdu,
     ) -> Result<Option<Box<RawValue>>, Unauthorized> {
-        match pdu.state_key() {
-            _ if *pdu.kind() != TimelineEventType::RoomPowerLevels => Ok(None),
-            Some("") => Ok(self.hiding_allowed_changes(version, pdu)),
-            // These govern nothing, so Synapse checks their form and compares them with nothing.
-            Some(_) => {
-                self.check_form_of_levels(version, pdu).map_err(Unauthorized)?;
-                Ok(self.power_levels().map(|current| current.content.to_owned()))
-            }
-            None => Err(Unauthorized("power levels must have a state key".to_owned())),
+        if *pdu.kind() != TimelineEventType::RoomPowerLevels {
+            return Ok(None);
         }
+        let state_key = pdu.state_key();
+        let state_key =
+            state_key.ok_or_else(|| Unauthorized("power levels must have a state key".into()))?;
+        let current = self.find(&TimelineEventType::RoomPowerLevels, "");
+        let replaced = current.filter(|_| state_key.is_empty()).map(|event| &event.pdu);
+        check_spelling_of_levels(version, pdu, replaced)?;
+        if replaced.is_some() {
+            return Ok(self.hiding_allowed_changes(version, pdu));
+        }
+        // Synapse compares the first levels with nothing, nor those with another state key.
+        self.check_users(version, Subject::new(pdu)).map_err(Unauthorized)?;
+        Ok(match current {
+            Some(current) => Some(Subject::new(current).content.to_owned()),
+            None => to_raw_value(&Map::new()).ok(),
+        })
     }
 
-    fn check_form_of_levels(&self, version: RoomVersion, pdu: &Pdu) -> Result<(), String> {
+    fn check_users(&self, version: RoomVersion, levels: Subject<'_>) -> Result<(), String> {
         let rules = &version.rules().authorization;
-        let levels = RoomPowerLevelsEvent::new(Subject::new(pdu));
-        LEVELS.iter().try_for_each(|&level| levels.get_as_int(level, rules).map(drop))?;
-        levels.events(rules)?;
-        levels.notifications(rules)?;
-        let creators = self.creators(version);
+        let (levels, creators) = (RoomPowerLevelsEvent::new(levels), self.creators(version));
         let users = levels.users(rules)?.filter(|_| rules.explicitly_privilege_room_creators);
         if users.is_some_and(|users| creators.iter().any(|user| users.contains_key(user))) {
             return Err("a creator must not be given a power level".to_owned());
@@ -144,7 +148,8 @@ impl AuthEvents {
         let rules = &version.rules().authorization;
         let (old, new) = (self.power_levels()?, RoomPowerLevelsEvent::new(Subject::new(pdu)));
         let power = self.power_of(version, pdu.sender());
-        let mut content: serde_json::Map<_, _> = serde_json::from_str(new.content.get()).ok()?;
+        let mut content: Map<_, _> = serde_json::from_str(new.content.get()).ok()?;
+        content.retain(|field, value| field != "events" || !is_empty_sequence(value));
         for level in LEVELS {
             match (old.get_as_int(level, rules).ok()?, new.get_as_int(level, rules).ok()?) {
                 (None, Some(added)) if power >= added => content.remove(level.as_str()),
@@ -156,4 +161,20 @@ impl AuthEvents {
         }
         to_raw_value(&content).ok()
     }
+}
+
+/// ruma is shown every level as an integer, so only here can a wrong spelling be refused.
+fn check_spelling_of_levels(
+    version: RoomVersion,
+    pdu: &Pdu,
+    replaced: Option<&Pdu>,
+) -> Result<(), Unauthorized> {
+    let holds = |pdu: &Pdu, test: fn(&_) -> bool| pdu.content_as().is_some_and(|it| test(&it));
+    let is_sound = if version.rules().authorization.integer_power_levels {
+        holds(pdu, are_integers)
+    } else {
+        holds(pdu, users_are_readable)
+            && replaced.is_none_or(|old| holds(old, are_comparable) && holds(pdu, are_comparable))
+    };
+    is_sound.then_some(()).ok_or_else(|| Unauthorized("a power level is not a number".into()))
 }

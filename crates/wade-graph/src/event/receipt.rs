@@ -127,7 +127,7 @@ impl Unverified {
             Body::Intact => pdu,
             Body::Redacted => pdu.redacted(version),
         };
-        let signers = required_signers(&pdu)?;
+        let signers = required_signers(version, &pdu)?;
         let required = signers.iter().map(|server| Signatures::of(server, object)).collect();
         Ok(Self { pdu, body, signed_bytes, required })
     }
@@ -327,10 +327,10 @@ fn check_format(version: RoomVersion, pdu: &Pdu, object: &Object) -> Result<(), 
     require(pdu.prev_events().len() <= MAX_PREV_EVENTS, "it has too many `prev_events`")?;
     require(pdu.auth_events().len() <= MAX_AUTH_EVENTS, "it has too many `auth_events`")?;
 
-    // Synapse once counted characters, so in version 10 it keeps such an event, as rejected.
-    let length = |name: &str| match version {
-        RoomVersion::V10 => unescape(name).chars().count(),
-        _ => unescape(name).len(),
+    // Synapse once counted characters, so up to version 10 it keeps such an event, as rejected.
+    let length = |name: &str| match version <= RoomVersion::V10 {
+        true => unescape(name).chars().count(),
+        false => unescape(name).len(),
     };
     require(pdu.names().all(|name| length(name) <= MAX_NAME), "a name in it is too long")?;
 
@@ -363,15 +363,16 @@ pub(crate) fn content_hash(event: &Object) -> [u8; 32] {
 /// The servers that must have signed (Server-Server API, "Validating hashes and signatures on
 /// received events"). ruma asks for the authorizing server's signature on any event that names
 /// one; Synapse asks on joins only (ruling 2).
-fn required_signers(pdu: &Pdu) -> Result<Vec<OwnedServerName>, Malformed> {
+fn required_signers(version: RoomVersion, pdu: &Pdu) -> Result<Vec<OwnedServerName>, Malformed> {
     let sender = pdu.sender().server_name().to_owned();
     // The identity server's signature stands in for the sender's. The authorization rules ask for
     // it by this same test, so no event can be excused here and not be checked there.
     if pdu.third_party_invite().is_some() {
         return Ok(Vec::new());
     }
-    let is_join = || pdu.membership() == Some(Membership::Join);
-    let Some(authorizer) = is_join().then(|| pdu.content_field(AUTHORIZER)).flatten() else {
+    let may_be_restricted = version.rules().signatures.check_join_authorised_via_users_server
+        && pdu.membership() == Some(Membership::Join);
+    let Some(authorizer) = may_be_restricted.then(|| pdu.content_field(AUTHORIZER)).flatten() else {
         return Ok(vec![sender]);
     };
     let server = authorizer.as_str().and_then(server_of);

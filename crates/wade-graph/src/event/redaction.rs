@@ -46,7 +46,9 @@ fn redacted_content(version: RoomVersion, kind: &str, content: &str) -> Option<C
     }
     let (content, is_member) = (Object::parse(content)?, kind == "m.room.member");
     if is_member && content.get(INVITE).is_none_or(|invite| !invite.starts_with('{')) {
-        let is_kept = |key: &str| key == "membership" || key == AUTHORIZER;
+        let keeps_authorizer =
+            version.rules().redaction.keep_room_member_join_authorised_via_users_server;
+        let is_kept = |key: &str| key == "membership" || keeps_authorizer && key == AUTHORIZER;
         return Some(
             content.rewritten(|member| is_kept(&member.key).then_some(member.text)).into(),
         );

@@ -10,6 +10,8 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
+use super::level_values::spell_levels_as_integers;
+
 pub(crate) const AUTHORIZER: &str = "join_authorised_via_users_server";
 
 /// Names with this in them get stand-ins too, so that no two names come to mean the same.
@@ -97,6 +99,10 @@ fn may_be_additional_creator(name: &str) -> bool {
 }
 
 fn power_levels(content: &mut Map<String, Value>) {
+    // `check_spelling_of_levels` has the last word on what a room version allows.
+    spell_levels_as_integers(content);
+    // Synapse never reads these, so in old rooms they may be anything.
+    content.retain(|field, value| field != "notifications" || value.is_object());
     let mut rename_keys = |field, rename: fn(&str) -> Option<String>| {
         if let Some(Value::Object(levels)) = content.get_mut(field) {
             let renamed = |(name, level): (String, _)| (rename(&name).unwrap_or(name), level);

@@ -16,6 +16,9 @@ use super::{
 
 pub(super) const FOUNDER: &str = "@founder:hub";
 
+pub(super) const RECENT_VERSIONS: [RoomVersion; 3] =
+    [RoomVersion::V10, RoomVersion::V11, RoomVersion::V12];
+
 pub(super) fn identity(server: &ServerName) -> Identity {
     Identity::from_seed(server.to_owned(), "test".to_owned(), &[7; 32])
 }

@@ -3,11 +3,11 @@
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_graph::{Draft, RoomVersion};
+use wade_graph::Draft;
 
 use super::{
     cases::Case,
-    model::{FOUNDER, Model, draft, member, message, topic},
+    model::{FOUNDER, Model, RECENT_VERSIONS, draft, member, message, topic},
 };
 
 const USERS: [&str; 7] =
@@ -15,7 +15,7 @@ const USERS: [&str; 7] =
 
 pub(super) fn room(case: &Case) -> Model {
     let seed = case.seed;
-    let mut model = Model::new(RoomVersion::ALL[seed as usize % 3], seed);
+    let mut model = Model::new(RECENT_VERSIONS[seed as usize % RECENT_VERSIONS.len()], seed);
     for user in &USERS[1..5] {
         model.add(member(user, user, "join"));
     }

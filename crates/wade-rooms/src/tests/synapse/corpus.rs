@@ -35,7 +35,7 @@ const LEVELS: [&str; 7] =
     ["users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"];
 
 /// A room with nothing but its create event, which may not even be allowed.
-pub(super) fn created(case: &Case) -> Model {
+pub(super) fn created(case: &Case, versions: &[RoomVersion]) -> Model {
     let rng = &mut case.rng();
     let mut content = json!({});
     if rng.random_bool(0.2) {
@@ -48,7 +48,7 @@ pub(super) fn created(case: &Case) -> Model {
         let is_junk = rng.random_bool(0.1);
         content["additional_creators"] = if is_junk { junk(rng) } else { json!([any_name(rng)]) };
     }
-    let oracle = Oracle::new(RoomVersion::ALL[case.seed as usize % 3], Rules::Synapse);
+    let oracle = Oracle::new(versions[case.seed as usize % versions.len()], Rules::Synapse);
     Model::created(oracle, case.seed, content)
 }
 

@@ -5,16 +5,26 @@ mod process;
 mod stories;
 
 use rand::seq::SliceRandom;
-use wade_graph::AuthEvents;
+use wade_graph::{AuthEvents, RoomVersion};
 
 pub(super) use self::process::ask;
-use super::{cases::for_seeds, server::Server};
+use super::{cases::for_seeds, model::RECENT_VERSIONS, server::Server};
 
 #[test]
 #[ignore = "run by `cargo xtask interop`"]
 fn verdicts_and_states_are_those_of_synapse() {
+    compare_random_rooms(&RECENT_VERSIONS);
+}
+
+#[test]
+#[ignore = "run by `cargo xtask interop`"]
+fn verdicts_and_states_in_old_rooms_are_those_of_synapse() {
+    compare_random_rooms(&[RoomVersion::V6, RoomVersion::V7, RoomVersion::V8, RoomVersion::V9]);
+}
+
+fn compare_random_rooms(versions: &[RoomVersion]) {
     for_seeds(1500, |case| {
-        let mut model = corpus::created(case);
+        let mut model = corpus::created(case, versions);
         let create = &model[&model.order[0]];
         let ours = AuthEvents::default().check_cited(model.oracle.version, &create.event);
         assert_eq!(ours.is_ok(), create.accepted, "the create event");

@@ -64,7 +64,7 @@ async fn a_room_that_cannot_be_made_leaves_no_trace() {
 
     let state = |content| json!([{ "type": "org.example", "content": content }]);
     let refusals = [
-        ("room_version", json!("9"), 400, "M_UNSUPPORTED_ROOM_VERSION"),
+        ("room_version", json!("5"), 400, "M_UNSUPPORTED_ROOM_VERSION"),
         ("room_version", json!(12), 400, "M_BAD_JSON"),
         ("room_alias_name", json!("taken"), 400, "M_ROOM_IN_USE"),
         ("room_alias_name", json!("two words"), 400, "M_INVALID_PARAM"),
