@@ -83,6 +83,8 @@ fn directory(routes: Api) -> Api {
         .serve(directory::published::search)
         .serve(directory::published::get_visibility)
         .serve(directory::published::set_visibility)
+        .serve(directory::spaces::hierarchy)
+        .serve(directory::users::search)
         .serve(directory::summary::summary)
         .serve_raw(
             Method::GET,
@@ -220,6 +222,7 @@ fn rooms(routes: Api) -> Api {
         .serve(rooms::state::get_all)
         .serve(rooms::state::members)
         .serve(rooms::state::joined_members)
+        .serve(rooms::upgrade::upgrade)
 }
 
 fn sync(routes: Api) -> Api {

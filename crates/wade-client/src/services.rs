@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::FromRef;
 use wade_account_data::AccountData;
 use wade_accounts::{Accounts, OpenIdTokens, Sessions};
-use wade_directory::Directory;
+use wade_directory::{Directory, UserDirectory};
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
 use wade_federation::{Features, Remote};
@@ -23,7 +23,7 @@ use crate::{
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Aliases, Memberships, Patience, search::Searches},
+    rooms::{Aliases, Memberships, Patience, Successors, search::Searches},
     settings::Settings,
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
@@ -77,7 +77,9 @@ services! {
     sliding_connections: sliding::Connections,
     sources: Sources,
     store: Store,
+    successors: Successors,
     typing: Typing,
+    user_directory: UserDirectory,
 }
 
 impl Services {
@@ -125,6 +127,8 @@ impl Services {
             device_lists: encryption.device_lists,
             to_device: encryption.to_device,
             openid_tokens,
+            successors: Successors::new(rooms.clone(), account_data.clone()),
+            user_directory: UserDirectory::new(rooms.clone()),
             push_rules: PushRules::new(account_data.clone()),
             account_data,
             password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
@@ -169,7 +173,7 @@ macro_rules! tuples {
     )*};
 }
 
-tuples! { (A, B) (A, B, C) (A, B, C, D) (A, B, C, D, E) }
+tuples! { (A, B) (A, B, C) (A, B, C, D) (A, B, C, D, E) (A, B, C, D, E, F) }
 
 impl FromRef<Services> for () {
     fn from_ref(_: &Services) {}

@@ -1,30 +1,90 @@
-//! A room and, if it is a space, its children: what another server asks for to summarize it.
+//! A room and, if it is a space, its children: what servers ask each other for to summarize it.
 
-use ruma::{OwnedRoomId, RoomId, ServerName, room::RoomType};
-use serde::Serialize;
-use serde_json::{Value, json};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName,
+    api::federation::space::get_hierarchy::v1 as get_hierarchy, room::RoomType,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use wade_graph::{Graph, Prefix};
 use wade_http::Result;
+use wade_limits::{
+    directory::{PAGE_ROOMS, SERVERS_ASKED, SUMMARY_TIMEOUT},
+    sizes,
+};
+use wade_net::Limits;
 use wade_rooms::{Room, View};
 
 use crate::{Asker, Directory, Summary, not_found};
 
-/// How many children are summarized in one answer. The asker can ask about the others singly.
-const MAX_SUMMARIES: usize = 50;
-
 /// The answer to the Server-Server API's `/hierarchy`.
 #[derive(Serialize)]
 pub struct Hierarchy {
-    room: Parent,
-    children: Vec<Parent>,
-    inaccessible_children: Vec<OwnedRoomId>,
+    pub(crate) room: Parent,
+    /// Some of them. The asker can ask about the others singly.
+    pub(crate) children: Vec<Parent>,
+    pub(crate) inaccessible_children: Vec<OwnedRoomId>,
 }
 
 #[derive(Serialize)]
-struct Parent {
+pub(crate) struct Parent {
     #[serde(flatten)]
-    summary: Summary,
-    children_state: Vec<Value>,
+    pub(crate) summary: Summary,
+    pub(crate) children_state: Vec<Child>,
+}
+
+/// An `m.space.child` event, stripped.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type", rename = "m.space.child")]
+pub(crate) struct Child {
+    #[serde(rename = "state_key")]
+    pub(crate) room_id: OwnedRoomId,
+    sender: OwnedUserId,
+    origin_server_ts: MilliSecondsSinceUnixEpoch,
+    content: Value,
+}
+
+impl Child {
+    pub(crate) fn via(&self) -> impl Iterator<Item = OwnedServerName> {
+        let listed = self.content["via"].as_array().into_iter().flatten();
+        listed.filter_map(|server| server.as_str()?.try_into().ok())
+    }
+
+    /// Client-Server API, "Ordering of children within a space".
+    fn rank(&self) -> impl Ord + use<> {
+        let is_valid = |order: &&str| {
+            order.len() <= 50 && order.bytes().all(|byte| (b' '..=b'~').contains(&byte))
+        };
+        let order = self.content["order"].as_str().filter(is_valid).map(str::to_owned);
+        (order.is_none(), order, self.origin_server_ts, self.room_id.clone())
+    }
+}
+
+impl Parent {
+    /// Keeps the children that count, in order. An event that names no server is a removal.
+    fn new(summary: Summary, mut children: Vec<Child>, suggested_only: bool) -> Self {
+        children.retain(|child| {
+            summary.room.room_type == Some(RoomType::Space)
+                && child.via().next().is_some()
+                && (!suggested_only || child.content["suggested"] == true)
+        });
+        children.sort_by_cached_key(Child::rank);
+        Self { summary, children_state: children }
+    }
+
+    pub(crate) async fn of(room: &Room, suggested_only: bool) -> Result<Self> {
+        let summary = room.read(Summary::of).await?;
+        let children = match summary.room.room_type {
+            Some(RoomType::Space) => room.read(children).await?,
+            _ => Vec::new(),
+        };
+        Ok(Self::new(summary, children, suggested_only))
+    }
+}
+
+/// A large space's children come only with its full state. Until then others know better.
+pub(crate) fn knows_children(room: &Room) -> bool {
+    room.status().resync.is_none_or(|resync| !resync.has_only_settings)
 }
 
 impl Directory {
@@ -34,14 +94,12 @@ impl Directory {
         server: &ServerName,
         suggested_only: bool,
     ) -> Result<Hierarchy> {
-        let room = self.parent(id, server, suggested_only).await?.ok_or_else(not_found)?;
+        let room = self.parent_for(server, id, suggested_only).await?.ok_or_else(not_found)?;
         let (mut children, mut inaccessible_children) = (Vec::new(), Vec::new());
-        let ids = room.children_state.iter().filter_map(|event| event["state_key"].as_str());
-        let ids = ids.filter_map(|id| OwnedRoomId::try_from(id).ok());
-        let held =
-            Vec::from_iter(ids.filter(|id| self.live_room(id).is_some()).take(MAX_SUMMARIES));
-        for id in held {
-            match self.parent(&id, server, suggested_only).await? {
+        let ids = room.children_state.iter().map(|child| child.room_id.clone());
+        let is_known = |id: &OwnedRoomId| self.live_room(id).as_ref().is_some_and(knows_children);
+        for id in Vec::from_iter(ids.filter(is_known).take(PAGE_ROOMS)) {
+            match self.parent_for(server, &id, suggested_only).await? {
                 Some(child) => children.push(child),
                 None => inaccessible_children.push(id),
             }
@@ -50,48 +108,74 @@ impl Directory {
     }
 
     /// `None` if we are not in the room, or `server` may not preview it.
-    async fn parent(
+    async fn parent_for(
         &self,
-        id: &RoomId,
         server: &ServerName,
+        id: &RoomId,
         suggested_only: bool,
     ) -> Result<Option<Parent>> {
         let room = self.live_room(id).filter(|room| room.status().acl.allows(server));
-        // A large space's children come only with its full state. Until then others know better.
-        let has_children =
-            |room: &Room| room.status().resync.is_none_or(|it| !it.has_only_settings);
-        let Some(room) = room.filter(has_children) else { return Ok(None) };
-        let summary = room.read(Summary::of).await?;
-        if !self.may_preview(&Asker::Server(server.to_owned()), &summary).await? {
-            return Ok(None);
+        let Some(room) = room.filter(knows_children) else { return Ok(None) };
+        let parent = Parent::of(&room, suggested_only).await?;
+        let asker = Asker::Server(server.to_owned());
+        Ok(self.may_preview(&asker, &parent.summary).await?.then_some(parent))
+    }
+
+    /// What the first server to answer says of a room. Its children's own children are left out.
+    pub(crate) async fn ask_about(
+        &self,
+        id: &RoomId,
+        via: &[OwnedServerName],
+        suggested_only: bool,
+    ) -> Option<Hierarchy> {
+        let mut asked: Vec<&ServerName> = Vec::new();
+        for server in via.iter().map(AsRef::as_ref).chain(id.server_name()) {
+            if server == self.server_name || asked.contains(&server) {
+                continue;
+            } else if asked.len() == SERVERS_ASKED {
+                break;
+            }
+            asked.push(server);
+            let mut request = get_hierarchy::Request::new(id.to_owned());
+            request.suggested_only = suggested_only;
+            let limits = Limits { timeout: SUMMARY_TIMEOUT, ..Limits::up_to(sizes::ROOM_LIST) };
+            match self.transport.send_within(server, request, limits).await {
+                Ok(answer) if answer.room.summary.room_id == id => {
+                    return Some(from_answer(answer, suggested_only));
+                }
+                Ok(_) => tracing::debug!(%server, room = %id, "got the summary of another room"),
+                Err(error) => tracing::debug!(%server, room = %id, %error, "got no summary"),
+            }
         }
-        let children_state = match summary.room.room_type {
-            Some(RoomType::Space) => room.read(move |view| children(view, suggested_only)).await?,
-            _ => Vec::new(),
-        };
-        Ok(Some(Parent { summary, children_state }))
+        None
     }
 }
 
-/// The `m.space.child` events that name a server to join through. The others are removals.
-fn children(view: &View, suggested_only: bool) -> wade_rooms::Result<Vec<Value>> {
+fn from_answer(answer: get_hierarchy::Response, suggested_only: bool) -> Hierarchy {
+    let events = answer.room.children_state.iter();
+    let children = events.filter_map(|event| event.deserialize_as_unchecked().ok()).collect();
+    let summaries = answer.children.into_iter();
+    Hierarchy {
+        room: Parent::new(answer.room.summary.into(), children, suggested_only),
+        children: summaries.map(|it| Parent::new(it.into(), Vec::new(), suggested_only)).collect(),
+        inaccessible_children: answer.inaccessible_children,
+    }
+}
+
+fn children(view: &View) -> wade_rooms::Result<Vec<Child>> {
     let mut children = Vec::new();
     for entry in view.status().state.known().entries(view, Prefix::NOT_MEMBERS) {
         let event = view.event(entry?.event)?;
-        if event.type_name() != "m.space.child" {
-            continue;
-        }
-        let event = view.shown(event)?.event;
-        let content: Value = event.content_as().unwrap_or_default();
-        let has_via = content["via"].as_array().is_some_and(|via| !via.is_empty());
-        if has_via && (!suggested_only || content["suggested"] == true) {
-            children.push(json!({
-                "type": event.type_name(),
-                "state_key": event.state_key(),
-                "sender": event.sender(),
-                "origin_server_ts": event.origin_server_ts(),
-                "content": content,
-            }));
+        if event.type_name() == "m.space.child"
+            && let Some(Ok(room_id)) = event.state_key().map(OwnedRoomId::try_from)
+        {
+            let event = view.shown(event)?.event;
+            children.push(Child {
+                room_id,
+                sender: event.sender().to_owned(),
+                origin_server_ts: event.origin_server_ts(),
+                content: event.content_as().unwrap_or_default(),
+            });
         }
     }
     Ok(children)

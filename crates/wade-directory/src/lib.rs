@@ -1,19 +1,22 @@
-//! What someone outside a room may know of it: its summary, and its place in the public directory.
+//! What someone outside a room may know of it: its summary, its place in a space or in the
+//! public directory, and the names of its members.
 //!
 //! Clients and other servers ask the same questions, so both APIs use this crate. It reads rooms
 //! and never changes one.
 
+mod cache;
 mod hierarchy;
 mod published;
 mod summary;
+mod users;
+mod walk;
 
 use std::sync::Arc;
 
-use ruma::{OwnedServerName, RoomId, ServerName, api::federation::space::get_hierarchy};
+use ruma::{OwnedServerName, RoomId};
 use tokio::sync::Mutex;
 use wade_http::{MatrixError, Result};
-use wade_limits::sizes;
-use wade_net::{Limits, Transport};
+use wade_net::Transport;
 use wade_rooms::{Room, Rooms};
 use wade_store::Store;
 
@@ -21,10 +24,9 @@ pub use self::{
     hierarchy::Hierarchy,
     published::{Page, Query},
     summary::{Asker, Summary},
+    users::{FoundUsers, UserDirectory},
+    walk::{Scope, SpacePage},
 };
-
-/// How many of the servers named in a link are asked about its room, one after another.
-const MAX_SERVERS_ASKED: usize = 3;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -36,6 +38,7 @@ pub struct Directory {
     /// Listing reads every published room, and anybody may ask for it. So it is done for one
     /// caller at a time, which leaves the store's other threads to the users.
     listing: Arc<Mutex<()>>,
+    walks: walk::Walks,
 }
 
 impl Directory {
@@ -45,7 +48,14 @@ impl Directory {
         rooms: Rooms,
         transport: Transport,
     ) -> Self {
-        Self { server_name, store, rooms, transport, listing: Arc::default() }
+        Self {
+            server_name,
+            store,
+            rooms,
+            transport,
+            listing: Arc::default(),
+            walks: walk::Walks::default(),
+        }
     }
 
     /// A room's summary, from our own state if we are in the room, and otherwise from one of the
@@ -60,35 +70,12 @@ impl Directory {
             Some(room) => Some(room.read(Summary::of).await?),
             // Nobody who has not logged in may make us contact other servers.
             None if *asker == Asker::Anonymous => None,
-            None => self.ask_for_summary(id, via).await,
+            None => self.ask_about(id, via, true).await.map(|answer| answer.room.summary),
         };
         match summary {
             Some(summary) if self.may_preview(asker, &summary).await? => Ok(summary),
             _ => Err(not_found()),
         }
-    }
-
-    async fn ask_for_summary(&self, id: &RoomId, via: &[OwnedServerName]) -> Option<Summary> {
-        let mut asked: Vec<&ServerName> = Vec::new();
-        for server in via.iter().map(AsRef::as_ref).chain(id.server_name()) {
-            if server == self.server_name || asked.contains(&server) {
-                continue;
-            } else if asked.len() == MAX_SERVERS_ASKED {
-                break;
-            }
-            asked.push(server);
-            let mut request = get_hierarchy::v1::Request::new(id.to_owned());
-            request.suggested_only = true;
-            match self.transport.send_within(server, request, Limits::up_to(sizes::ROOM_LIST)).await
-            {
-                Ok(answer) if answer.room.summary.room_id == id => {
-                    return Some(answer.room.summary.into());
-                }
-                Ok(_) => tracing::debug!(%server, room = %id, "got the summary of another room"),
-                Err(error) => tracing::debug!(%server, room = %id, %error, "got no summary"),
-            }
-        }
-        None
     }
 
     /// Once all our users have left a room, what we hold of it is out of date.

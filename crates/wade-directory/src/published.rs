@@ -64,6 +64,13 @@ impl Directory {
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 
+    /// Lists `new` in the place of `old`, if that is listed.
+    pub async fn replace_published(&self, old: &RoomId, new: &RoomId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.replace_published_room(old, new);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
     pub async fn unpublish(&self, room: &RoomId) -> Result<()> {
         let mut batch = Batch::default();
         batch.unpublish_room(room);

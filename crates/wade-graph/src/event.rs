@@ -7,7 +7,8 @@ pub(crate) mod receipt;
 pub(crate) mod redaction;
 pub(crate) mod restated;
 
-pub use self::{level_values::spell_levels_as_integers, 
+pub use self::{
+    level_values::spell_levels_as_integers,
     pdu::Pdu,
     receipt::{Body, Listed, MAX_PDU_BYTES, Malformed, Unverified, Verified},
 };

@@ -28,7 +28,9 @@ pub use self::{
     auth::{AuthEvents, Standpoint, Unauthorized},
     draft::{Citations, Draft},
     ed25519::VerifyKey,
-    event::{Body, Listed, MAX_PDU_BYTES, Malformed, Pdu, Unverified, Verified, spell_levels_as_integers},
+    event::{
+        Body, Listed, MAX_PDU_BYTES, Malformed, Pdu, Unverified, Verified, spell_levels_as_integers,
+    },
     hash::EventHash,
     keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,

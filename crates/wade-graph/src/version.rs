@@ -24,7 +24,8 @@ pub enum RoomVersion {
 pub struct UnsupportedVersion(pub String);
 
 impl RoomVersion {
-    pub const ALL: [Self; 7] = [Self::V6, Self::V7, Self::V8, Self::V9, Self::V10, Self::V11, Self::V12];
+    pub const ALL: [Self; 7] =
+        [Self::V6, Self::V7, Self::V8, Self::V9, Self::V10, Self::V11, Self::V12];
 
     pub fn id(self) -> RoomVersionId {
         match self {

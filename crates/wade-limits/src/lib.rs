@@ -19,6 +19,7 @@
 
 mod budget;
 mod density;
+pub mod directory;
 pub mod encryption;
 pub mod media;
 pub mod members;

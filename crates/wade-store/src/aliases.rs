@@ -27,6 +27,10 @@ impl Batch {
         self.push("INSERT INTO aliases VALUES (?1, ?2, ?3)", params![alias, room, creator]);
     }
 
+    pub fn move_aliases(&mut self, from: &RoomId, to: &RoomId) {
+        self.push("UPDATE aliases SET room_id = ?2 WHERE room_id = ?1", params![from, to]);
+    }
+
     pub fn remove_alias(&mut self, alias: &RoomAliasId) {
         self.push("DELETE FROM aliases WHERE alias = ?1", params![alias]);
     }

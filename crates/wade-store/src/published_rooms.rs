@@ -26,6 +26,11 @@ impl Batch {
         self.push(sql, params![room, publisher]);
     }
 
+    /// Does nothing unless `old` is published.
+    pub fn replace_published_room(&mut self, old: &RoomId, new: &RoomId) {
+        self.push("UPDATE published_rooms SET room_id = ?2 WHERE room_id = ?1", params![old, new]);
+    }
+
     pub fn unpublish_room(&mut self, room: &RoomId) {
         self.push("DELETE FROM published_rooms WHERE room_id = ?1", params![room]);
     }

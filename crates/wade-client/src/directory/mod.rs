@@ -1,4 +1,6 @@
-//! Finding a room from outside: its summary, and the public directory.
+//! Finding rooms and users from outside: summaries, spaces and the two directories.
 
 pub(crate) mod published;
+pub(crate) mod spaces;
 pub(crate) mod summary;
+pub(crate) mod users;

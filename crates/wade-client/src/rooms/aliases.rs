@@ -88,6 +88,14 @@ impl Aliases {
         Ok(self.own(alias).await?.is_none().then_some(claim))
     }
 
+    /// Makes our aliases for one room lead to another.
+    pub(super) async fn move_all(&self, from: &RoomId, to: &RoomId) -> Result<()> {
+        let _naming = self.naming.lock().await;
+        let mut batch = Batch::default();
+        batch.move_aliases(from, to);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
     /// Whether `name` is an alias that only another server can resolve.
     pub(crate) fn is_remote(&self, name: &OwnedRoomOrAliasId) -> bool {
         name.is_room_alias_id() && name.server_name() != Some(&self.server_name)

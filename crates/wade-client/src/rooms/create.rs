@@ -22,19 +22,20 @@ use wade_graph::{Draft, Membership, RoomVersion};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Rooms};
 
-use super::{Aliases, Memberships, content_from, send::check_state_kind};
+use super::{Aliases, Memberships, Successors, content_from, send::check_state_kind};
 use crate::{session::Session, settings::Settings};
 
 /// Every other room's creation waits while these are signed and judged.
 const MAX_EVENTS: usize = 1000;
 
 pub(crate) async fn create(
-    (settings, rooms, aliases, directory, memberships): (
+    (settings, rooms, aliases, directory, memberships, successors): (
         Arc<Settings>,
         Rooms,
         Aliases,
         Directory,
         Memberships,
+        Successors,
     ),
     Session { user_id: creator, .. }: Session,
     request: Request,
@@ -74,6 +75,7 @@ pub(crate) async fn create(
     if is_published {
         directory.publish(room.id(), &creator).await?;
     }
+    successors.carry_over(&creator, room.id()).await;
     for invite in invites_abroad {
         // The room exists by now. After an error the client would make another.
         if let Err(error) = memberships.set(&room, invite).await {

@@ -22,11 +22,11 @@ use wade_graph::{Draft, Membership};
 use wade_http::{Incoming, MatrixError, Result};
 use wade_rooms::Rooms;
 
-use super::{Aliases, Memberships, content_from, find, texts};
+use super::{Aliases, Memberships, Successors, content_from, find, texts};
 use crate::{lookups::Enquirer, session::Session};
 
 pub(crate) async fn join(
-    (memberships, aliases): (Memberships, Aliases),
+    (memberships, aliases, successors): (Memberships, Aliases, Successors),
     session: Session,
     request: join::Request,
     incoming: Incoming,
@@ -35,11 +35,12 @@ pub(crate) async fn join(
         .locate(Enquirer::user(&*session.user_id), request.room_id_or_alias, request.via)
         .await?;
     memberships.join(&room_id, &session.user_id, via, own_content(&incoming)?).await?;
+    successors.carry_over(&session.user_id, &room_id).await;
     Ok(join::Response::new(room_id))
 }
 
 pub(crate) async fn join_by_id(
-    memberships: Memberships,
+    (memberships, successors): (Memberships, Successors),
     session: Session,
     request: join_by_id::Request,
     incoming: Incoming,
@@ -47,6 +48,7 @@ pub(crate) async fn join_by_id(
     memberships
         .join(&request.room_id, &session.user_id, Vec::new(), own_content(&incoming)?)
         .await?;
+    successors.carry_over(&session.user_id, &request.room_id).await;
     Ok(join_by_id::Response::new(request.room_id))
 }
 

@@ -13,14 +13,20 @@ pub(crate) mod relations;
 pub(crate) mod search;
 pub(crate) mod send;
 pub(crate) mod state;
+mod successors;
+pub(crate) mod upgrade;
 
-use ruma::{CanonicalJsonObject, CanonicalJsonValue, RoomId, UInt};
-use serde_json::value::RawValue;
+use ruma::{
+    CanonicalJsonObject, CanonicalJsonValue, OwnedRoomId, RoomId, UInt, events::StateEventType,
+};
+use serde_json::{Value, value::RawValue};
 use wade_http::{MatrixError, Result};
 use wade_limits::reading;
-use wade_rooms::{Room, Rooms};
+use wade_rooms::{Room, Rooms, View};
 
-pub(crate) use self::{aliases::Aliases, memberships::Memberships, patience::Patience};
+pub(crate) use self::{
+    aliases::Aliases, memberships::Memberships, patience::Patience, successors::Successors,
+};
 use crate::{reading::Viewer, session::Session};
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.
@@ -36,6 +42,19 @@ async fn require_access(room: &Room, session: &Session) -> Result<()> {
     let session = session.clone();
     let reach = room.read(move |view| Viewer::new(view, session)?.reach()).await?;
     reach.map(drop).ok_or_else(not_in_room)
+}
+
+/// The content of a state event with the empty key, as clients see it. `null` if there is none.
+fn state_content(view: &View, kind: StateEventType) -> Result<Value> {
+    let event = view.status().state.event(view, kind)?;
+    let shown = event.map(|event| view.shown(event)).transpose()?;
+    Ok(shown.and_then(|shown| shown.event.content_as()).unwrap_or_default())
+}
+
+/// The room that this one says it has replaced.
+fn predecessor(view: &View) -> Result<Option<OwnedRoomId>> {
+    let create = state_content(view, StateEventType::RoomCreate)?;
+    Ok(create["predecessor"]["room_id"].as_str().and_then(|id| id.try_into().ok()))
 }
 
 fn no_such_event() -> MatrixError {

@@ -8,7 +8,6 @@ use ruma::{
         filter::RoomEventFilter,
         search::search_events::v3::{Criteria, GroupingKey, OrderBy, Request, SearchKeys},
     },
-    events::StateEventType,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -20,12 +19,12 @@ use wade_index::{
     words::{Field, Query},
 };
 use wade_limits::{Leases, reading::SEARCHES_AT_ONCE, users};
-use wade_rooms::{Error, LogEntry, Rooms, View};
+use wade_rooms::{Error, LogEntry, Rooms};
 use wade_store::{Store, accounts::Profile};
 
 use super::{
     context::{Presented, Surroundings, events_in},
-    page_size,
+    page_size, predecessor,
 };
 use crate::{
     reading::{ClientEvent, Context, Listing, Viewer, allows_event, stream},
@@ -146,12 +145,6 @@ fn viewers(
         }
     }
     Ok(viewers)
-}
-
-fn predecessor(view: &View) -> Result<Option<OwnedRoomId>> {
-    let create = view.status().state.event(view, StateEventType::RoomCreate)?;
-    let content: Value = create.and_then(|event| event.content_as()).unwrap_or_default();
-    Ok(content["predecessor"]["room_id"].as_str().and_then(|id| id.try_into().ok()))
 }
 
 fn answer(

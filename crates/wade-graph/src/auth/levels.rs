@@ -10,12 +10,18 @@ use ruma::{
         events::{RoomCreateEvent, RoomPowerLevelsEvent, RoomPowerLevelsIntField as Level},
     },
 };
-use serde_json::{Map, value::{RawValue, to_raw_value}};
+use serde_json::{
+    Map,
+    value::{RawValue, to_raw_value},
+};
 
 use super::{AuthEvents, Unauthorized, subject::Subject};
 use crate::{
     Pdu, RoomVersion,
-    event::{level_values::{are_comparable, are_integers, is_empty_sequence, users_are_readable}, restated::{AUTHORIZER, STAND_IN}},
+    event::{
+        level_values::{are_comparable, are_integers, is_empty_sequence, users_are_readable},
+        restated::{AUTHORIZER, STAND_IN},
+    },
 };
 
 const LEVELS: [Level; 7] = [

@@ -372,7 +372,8 @@ fn required_signers(version: RoomVersion, pdu: &Pdu) -> Result<Vec<OwnedServerNa
     }
     let may_be_restricted = version.rules().signatures.check_join_authorised_via_users_server
         && pdu.membership() == Some(Membership::Join);
-    let Some(authorizer) = may_be_restricted.then(|| pdu.content_field(AUTHORIZER)).flatten() else {
+    let Some(authorizer) = may_be_restricted.then(|| pdu.content_field(AUTHORIZER)).flatten()
+    else {
         return Ok(vec![sender]);
     };
     let server = authorizer.as_str().and_then(server_of);

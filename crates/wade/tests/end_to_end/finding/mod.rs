@@ -4,6 +4,8 @@ mod context;
 mod relations;
 mod reports;
 mod search;
+mod spaces;
+mod users;
 
 use futures_util::{StreamExt, stream};
 use ruma::TransactionId;

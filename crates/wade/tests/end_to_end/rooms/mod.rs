@@ -5,3 +5,4 @@ mod creating;
 mod history;
 mod membership;
 mod sending;
+mod upgrades;

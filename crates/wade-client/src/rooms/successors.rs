@@ -1,0 +1,108 @@
+//! What follows a user into a room that replaces one of theirs: their tags, their push rules, and
+//! whether it is a direct chat. The specification leaves this open, and clients expect it of Synapse.
+
+use ruma::{
+    OwnedRoomId, RoomId, UserId,
+    events::{GlobalAccountDataEventType, RoomAccountDataEventType, StateEventType},
+    push::{PushCondition, Ruleset},
+};
+use serde_json::{Map, Value};
+use wade_account_data::{AccountData, Key};
+use wade_http::Result;
+use wade_push::PushRules;
+use wade_rooms::Rooms;
+
+use super::{predecessor, state_content};
+
+#[derive(Clone)]
+pub(crate) struct Successors {
+    rooms: Rooms,
+    account_data: AccountData,
+}
+
+impl Successors {
+    pub(crate) fn new(rooms: Rooms, account_data: AccountData) -> Self {
+        Self { rooms, account_data }
+    }
+
+    /// To be called once `user` has entered the room. That stands, even if this fails.
+    pub(super) async fn carry_over(&self, user: &UserId, new: &RoomId) {
+        let carried = async {
+            let Some(old) = self.replaced_by(new, user).await? else { return Ok(()) };
+            self.carry_tags(user, &old, new).await?;
+            self.carry_direct(user, &old, new).await?;
+            self.carry_push_rules(user, &old, new).await
+        };
+        if let Err(error) = carried.await {
+            tracing::warn!(room = %new, %user, "settings did not follow into a new room: {error}");
+        }
+    }
+
+    /// Any room can claim a predecessor. The claim counts if the user made it, or the old room agrees.
+    async fn replaced_by(&self, id: &RoomId, user: &UserId) -> Result<Option<OwnedRoomId>> {
+        let Some(new) = self.rooms.get(id) else { return Ok(None) };
+        let Some(old) = new.read(predecessor).await?.and_then(|id| self.rooms.get(&id)) else {
+            return Ok(None);
+        };
+        let create = new.read(|view| view.status().state.event(view, StateEventType::RoomCreate));
+        let is_own_claim = create.await?.is_some_and(|create| create.sender() == user);
+        let tombstone = old.read(|view| state_content(view, StateEventType::RoomTombstone)).await?;
+        let is_confirmed = tombstone["replacement_room"] == id.as_str();
+        Ok((is_own_claim || is_confirmed).then(|| old.id().to_owned()))
+    }
+
+    async fn carry_tags(&self, user: &UserId, old: &RoomId, new: &RoomId) -> Result<()> {
+        let [old, new] = [old, new].map(|id| Key::in_room(user, id, RoomAccountDataEventType::Tag));
+        match (self.account_data.get(&old).await?, self.account_data.get(&new).await?) {
+            (Some(tags), None) => self.account_data.set(&new, tags).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn carry_direct(&self, user: &UserId, old: &RoomId, new: &RoomId) -> Result<()> {
+        let add = |direct: &mut Map<String, Value>| {
+            let mut lists = direct.values_mut().filter_map(Value::as_array_mut);
+            let has = |rooms: &[Value], id: &RoomId| rooms.iter().any(|room| room == id.as_str());
+            let rooms = lists.find(|rooms| has(rooms, old) && !has(rooms, new));
+            rooms.map(|rooms| rooms.push(new.as_str().into())).is_some()
+        };
+        let key = Key::global(user, GlobalAccountDataEventType::Direct);
+        if !add(&mut self.account_data.get_as(&key).await?) {
+            return Ok(());
+        }
+        self.account_data.update(&key, |direct| Ok(_ = add(direct))).await
+    }
+
+    async fn carry_push_rules(&self, user: &UserId, old: &RoomId, new: &RoomId) -> Result<()> {
+        let push_rules = PushRules::new(self.account_data.clone());
+        if !copy_rules(&mut push_rules.get(user).await?, old, new) {
+            return Ok(());
+        }
+        push_rules.edit(user, |rules| Ok(_ = copy_rules(rules, old, new))).await
+    }
+}
+
+/// Copies the two rules that clients name after a room: a room rule, and the override that mutes it.
+/// Says whether there was any to copy.
+fn copy_rules(rules: &mut Ruleset, old: &RoomId, new: &RoomId) -> bool {
+    let mut has_copied = false;
+    if let Some(mut rule) = rules.room.get(old.as_str()).cloned() {
+        rule.rule_id = new.to_owned();
+        has_copied |= rules.room.insert(rule);
+    }
+    if !rules.override_.contains(new.as_str())
+        && let Some((at, rule)) = rules.override_.get_full(old.as_str())
+    {
+        let mut rule = rule.clone();
+        rule.rule_id = new.to_string();
+        for condition in &mut rule.conditions {
+            if let PushCondition::EventMatch(it) = condition
+                && it.pattern == old.as_str()
+            {
+                it.pattern = new.to_string();
+            }
+        }
+        has_copied |= rules.override_.shift_insert(at, rule);
+    }
+    has_copied
+}

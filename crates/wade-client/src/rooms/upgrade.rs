@@ -1,0 +1,254 @@
+//! Replacing a room by one of another version (Client-Server API, "Room Upgrades").
+//!
+//! The new room is made whole before the tombstone points to it. So an upgrade that is cut short
+//! leaves the old room as it was, and can be asked for again.
+
+use futures_util::{StreamExt, stream};
+use ruma::{
+    CanonicalJsonObject, OwnedUserId, UserId,
+    api::{
+        client::room::upgrade_room::v3::{Request, Response},
+        error::ErrorCode,
+    },
+    events::StateEventType as Kind,
+};
+use serde_json::{Map, Value, json};
+use wade_directory::Directory;
+use wade_graph::{
+    AuthEvents, Draft, FullState, Membership, Prefix, RoomVersion, Slot, spell_levels_as_integers,
+};
+use wade_http::{MatrixError, Result};
+use wade_rooms::{Error, Room, Rooms, View};
+
+use super::{Aliases, Memberships, Patience, Successors, state_content};
+use crate::session::Session;
+
+/// The state that the new room starts with, besides its power levels.
+const SETTINGS: [Kind; 9] = [
+    Kind::RoomJoinRules,
+    Kind::RoomHistoryVisibility,
+    Kind::RoomGuestAccess,
+    Kind::RoomEncryption,
+    Kind::RoomServerAcl,
+    Kind::RoomName,
+    Kind::RoomTopic,
+    Kind::RoomAvatar,
+    Kind::RoomCanonicalAlias,
+];
+
+/// Events that are copied at a time, so that they share commits.
+const COPIES_AT_ONCE: usize = 64;
+
+pub(crate) async fn upgrade(
+    (rooms, patience, aliases, directory, memberships, successors): (
+        Rooms,
+        Patience,
+        Aliases,
+        Directory,
+        Memberships,
+        Successors,
+    ),
+    Session { user_id: user, .. }: Session,
+    request: Request,
+) -> Result<Response> {
+    let version = RoomVersion::try_from(&request.new_version)
+        .map_err(|error| MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error))?;
+    let old = patience.find_joined(&rooms, &request.room_id, &user).await?;
+    // The bans are among the members, so these must all be known.
+    let state = patience.full_state(&old).await?;
+    let trial = old.build(draft(&user, Kind::RoomTombstone, json!({}))).await?;
+
+    let upgrade = Upgrade { user: user.clone(), version, creators: request.additional_creators };
+    let mut predecessor = json!({ "room_id": old.id() });
+    if !upgrade.ranks_creators() {
+        predecessor["event_id"] = json!(trial.prev_events().first());
+    }
+    let introduction = memberships.introduction(&user, None).await?;
+    let plan = old.read(move |view| upgrade.plan(view, state, predecessor, introduction)).await?;
+    let new = match rooms.create(version, user.clone(), plan.creation, plan.first).await {
+        Err(Error::Unauthorized(why)) => {
+            return Err(MatrixError::bad_request(ErrorCode::InvalidRoomState, why));
+        }
+        created => created?,
+    };
+    let copies = stream::iter(plan.copies).map(|copy| send_if_allowed(&new, copy));
+    let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
+    results.into_iter().collect::<Result<()>>()?;
+    patience.set_state(&new, plan.levels).await?;
+
+    let tombstone = json!({ "body": "This room has been replaced", "replacement_room": new.id() });
+    patience.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
+    aliases.move_all(old.id(), new.id()).await?;
+    directory.replace_published(old.id(), new.id()).await?;
+    successors.carry_over(&user, new.id()).await;
+    for closing in plan.closing {
+        send_if_allowed(&old, closing).await?;
+    }
+    Ok(Response::new(new.id().to_owned()))
+}
+
+/// Whoever may replace a room need not be allowed everything else.
+async fn send_if_allowed(room: &Room, draft: Draft) -> Result<()> {
+    match room.send(draft, None).await {
+        Ok(_) | Err(Error::Unauthorized(_)) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+struct Upgrade {
+    user: OwnedUserId,
+    version: RoomVersion,
+    /// Besides the user.
+    creators: Vec<OwnedUserId>,
+}
+
+struct Plan {
+    creation: CanonicalJsonObject,
+    /// The new room's first events. Their power levels let the user send all the rest.
+    first: Vec<Draft>,
+    /// Bans and a space's children, of which there may be thousands.
+    copies: Vec<Draft>,
+    /// The power levels with which the new room is left.
+    levels: Draft,
+    /// What is sent into the old room after its tombstone.
+    closing: Vec<Draft>,
+}
+
+impl Upgrade {
+    /// From version 12 creators outrank everyone, and must not be given a level.
+    fn ranks_creators(&self) -> bool {
+        self.version.rules().authorization.explicitly_privilege_room_creators
+    }
+
+    fn plan(
+        &self,
+        old: &View,
+        state: FullState,
+        predecessor: Value,
+        introduction: CanonicalJsonObject,
+    ) -> Result<Plan> {
+        let user = &self.user;
+        let mut creation = object(state_content(old, Kind::RoomCreate)?);
+        creation.retain(|field, _| field == "type" || field == "m.federate");
+        creation.insert("predecessor".into(), predecessor);
+        if self.ranks_creators() && !self.creators.is_empty() {
+            creation.insert("additional_creators".into(), json!(self.creators));
+        }
+
+        let levels = self.new_levels(old)?;
+        let mut first_levels = levels.clone();
+        if !self.ranks_creators() {
+            first_levels["users"][user.as_str()] = highest_level(&levels).into();
+        }
+        let join = Draft::membership(user, user, Membership::Join, introduction);
+        let mut first = vec![join, draft(user, Kind::RoomPowerLevels, first_levels)];
+        let mut closing = Vec::new();
+        for kind in SETTINGS {
+            let content = state_content(old, kind.clone())?;
+            if content.as_object().is_some_and(|content| !content.is_empty()) {
+                if kind == Kind::RoomCanonicalAlias {
+                    closing.push(draft(user, kind.clone(), json!({})));
+                }
+                first.push(draft(user, kind, content));
+            }
+        }
+        closing.push(draft(user, Kind::RoomPowerLevels, silenced(old_levels(old)?)));
+        Ok(Plan {
+            creation: canonical(creation.into()),
+            first,
+            copies: self.copies(old, state)?,
+            levels: draft(user, Kind::RoomPowerLevels, levels),
+            closing,
+        })
+    }
+
+    fn new_levels(&self, old: &View) -> Result<Value> {
+        let mut levels = old_levels(old)?;
+        let top = highest_level(&levels);
+        if self.ranks_creators() {
+            let mut users = object(levels["users"].take());
+            for creator in self.creators.iter().chain([&self.user]) {
+                users.remove(creator.as_str());
+            }
+            levels["users"] = users.into();
+        } else if old.version().rules().authorization.explicitly_privilege_room_creators {
+            let (create, none) = ([Slot::of(Kind::RoomCreate)], AuthEvents::default());
+            let create = AuthEvents::select(old, old.status().state, &create, &none)?;
+            for creator in create.creators(old.version()) {
+                levels["users"][creator.as_str()] = top.into();
+            }
+        }
+        if self.ranks_creators() && old.version() < RoomVersion::V12 {
+            // Whoever replaces the room becomes its creator, which no mere admin should be able to.
+            let needed = levels["events"]["m.room.tombstone"].as_i64().unwrap_or_default();
+            levels["events"]["m.room.tombstone"] = needed.max(150).into();
+        }
+        Ok(levels)
+    }
+
+    fn copies(&self, old: &View, state: FullState) -> Result<Vec<Draft>> {
+        let mut candidates = Vec::new();
+        for entry in state.entries(old, Prefix::ALL) {
+            let entry = entry?;
+            if !entry.slot.is_member() || entry.membership == Some(Membership::Ban) {
+                candidates.push(entry.event);
+            }
+        }
+        candidates.sort_unstable();
+        let mut copies = Vec::new();
+        old.visit_shown(candidates, |shown| {
+            let event = shown.event;
+            let mut content: CanonicalJsonObject = event.content_as().unwrap_or_default();
+            match event.type_name() {
+                "m.room.member" => content.retain(|it, _| it == "membership" || it == "reason"),
+                "m.space.child" | "m.space.parent" if !content.is_empty() => {}
+                _ => return Ok(()),
+            }
+            let (kind, state_key) = (event.kind().clone(), event.state_key().map(Into::into));
+            copies.push(Draft { sender: self.user.clone(), kind, state_key, content });
+            Ok::<_, Error>(())
+        })?;
+        Ok(copies)
+    }
+}
+
+/// The old room's power levels, spelled as every version allows.
+fn old_levels(old: &View) -> Result<Value> {
+    let mut levels = object(state_content(old, Kind::RoomPowerLevels)?);
+    spell_levels_as_integers(&mut levels);
+    let is_map = |field: &str| ["users", "events", "notifications"].contains(&field);
+    levels.retain(|field, value| !is_map(field) || value.is_object());
+    Ok(levels.into())
+}
+
+/// No less than any level that is mentioned, nor than that of a room's first admin.
+fn highest_level(levels: &Value) -> i64 {
+    match levels {
+        Value::Object(fields) => fields.values().map(highest_level).fold(100, i64::max),
+        level => level.as_i64().unwrap_or_default(),
+    }
+}
+
+/// Power levels under which ordinary members can neither speak nor invite.
+fn silenced(mut levels: Value) -> Value {
+    let needed = 50.max(levels["users_default"].as_i64().unwrap_or_default() + 1);
+    for field in ["events_default", "invite"] {
+        levels[field] = needed.max(levels[field].as_i64().unwrap_or_default()).into();
+    }
+    levels
+}
+
+fn draft(sender: &UserId, kind: Kind, content: Value) -> Draft {
+    let (sender, content) = (sender.to_owned(), canonical(content));
+    Draft { sender, kind: kind.into(), state_key: Some(String::new()), content }
+}
+
+fn object(value: Value) -> Map<String, Value> {
+    serde_json::from_value(value).unwrap_or_default()
+}
+
+/// Leaves out a field that is not canonical. Only a level at the very end of the range can be.
+fn canonical(content: Value) -> CanonicalJsonObject {
+    let fields = object(content).into_iter();
+    fields.filter_map(|(name, value)| Some((name, value.try_into().ok()?))).collect()
+}

@@ -1,0 +1,98 @@
+//! Old room versions, and replacing a room by a newer one.
+
+use serde_json::{Value, json};
+
+use crate::harness::{User, World, escape, texts};
+
+async fn upgrade(user: &User, room: &str, version: &str) -> String {
+    let body = json!({ "new_version": version });
+    user.post(&format!("/rooms/{room}/upgrade"), body).await.text("replacement_room")
+}
+
+#[tokio::test]
+async fn rooms_of_versions_6_to_9_federate_and_take_levels_that_are_strings() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
+    for version in ["6", "7", "8", "9"] {
+        let room = ada.create_room(json!({ "room_version": version })).await;
+        let levels = json!({ "users": { &ada.id: 100, &bob.id: " 60" }, "state_default": "55" });
+        ada.set_state(&room, "m.room.power_levels", levels).await;
+        ada.act(&room, "invite", &bob).await.ok();
+        bob.join(&room, hub.name()).await;
+        ada.sees(&room, &bob.set_topic(&room, "Old, and still in use").await).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_takes_along_the_settings_the_bans_and_the_ways_in() {
+    let hub = World::new().wade().await;
+    let (ada, bob, eve) = (hub.user("ada").await, hub.user("bob").await, hub.user("eve").await);
+    let options = json!({
+        "room_version": "9", "visibility": "public", "room_alias_name": "lobby", "name": "Lobby",
+        "power_level_content_override": { "kick": "40" },
+    });
+    let old = ada.create_room(options).await;
+    bob.join(&old, hub.name()).await;
+    ada.act(&old, "ban", &eve).await.ok();
+    let path = format!("/rooms/{old}/upgrade");
+    bob.post(&path, json!({ "new_version": "12" })).await.refused(403, "M_FORBIDDEN");
+    ada.post(&path, json!({ "new_version": "5" })).await.refused(400, "M_UNSUPPORTED_ROOM_VERSION");
+
+    let new = upgrade(&ada, &old, "12").await;
+    assert_eq!(bob.content(&old, "m.room.tombstone").await.text("replacement_room"), new);
+    bob.try_say(&old, "Anybody here?").await.refused(403, "M_FORBIDDEN");
+    eve.try_join(&new, hub.name()).await.refused(403, "M_FORBIDDEN");
+    let alias = format!("#lobby:{}", hub.name());
+    assert_eq!(
+        bob.post(&format!("/join/{}", escape(&alias)), json!({})).await.text("room_id"),
+        new
+    );
+    assert_eq!(bob.content(&new, "m.room.name").await.text("name"), "Lobby");
+    assert_eq!(bob.content(&new, "m.room.canonical_alias").await.text("alias"), alias);
+    assert_eq!(bob.content(&new, "m.room.power_levels").await.ok()["kick"], 40);
+    assert_eq!(texts(&bob.get("/publicRooms").await.ok()["chunk"], "/room_id"), [new]);
+}
+
+#[tokio::test]
+async fn a_moderator_who_may_upgrade_a_room_gains_no_power_by_it() {
+    let hub = World::new().wade().await;
+    let (ada, bob) = (hub.user("ada").await, hub.user("bob").await);
+    let old = ada.create_room(json!({ "room_version": "10", "preset": "public_chat" })).await;
+    let events = json!({ "m.room.join_rules": 100, "m.room.power_levels": 100 });
+    let levels = json!({ "users": { &ada.id: 100, &bob.id: 50 }, "events": events });
+    ada.set_state(&old, "m.room.power_levels", levels.clone()).await;
+    bob.join(&old, hub.name()).await;
+    let new = upgrade(&bob, &old, "11").await;
+    assert_eq!(bob.content(&new, "m.room.power_levels").await.ok(), levels);
+    assert_eq!(bob.content(&new, "m.room.join_rules").await.text("join_rule"), "public");
+}
+
+#[tokio::test]
+async fn a_users_settings_follow_into_the_real_successor_and_into_no_impostor() {
+    let world = World::new();
+    let (hub, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, eve, bob) = (hub.user("ada").await, hub.user("eve").await, other.user("bob").await);
+    let old = ada.create_public_room().await;
+    bob.join(&old, hub.name()).await;
+    let tags = |room: &str| format!("/user/{}/rooms/{room}/tags", bob.id);
+    let rule = |room: &str| format!("/pushrules/global/room/{room}");
+    let direct = format!("/user/{}/account_data/m.direct", bob.id);
+    bob.put(&format!("{}/m.favourite", tags(&old)), json!({})).await.ok();
+    bob.put(&rule(&old), json!({ "actions": [] })).await.ok();
+    bob.put(&direct, json!({ &ada.id: [old] })).await.ok();
+
+    let claim = json!({ "predecessor": { "room_id": old } });
+    let false_heir =
+        eve.create_room(json!({ "preset": "public_chat", "creation_content": claim })).await;
+    let new = upgrade(&ada, &old, "12").await;
+    let state = ada.state(&old).await;
+    bob.sees(&old, &state[&("m.room.tombstone".to_owned(), String::new())]).await;
+    for room in [&false_heir, &new] {
+        bob.join(room, hub.name()).await;
+    }
+    assert_eq!(bob.get(&direct).await.ok(), json!({ &ada.id: [old, new] }));
+    assert_eq!(bob.get(&tags(&new)).await.ok()["tags"], json!({ "m.favourite": {} }));
+    assert_eq!(bob.get(&rule(&new)).await.ok()["actions"], Value::Array(Vec::new()));
+    bob.get(&rule(&false_heir)).await.refused(404, "M_NOT_FOUND");
+}
