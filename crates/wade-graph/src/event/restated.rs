@@ -4,7 +4,7 @@
 //! spelling. A name that ruma would refuse, or mistake for another, gets a stand-in.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use ruma::{ServerName, UserId, events::TimelineEventType};
+use ruma::{Int, ServerName, UserId, events::TimelineEventType};
 use serde_json::{
     Map, Value,
     value::{RawValue, to_raw_value},
@@ -103,6 +103,11 @@ fn power_levels(content: &mut Map<String, Value>) {
     spell_levels_as_integers(content);
     // Synapse never reads these, so in old rooms they may be anything.
     content.retain(|field, value| field != "notifications" || value.is_object());
+    // Synapse then fails on events of that one type, where ruma would refuse every type.
+    let by_type = content.get_mut("events").and_then(Value::as_object_mut);
+    for level in by_type.into_iter().flat_map(Map::values_mut).filter(|level| !level.is_i64()) {
+        *level = i64::from(Int::MAX).into();
+    }
     let mut rename_keys = |field, rename: fn(&str) -> Option<String>| {
         if let Some(Value::Object(levels)) = content.get_mut(field) {
             let renamed = |(name, level): (String, _)| (rename(&name).unwrap_or(name), level);

@@ -169,6 +169,10 @@ fn levels(model: &Model, rng: &mut StdRng, sender: &str, parents: &[OwnedEventId
         Some(map) => content.as_object_mut().unwrap().entry(map).or_insert(json!({})),
         None => &mut content,
     };
+    // Old room versions let other things stand in for a map.
+    if !holder.is_object() {
+        *holder = json!({});
+    }
     match rng.random_range(0..10) {
         0..3 => drop(holder.as_object_mut().map(|levels| levels.remove(name))),
         3 => holder[name] = junk(rng),

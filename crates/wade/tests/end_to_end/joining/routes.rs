@@ -131,6 +131,9 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
             let path = within(&format!("state/m.room.member/{omitted}"));
             (Refused, bob.put(&path, json!({ "membership": "ban" })).await)
         }
+        "POST upgrade" => {
+            (Refused, bob.post(&within("upgrade"), json!({ "new_version": "12" })).await)
+        }
 
         "GET /sync" => (Flagged, bob.get(&format!("/sync?filter={lazy}")).await),
         "GET /directory/room/{room_alias}" => {
@@ -141,6 +144,10 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         | "GET /im.nheko.summary/rooms/{room_id_or_alias}/summary"
         | "GET /im.nheko.summary/summary/{room_id_or_alias}" => {
             (Flagged, bob.get(&format!("/_matrix/client/v1/room_summary/{room}")).await)
+        }
+        "GET hierarchy" => (Flagged, bob.get(&v1("hierarchy")).await),
+        "POST /user_directory/search" => {
+            (Flagged, bob.post("/user_directory/search", json!({ "search_term": omitted })).await)
         }
         "GET /publicRooms" => (Flagged, bob.get("/publicRooms").await),
         "POST /publicRooms" => (Flagged, bob.post("/publicRooms", nothing).await),
