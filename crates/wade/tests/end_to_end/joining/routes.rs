@@ -430,6 +430,7 @@ async fn every_route_refuses_or_flags_partial_state_or_answers_as_full_state_wou
                 &body["rooms"][&room],
                 &body["room"],
                 &body["chunk"][0],
+                &body["rooms"][0],
             ]
             .into_iter()
             .any(is_flagged),
