@@ -75,6 +75,7 @@ impl Api {
             "{room_id}" | "{room_id_or_alias}" => "!room:a.test",
             "{room_alias}" => "%23room:a.test",
             "{event_id}" => "$event",
+            "{server_name}" => "a.test",
             argument if argument.starts_with('{') => "x",
             literal => literal,
         });

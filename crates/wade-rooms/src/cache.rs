@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
 use wade_store::{Store, rooms::RoomNumber};
 
-use crate::{Error, Result};
+use crate::{Error, Result, tuning::Tuning};
 
 const EVENT_BYTES: u64 = 12 << 20;
 /// Enough for one whole state of 120,000 entries, and for the branches of any.
@@ -102,6 +102,7 @@ pub(crate) struct ReadCache {
     pub(crate) version: RoomVersion,
     pub(crate) store: Store,
     pub(crate) caches: Arc<Caches>,
+    pub(crate) tuning: &'static Tuning,
 }
 
 impl ReadCache {

@@ -12,6 +12,7 @@ use crate::{
     Error, Result,
     cache::{Caches, ReadCache},
     engine::{Engine, Loader},
+    tuning::Tuning,
 };
 
 const EVENTS_PER_COMMIT: u64 = 4096;
@@ -83,8 +84,14 @@ impl Import {
             return Err(Error::invalid(format!("this server already knows {id}")));
         }
         let number = store.unused_room_number()?;
-        let cache =
-            ReadCache { number, id, version, store, caches: Arc::new(Caches::for_import()) };
+        let cache = ReadCache {
+            number,
+            id,
+            version,
+            store,
+            caches: Arc::new(Caches::for_import()),
+            tuning: &Tuning::DEFAULT,
+        };
         let loader = Loader::new(Engine::load(cache.clone(), identity)?);
         Ok(Self { loader, cache, events: 0 })
     }

@@ -39,6 +39,7 @@ mod tests;
 #[cfg(all(fuzzing, not(test)))]
 #[path = "tests/fuzzing.rs"]
 mod tests;
+mod tuning;
 mod unproven;
 mod view;
 mod writer;

@@ -18,6 +18,7 @@ use crate::{
     cache::{Caches, ReadCache},
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
+    tuning::Tuning,
 };
 
 /// Cheap to clone. Which rooms a user has to do with is [`Store::memberships`].
@@ -274,7 +275,14 @@ impl Shared {
     }
 
     fn cache(&self, number: RoomNumber, id: OwnedRoomId, version: RoomVersion) -> ReadCache {
-        ReadCache { number, id, version, store: self.store.clone(), caches: self.caches.clone() }
+        ReadCache {
+            number,
+            id,
+            version,
+            store: self.store.clone(),
+            caches: self.caches.clone(),
+            tuning: &Tuning::DEFAULT,
+        }
     }
 
     fn add(&self, id: &RoomId, version: RoomVersion) -> Result<Engine> {

@@ -27,7 +27,14 @@ fn open(store: &Store, model: &Model) -> Server {
         store.rooms().unwrap().into_iter().find(|room| Some(&room.id) == model.room_id.as_ref());
     let (room, store) = (room.unwrap(), store.clone());
     let (number, id, version) = (room.number, room.id, room.version);
-    let cache = ReadCache { number, id, version, store, caches: Arc::default() };
+    let cache = ReadCache {
+        number,
+        id,
+        version,
+        store,
+        caches: Arc::default(),
+        tuning: &super::server::SMALL_STEPS,
+    };
     Engine::load(cache, Arc::new(identity(server_name!("hub")))).unwrap().into()
 }
 

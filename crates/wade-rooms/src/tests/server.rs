@@ -26,6 +26,18 @@ use crate::{
     Arrival, Display, LogIndex, Members, Result, StateIds, View,
     cache::ReadCache,
     engine::{Engine, MergeJob},
+    tuning::Tuning,
+};
+
+/// The tests' rooms are tiny. With these values they take the paths of large rooms too.
+pub(super) const SMALL_STEPS: Tuning = Tuning {
+    resolution_reads: 80,
+    resolution_reads_during_reauth: 110,
+    reauth_rows: 7,
+    backfill_reauth_rows: 7,
+    checkpoint_every: 16,
+    sender_order_flush_every: 16,
+    long_resync: 32,
 };
 
 /// A time by which every debt for a resolution has been paid off.
@@ -63,6 +75,7 @@ impl Server {
             version: model.oracle.version,
             store: store.clone(),
             caches: Arc::default(),
+            tuning: &SMALL_STEPS,
         };
         let identity = Arc::new(identity(<&ServerName>::try_from(name).unwrap()));
         Engine::load(cache, identity).unwrap().into()

@@ -20,7 +20,6 @@ use crate::{
 
 /// Further back than this many changes of one slot, an event's own auth events stand.
 const REACH: usize = 10_000;
-const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 128 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BackfillVerdict {
@@ -122,7 +121,7 @@ impl Engine {
             rows.clone(),
             newest_first,
             Display::Quiet,
-            ROWS_AT_ONCE,
+            cache.tuning.backfill_reauth_rows,
         )?;
         for row in &some {
             if self.authorize_backfilled(&mut backfill_auth, &*self.buffer.event(row.event)?)?

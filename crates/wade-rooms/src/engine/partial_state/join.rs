@@ -24,9 +24,6 @@ use crate::{
     },
 };
 
-/// After this many events under partial state, the state at the join is too old to go on from.
-const LONG_RESYNC: u64 = if cfg!(test) { 32 } else { 1000 };
-
 /// What a resident said of the members.
 #[derive(Clone, Debug)]
 pub enum Members {
@@ -305,7 +302,7 @@ impl Engine {
             .as_ref()
             .is_some_and(|partial| pdu.sender().server_name() == partial.resident)
             && pdu.state_key().is_none()
-            && self.log.end().0 - self.log.floor().0 >= LONG_RESYNC
+            && self.log.end().0 - self.log.floor().0 >= self.cache().tuning.long_resync
     }
 
     /// Ends partial state, once a review has settled all but the `without_state` events.

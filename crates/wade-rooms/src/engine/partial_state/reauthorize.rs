@@ -28,10 +28,6 @@ use crate::{
     },
 };
 
-const ROWS_AT_ONCE: usize = if cfg!(test) { 7 } else { 32 };
-/// A review begins at a checkpoint, since only there do we know what the heads were.
-const CHECKPOINT_EVERY: u64 = if cfg!(test) { 16 } else { 1024 };
-
 pub(crate) struct Reauthorizer {
     saved: Saved<Outstanding>,
     /// It is not saved: after a restart it begins again.
@@ -118,8 +114,8 @@ enum Before {
 impl Engine {
     /// Sees to it that everything from `log_index` on is judged again.
     pub(crate) fn reauthorize_from(&mut self, log_index: LogIndex) {
-        let checkpoint =
-            LogIndex(log_index.0 - log_index.0 % CHECKPOINT_EVERY).max(self.log.floor());
+        let checkpoint = LogIndex(log_index.0 - log_index.0 % self.cache().tuning.checkpoint_every)
+            .max(self.log.floor());
         if self.reauth.until.is_some_and(|until| until <= log_index) {
             return;
         }
@@ -162,7 +158,7 @@ impl Engine {
         };
         let (cache, rest) = (self.cache(), reauth.next..self.log.end());
         let (forward, all) = (Direction::Forward, Display::Hidden);
-        let rows = cache.store.log(cache.number, rest, forward, all, ROWS_AT_ONCE)?;
+        let rows = cache.store.log(cache.number, rest, forward, all, cache.tuning.reauth_rows)?;
         cache.preload(rows.iter().map(|row| row.event))?;
         for row in rows {
             self.checkpoint_if_due(row.log_index, Some((&reauth.heads, &reauth.behind)));
@@ -192,7 +188,9 @@ impl Engine {
         log_index: LogIndex,
         of_reauth: Option<(&Heads, &Behind)>,
     ) {
-        if log_index.0.is_multiple_of(CHECKPOINT_EVERY) || log_index == self.log.floor() {
+        if log_index.0.is_multiple_of(self.cache().tuning.checkpoint_every)
+            || log_index == self.log.floor()
+        {
             let heads = of_reauth.unwrap_or((&self.heads, self.heads.behind()));
             let room = self.buffer.cache.number;
             self.buffer.batch.set_room_field(room, &checkpoint_field(log_index), &heads);

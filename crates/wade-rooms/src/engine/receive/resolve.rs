@@ -20,12 +20,6 @@ use crate::{
 
 /// A wide graph merges the same few sets of states again and again.
 const RESOLUTIONS_KEPT: usize = 1024;
-/// How many events and nodes a resolution may read on the writer's thread: a millisecond or two.
-/// The tests' rooms are tiny, so there it is set where they take both ways.
-const READS_AT_ONCE: u32 = if cfg!(test) { 80 } else { 2000 };
-/// A re-authorization can do nothing else meanwhile, and would lose two turns by asking another
-/// thread.
-const READS_DURING_REAUTH: u32 = if cfg!(test) { 110 } else { 20_000 };
 /// How long the [`Memo`] outlives the last costly resolution. Other servers' merges of the same
 /// fork arrive within this time.
 const MEMO_LIFETIME: Duration = Duration::from_secs(10);
@@ -131,13 +125,14 @@ impl Merges {
 impl Engine {
     /// `None` if it would hold up the room.
     pub(crate) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
-        self.resolve_within(merge, READS_AT_ONCE)
+        self.resolve_within(merge, self.cache().tuning.resolution_reads)
     }
 
     /// `None` if it is costly. It is then resolved in the background, which unblocks the
     /// re-authorization.
     pub(crate) fn resolve_for_reauth(&mut self, merge: Merge) -> Result<Option<State>> {
-        let state = self.resolve_within(&merge, READS_DURING_REAUTH)?;
+        let state =
+            self.resolve_within(&merge, self.cache().tuning.resolution_reads_during_reauth)?;
         if state.is_none() {
             self.merges.request(Payer::Reauthorization, merge, None);
         }

@@ -23,9 +23,6 @@ use crate::{
     },
 };
 
-/// This many rows bound both the memory and what a restart reads again.
-const FLUSH_EVERY: u64 = if cfg!(test) { 16 } else { 8192 };
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Skips {
     latest: LogIndex,
@@ -121,7 +118,8 @@ impl Engine {
     /// leaps overtakes all that they left behind, so each sender costs one write for each gap.
     pub(crate) fn flush_sender_order_if_due(&mut self) {
         let (room, end) = (self.cache().number, self.log.end());
-        let is_due = |skips: &Skips| end.0 - skips.flushed_until.0 >= FLUSH_EVERY;
+        let every = self.cache().tuning.sender_order_flush_every;
+        let is_due = |skips: &Skips| end.0 - skips.flushed_until.0 >= every;
         let (Some(skips), Some(last_shown)) =
             (self.sender_order.skips.filter(is_due), &mut self.sender_order.unflushed)
         else {

@@ -1,0 +1,33 @@
+//! How the engine divides its work. None of these values changes a final verdict or state.
+
+pub(crate) struct Tuning {
+    /// How many events and nodes a state resolution may read on the writer's thread. A costlier one
+    /// runs in the background.
+    pub(crate) resolution_reads: u32,
+    /// The same during a re-authorization, which can do nothing else meanwhile.
+    pub(crate) resolution_reads_during_reauth: u32,
+    /// How many rows of the log are authorized again in one turn of the writer.
+    pub(crate) reauth_rows: usize,
+    /// The same for backfilled rows, which need no state resolution.
+    pub(crate) backfill_reauth_rows: usize,
+    /// The heads are recorded every so many rows. A re-authorization can begin only at such a row.
+    pub(crate) checkpoint_every: u64,
+    /// Each sender's latest event is saved every so many rows. This bounds both the memory and what
+    /// a restart reads again.
+    pub(crate) sender_order_flush_every: u64,
+    /// After this many events under partial state, the state at the join is too old to go on from.
+    pub(crate) long_resync: u64,
+}
+
+impl Tuning {
+    /// With these, a turn of the writer takes a millisecond or two.
+    pub(crate) const DEFAULT: Self = Self {
+        resolution_reads: 2000,
+        resolution_reads_during_reauth: 20_000,
+        reauth_rows: 32,
+        backfill_reauth_rows: 128,
+        checkpoint_every: 1024,
+        sender_order_flush_every: 8192,
+        long_resync: 1000,
+    };
+}
