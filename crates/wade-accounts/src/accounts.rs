@@ -7,7 +7,7 @@ use ruma::{ID_MAX_BYTES, OwnedServerName, OwnedUserId, UserId, api::error::Error
 use wade_http::{MatrixError, Result};
 use wade_store::{Batch, Store, accounts::Account};
 
-use crate::passwords::Passwords;
+use crate::{passwords::Passwords, tokens::hash};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -57,13 +57,39 @@ impl Accounts {
         password: Option<String>,
         role: Role,
     ) -> Result<()> {
+        self.create_in(Batch::default(), user_id, password, role).await
+    }
+
+    /// Spends `token` in the same commit, so that it makes one admin however many try at once.
+    pub async fn create_admin(
+        &self,
+        user_id: &UserId,
+        password: Option<String>,
+        token: &str,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.spend_admin_token(hash(token));
+        self.create_in(batch, user_id, password, Role::Admin).await
+    }
+
+    pub async fn is_admin_token_spent(&self, token: &str) -> Result<bool> {
+        let token = hash(token);
+        Ok(self.store.read(move |store| store.is_admin_token_spent(token)).await?)
+    }
+
+    async fn create_in(
+        &self,
+        mut batch: Batch,
+        user_id: &UserId,
+        password: Option<String>,
+        role: Role,
+    ) -> Result<()> {
         let password_hash = match password {
             Some(password) => Some(self.passwords.hash(password).await?),
             None => None,
         };
         let account =
             Account { password_hash, is_admin: role == Role::Admin, is_deactivated: false };
-        let mut batch = Batch::default();
         batch.add_account(user_id, account, user_id.localpart());
         match self.store.commit(batch).await {
             Ok(_) => Ok(()),

@@ -31,7 +31,8 @@ mod third_party;
 mod typing;
 mod voip;
 
-use axum::Router;
+use axum::{Router, extract::FromRef};
+use wade_accounts::{Accounts, Sessions};
 pub use wade_ephemeral::PresenceMode;
 use wade_federation::{Features, Remote};
 use wade_net::WebClient;
@@ -41,14 +42,27 @@ use wade_store::Store;
 use self::services::Services;
 pub use self::settings::{Registration, Settings, Turn};
 
-pub fn router(
-    settings: Settings,
-    store: Store,
-    rooms: Rooms,
-    remote: Remote,
-    features: Features,
-    push_gateways: WebClient,
-) -> Router {
-    let services = Services::new(settings, store, rooms, remote, features, push_gateways);
-    wade_http::allow_browsers(routes::all(services).into_router())
+/// The client API, and the parts of it that the admin API shares.
+pub struct ClientApi {
+    pub router: Router,
+    pub accounts: Accounts,
+    pub sessions: Sessions,
+}
+
+impl ClientApi {
+    pub fn start(
+        settings: Settings,
+        store: Store,
+        rooms: Rooms,
+        remote: Remote,
+        features: Features,
+        push_gateways: WebClient,
+    ) -> Self {
+        let services = Services::new(settings, store, rooms, remote, features, push_gateways);
+        Self {
+            accounts: FromRef::from_ref(&services),
+            sessions: FromRef::from_ref(&services),
+            router: routes::all(services).into_router(),
+        }
+    }
 }

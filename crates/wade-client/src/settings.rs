@@ -29,8 +29,12 @@ pub struct Settings {
 #[derive(Clone, Debug)]
 pub enum Registration {
     Closed,
-    /// Whoever knows this token.
-    Token(String),
+    Token {
+        /// Whoever knows this one may.
+        for_users: String,
+        /// This one works once, and makes an admin.
+        for_admin: String,
+    },
     Open,
 }
 

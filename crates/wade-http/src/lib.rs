@@ -28,6 +28,7 @@ mod incoming;
 mod property_path;
 mod reply;
 mod routes;
+mod served;
 mod stream;
 mod unread_body;
 
@@ -41,6 +42,7 @@ pub use self::{
     property_path::split_property_path,
     reply::{Coding, Json, Reply},
     routes::{Route, Routes},
+    served::Served,
     stream::{JsonStream, Progress},
     unread_body::UnreadBody,
 };

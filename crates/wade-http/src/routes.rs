@@ -16,7 +16,8 @@ use tracing::Instrument;
 use wade_tasks::spawn;
 
 use crate::{
-    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies, UnreadBody,
+    Caller, Connection, Connections, Incoming, MatrixError, Reply, Result, Satisfies, Served,
+    UnreadBody,
     admission::{Admitted, admit},
     incoming::is_read_only,
 };
@@ -174,18 +175,23 @@ impl<S: Send + Sync + 'static> Routes<S> {
 
     /// The finished router, which answers `M_UNRECOGNIZED` to whatever is not in the table.
     pub fn into_router(self) -> Router {
+        let nothing = Router::new().fallback(async || unrecognized(StatusCode::NOT_FOUND));
+        self.into_router_before(nothing)
+    }
+
+    /// The finished router, which leaves the paths that are not in the table to `rest`.
+    pub fn into_router_before(self, rest: Router) -> Router {
         self.table
             .iter()
             .for_each(|Route { method, path, .. }| tracing::trace!("serving {method} {path}"));
-        let unrecognized = |status| {
-            move || async move {
-                MatrixError::new(status, ErrorCode::Unrecognized, "Unrecognized request")
-            }
-        };
         self.router
-            .fallback(unrecognized(StatusCode::NOT_FOUND))
-            .method_not_allowed_fallback(unrecognized(StatusCode::METHOD_NOT_ALLOWED))
+            .method_not_allowed_fallback(async || unrecognized(StatusCode::METHOD_NOT_ALLOWED))
+            .fallback_service(rest)
     }
+}
+
+fn unrecognized(status: StatusCode) -> MatrixError {
+    MatrixError::new(status, ErrorCode::Unrecognized, "Unrecognized request")
 }
 
 fn mount(router: Router, route: &Route, endpoint: &Endpoint) -> Router {
@@ -194,11 +200,12 @@ fn mount(router: Router, route: &Route, endpoint: &Endpoint) -> Router {
     let handler = move |request: Request| async move {
         let (method, started) = (request.method().clone(), Instant::now());
         let arity = path.matches('{').count();
-        // The route and not the URI, whose query may hold an access token.
         let span = tracing::info_span!("request", %method, route = path);
-        let response = dispatch(endpoint, request, arity).instrument(span).await.into_response();
-        let status = response.status().as_u16();
-        tracing::debug!(status, took = ?started.elapsed(), "{method} {path}");
+        let mut response =
+            dispatch(endpoint, request, arity).instrument(span).await.into_response();
+        let served = Served { method, path, status: response.status(), took: started.elapsed() };
+        served.report();
+        response.extensions_mut().insert(served);
         response
     };
     spellings(path).fold(router, |router, path| router.route(&path, on(filter, handler.clone())))

@@ -31,6 +31,7 @@ mod x_matrix;
 use std::{collections::HashMap, net::SocketAddr, path::PathBuf, sync::Arc};
 
 pub use ipnet::IpNet;
+use ipnet::{Ipv4Net, Ipv6Net};
 use ruma::OwnedServerName;
 pub use url::Url;
 
@@ -55,4 +56,12 @@ pub struct Settings {
     pub name_servers: Vec<SocketAddr>,
     /// Takes the place of the internet: of discovery, TCP and TLS, and so of all the above.
     pub network: Option<Arc<dyn Network>>,
+}
+
+impl Settings {
+    /// For addresses that the operator has chosen, and so may be private.
+    pub fn allowing_any_address(self) -> Self {
+        let everywhere = vec![IpNet::V4(Ipv4Net::default()), IpNet::V6(Ipv6Net::default())];
+        Self { allow_ips: everywhere, ..self }
+    }
 }

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use http::{Request, header::CONTENT_TYPE};
+use http::{Request, Response, header::CONTENT_TYPE};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time;
@@ -36,11 +36,26 @@ impl WebClient {
 
     /// Returns the body of a successful answer. The request may arrive twice.
     pub async fn post_json(&self, url: &Url, json: &Value, limits: Limits) -> Result<Bytes, Error> {
-        let request = Request::post(&url[Position::BeforePath..Position::AfterQuery]);
-        let request = request.header(CONTENT_TYPE, "application/json");
+        let request = Request::post(url.as_str()).header(CONTENT_TYPE, "application/json");
         let request =
             request.body(unescape(&json.to_string()).into_owned().into()).map_err(Error::local)?;
-        let answer = time::timeout(limits.timeout, self.exchange(url, request, limits.max_bytes));
+        let (head, body) = self.send(request, limits).await?.into_parts();
+        match head.status.is_success() {
+            true => Ok(body),
+            false => Err(Error::Refused(Refusal::new(head.status, &head.headers, body))),
+        }
+    }
+
+    /// Returns any answer to a request whose URI is a whole URL. The request may arrive twice.
+    pub async fn send(
+        &self,
+        mut request: Request<Bytes>,
+        limits: Limits,
+    ) -> Result<Response<Bytes>, Error> {
+        let url = Url::parse(&request.uri().to_string()).map_err(Error::local)?;
+        *request.uri_mut() =
+            url[Position::BeforePath..Position::AfterQuery].parse().map_err(Error::local)?;
+        let answer = time::timeout(limits.timeout, self.exchange(&url, request, limits.max_bytes));
         answer.await.unwrap_or(Err(Error::TimedOut))
     }
 
@@ -49,7 +64,7 @@ impl WebClient {
         url: &Url,
         request: Request<Bytes>,
         max_bytes: u64,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<Response<Bytes>, Error> {
         // A server may close an idle connection just as we use it.
         let (response, connection) = if let Some(mut connection) = self.take_idle(url)
             && let Ok(response) = connection.send(request.clone()).await
@@ -59,17 +74,14 @@ impl WebClient {
             let mut connection = self.connect(url).await?;
             (connection.send(request).await?, connection)
         };
-        let (head, body) = body::read(response, max_bytes, drop).await?.into_parts();
+        let response = body::read(response, max_bytes, drop).await?;
 
         let mut idle = self.0.idle.lock();
         idle.push_back((url.origin(), connection));
         if idle.len() > MAX_IDLE_CONNECTIONS {
             idle.pop_front();
         }
-        match head.status.is_success() {
-            true => Ok(body),
-            false => Err(Error::Refused(Refusal::new(head.status, &head.headers, body))),
-        }
+        Ok(response)
     }
 
     fn take_idle(&self, url: &Url) -> Option<Connection> {

@@ -3,7 +3,7 @@
 use ruma::{OwnedMxcUri, OwnedServerName, ServerName, UserId};
 use serde::Serialize;
 
-use crate::{Batch, Result, Store, value::params};
+use crate::{Batch, Result, Store, devices::TokenHash, value::params};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Profile {
@@ -50,6 +50,11 @@ impl Store {
         Ok(self.row(sql, params![user])?.map(account))
     }
 
+    pub fn is_admin_token_spent(&self, token: TokenHash) -> Result<bool> {
+        let sql = "SELECT 1 FROM spent_admin_tokens WHERE token_hash = ?1";
+        Ok(self.value::<i64>(sql, params![&token.0[..]])?.is_some())
+    }
+
     pub fn filter(&self, user: &UserId, filter_id: &str) -> Result<Option<String>> {
         let sql = "SELECT json FROM filters WHERE user_id = ?1 AND filter_id = ?2";
         self.value(sql, params![user, filter_id])
@@ -66,6 +71,11 @@ impl Batch {
         let Account { password_hash, is_admin, is_deactivated } = account;
         let params = params![user, password_hash, displayname, is_admin, is_deactivated];
         self.push("INSERT INTO accounts VALUES (?1, ?2, ?3, NULL, ?4, ?5)", params);
+    }
+
+    /// The batch ends in a conflict if the token is spent already.
+    pub fn spend_admin_token(&mut self, token: TokenHash) {
+        self.push("INSERT INTO spent_admin_tokens VALUES (?1)", params![&token.0[..]]);
     }
 
     pub fn set_password_hash(&mut self, user: &UserId, hash: String) {

@@ -11,12 +11,8 @@ use axum::{
     extract::{Request, State},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    routing::get,
 };
-use http::{
-    HeaderValue,
-    header::{ACCESS_CONTROL_ALLOW_ORIGIN, CONTENT_TYPE},
-};
+use http::{HeaderValue, header::ACCESS_CONTROL_ALLOW_ORIGIN};
 use tokio::{task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;
 use wade_http::Connections;
@@ -26,10 +22,7 @@ use wade_store::{
     postgres::{Address, Candidate, Lease, Postgres},
 };
 
-use crate::{data_dir::DataDir, listener::Listener, storage::Storage};
-
-/// For a load balancer: 200 from the active process while it can serve, and otherwise 503.
-const READINESS_PATH: &str = "/_wade/ready";
+use crate::{data_dir::DataDir, health::with_health, listener::Listener, storage::Storage};
 
 /// How often a standby tries a database that is away.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -67,7 +60,7 @@ pub(crate) async fn stand_by(
         if let Some(listeners) = idle_listeners.take() {
             tracing::info!("standing by until the active process is gone");
             for listener in listeners {
-                let router = Router::new().fallback(async || refuse(Error::NotActive));
+                let router = with_health(Router::new().fallback(async || refuse(Error::NotActive)));
                 let budgets = Connections::new(Vec::new());
                 tokio::spawn(listener.duplicate()?.serve(router, budgets, refusing.clone()));
             }
@@ -75,9 +68,8 @@ pub(crate) async fn stand_by(
     }
 }
 
-/// Adds the readiness path to `api`, and lets it answer only while `lease` is valid.
+/// Lets `api` answer only while `lease` is valid.
 pub(crate) fn guard(api: Router, lease: Option<Lease>) -> Router {
-    let api = api.route(READINESS_PATH, get(async || ([(CONTENT_TYPE, "application/json")], "{}")));
     match lease {
         Some(lease) => api.layer(middleware::from_fn_with_state(lease, answer_if_active)),
         None => api,

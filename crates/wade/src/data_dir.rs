@@ -13,6 +13,8 @@ use anyhow::{Context, Result, bail};
 pub(crate) const RESTORED_FILE: &str = "restored";
 pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
+/// A registration token that makes one admin. Deleting the file gets a new one at the next start.
+pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
 
 /// A data folder that no other process is using, for as long as this value lives.
 pub(crate) struct DataDir {

@@ -3,16 +3,13 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use rand::distr::{Alphanumeric, SampleString};
-use ruma::{
-    ServerName,
-    serde::{Base64, base64::Standard},
-};
+use ruma::ServerName;
 use wade_graph::Identity;
 use wade_store::{Batch, Store};
 
 use crate::{
     data_dir::{RESTORED_FILE, SIGNING_KEY_FILE},
+    secrets::{new_signing_key, parse_signing_key},
     storage::Storage,
 };
 
@@ -67,19 +64,4 @@ impl Home {
         storage.share_secret(SIGNING_KEY_FILE, &key)?;
         Ok(Self { identity: Arc::new(identity), store, storage })
     }
-}
-
-/// In Synapse's format, so that a server can move to Wade and keep its key. The version is random
-/// because peers remember keys by it, even those of an earlier server with the same name.
-fn new_signing_key() -> String {
-    let version = Alphanumeric.sample_string(&mut rand::rng(), 8);
-    let seed = Base64::<Standard, _>::new(rand::random::<[u8; 32]>());
-    format!("ed25519 {version} {seed}")
-}
-
-fn parse_signing_key(server_name: &ServerName, file: &str) -> Option<Identity> {
-    let words: Vec<_> = file.lines().next()?.split_whitespace().collect();
-    let ["ed25519", version, seed] = words[..] else { return None };
-    let seed = Base64::<Standard>::parse(seed).ok()?.into_inner().try_into().ok()?;
-    Some(Identity::from_seed(server_name.to_owned(), version.to_owned(), &seed))
 }

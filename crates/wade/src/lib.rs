@@ -9,15 +9,22 @@ mod catching_up;
 mod data_dir;
 mod embedded;
 mod handshake_limiter;
+mod health;
 mod home;
+mod https;
 mod import;
+mod init;
 mod listener;
+mod log;
 mod metrics;
 mod migrate;
+mod one_port;
 mod process;
+mod secrets;
 mod serve;
 mod settings;
 mod storage;
+mod tls;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -31,7 +38,9 @@ use crate::settings::Settings;
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
-    /// The settings file. Variables such as WADE_CLIENT__LISTEN override it, or stand in for it.
+    /// The settings file [default: ./wade.toml, or else /etc/wade/wade.toml]
+    ///
+    /// Variables such as WADE_CLIENT__LISTEN override it, or stand in for it.
     #[arg(long, global = true, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(subcommand)]
@@ -40,6 +49,15 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Write the settings and the signing key of a new server, and say what to do next.
+    Init(init::Init),
+    #[command(flatten)]
+    Configured(Configured),
+}
+
+/// The commands that need settings.
+#[derive(Subcommand)]
+enum Configured {
     /// Run the server in the foreground, until SIGTERM.
     Serve,
     /// Load a room into a stopped server.
@@ -74,19 +92,27 @@ pub fn main() -> ExitCode {
     }
 }
 
-fn run(arguments: Arguments) -> Result<()> {
-    let settings = Settings::load(arguments.config.as_deref())?;
-    process::start_log(settings.log.clone());
+fn run(Arguments { config, command }: Arguments) -> Result<()> {
+    match command {
+        Command::Init(init) => init.run(config),
+        Command::Configured(command) => run_with(Settings::load(config.as_deref())?, command),
+    }
+}
+
+fn run_with(settings: Settings, command: Configured) -> Result<()> {
+    log::start(settings.log.clone(), settings.log_format);
     let runtime = process::runtime()?;
-    let outcome = match arguments.command {
-        Command::Serve => runtime.block_on(serve::serve(settings)),
-        Command::Import { events } => runtime.block_on(import::import(settings, &events)),
-        Command::Backup { folder } => backup::backup(&settings, &folder),
-        Command::Restore { folder } => backup::restore(&settings, &folder)
+    let outcome = match command {
+        Configured::Serve => runtime.block_on(serve::serve(settings)),
+        Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
+        Configured::Backup { folder } => backup::backup(&settings, &folder),
+        Configured::Restore { folder } => backup::restore(&settings, &folder)
             .and_then(|()| runtime.block_on(catching_up::restored(&settings))),
-        Command::Restored => runtime.block_on(catching_up::restored(&settings)),
-        Command::SignAnyway { room } => runtime.block_on(catching_up::sign_anyway(&settings, room)),
-        Command::Migrate => migrate::migrate(&settings),
+        Configured::Restored => runtime.block_on(catching_up::restored(&settings)),
+        Configured::SignAnyway { room } => {
+            runtime.block_on(catching_up::sign_anyway(&settings, room))
+        }
+        Configured::Migrate => migrate::migrate(&settings),
     };
     // Whatever was acknowledged is on disk, so unfinished background work is not worth a wait.
     runtime.shutdown_timeout(Duration::from_secs(1));

@@ -1,7 +1,7 @@
 //! Accepts connections and serves HTTP on them until the server stops.
 
 use std::{
-    convert::Infallible, net::SocketAddr, os::fd::AsFd, pin::pin, sync::Arc, time::Duration,
+    convert::Infallible, io::ErrorKind, net::SocketAddr, os::fd::AsFd, pin::pin, time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -15,7 +15,6 @@ use http::{StatusCode, header::CONTENT_TYPE};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use ruma::api::error::ErrorCode;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -27,7 +26,7 @@ use tower::ServiceExt;
 use wade_http::{Connections, MatrixError};
 use wade_limits::sizes;
 
-use crate::{handshake_limiter::HandshakeLimiter, settings::TlsFiles};
+use crate::handshake_limiter::HandshakeLimiter;
 
 /// Enough for every server of a large room to reconnect at once.
 const BACKLOG: u32 = 4096;
@@ -52,7 +51,11 @@ impl Listener {
             socket.bind(address)?;
             socket.listen(BACKLOG)
         };
-        Ok(Self { socket: listen().with_context(|| format!("cannot listen on {address}"))?, tls })
+        let socket = listen().map_err(|error| match error.kind() {
+            ErrorKind::PermissionDenied => anyhow!("a port below 1024 needs CAP_NET_BIND_SERVICE"),
+            _ => error.into(),
+        });
+        Ok(Self { socket: socket.with_context(|| format!("cannot listen on {address}"))?, tls })
     }
 
     /// Another handle on the same socket, which stays open until both are gone.
@@ -178,25 +181,4 @@ impl Connection {
         let stopped = self.stop.clone().cancelled_owned();
         response.map(|body| Body::from_stream(body.into_data_stream().take_until(stopped)))
     }
-}
-
-pub(crate) fn tls_acceptor(files: &TlsFiles) -> Result<TlsAcceptor> {
-    let certificates = CertificateDer::pem_file_iter(&files.certificates)
-        .and_then(Iterator::collect)
-        .with_context(|| {
-            format!("cannot read certificates from {}", files.certificates.display())
-        })?;
-    let key = PrivateKeyDer::from_pem_file(&files.key)
-        .with_context(|| format!("cannot read a private key from {}", files.key.display()))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificates, key)
-        .context("cannot use `federation.tls_cert` with `federation.tls_key`")?;
-    // Thousands of peers would push each other out of a cache, so each holds its own session.
-    config.ticketer = rustls::crypto::aws_lc_rs::Ticketer::new()?;
-    config.send_tls13_tickets = 1;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(Arc::new(config).into())
 }

@@ -17,6 +17,9 @@ use crate::listener::Listener;
 /// Histograms keep every sample until they are summed up, whether or not anybody asks for them.
 const SUMMED_UP_EVERY: Duration = Duration::from_secs(5);
 
+/// Every histogram measures time. Buckets, unlike quantiles, can be added up across routes.
+const SECONDS: [f64; 10] = [0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0];
+
 pub(crate) struct Metrics {
     listener: Listener,
     recorder: PrometheusHandle,
@@ -25,7 +28,7 @@ pub(crate) struct Metrics {
 impl Metrics {
     /// Call this before building any part that has metrics, since those register as they are made.
     pub(crate) fn start_recording(address: SocketAddr) -> Result<Self> {
-        let recorder = PrometheusBuilder::new().install_recorder();
+        let recorder = PrometheusBuilder::new().set_buckets(&SECONDS)?.install_recorder();
         let recorder = recorder.context("cannot record metrics")?;
         Ok(Self { listener: Listener::bind(address, None)?, recorder })
     }

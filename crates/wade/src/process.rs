@@ -1,21 +1,14 @@
-//! What the server asks of the operating system: threads, open files, signals and a log.
+//! What the server asks of the operating system: threads, open files and signals.
 
 use std::{
-    env,
-    io::{self, IsTerminal},
-    num::NonZero,
-    os::unix::process::CommandExt,
-    process::Command,
-    thread,
-    time::Duration,
+    env, io, num::NonZero, os::unix::process::CommandExt, process::Command, thread, time::Duration,
 };
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{self, Runtime},
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
 };
-use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
 /// These threads only move bytes: signatures, rooms and the database run elsewhere. More would
 /// cost memory on a large machine and find nothing to do.
@@ -34,11 +27,6 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
         .thread_keep_alive(Duration::from_secs(5))
         .enable_all()
         .build()
-}
-
-pub(crate) fn start_log(levels: Targets) {
-    let lines = fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
-    tracing_subscriber::registry().with(lines).with(levels).init();
 }
 
 /// The usual soft limit of 1,024 is less than one connection to each server of a large room.
@@ -65,4 +53,9 @@ pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = interrupt.recv() => {}
         }
     })
+}
+
+/// Starts listening for SIGHUP, which from then on no longer ends the process.
+pub(crate) fn hangups() -> io::Result<Signal> {
+    signal(SignalKind::hangup())
 }

@@ -3,12 +3,10 @@
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use axum::{Router, extract::Request};
+use axum::Router;
 use futures_util::future::OptionFuture;
-use rand::distr::{Alphanumeric, SampleString};
 use tokio_util::sync::CancellationToken;
-use tower::ServiceExt;
-use wade_client::Registration;
+use wade_client::{ClientApi, Registration};
 use wade_federation::{Features, Federation};
 use wade_http::Connections;
 use wade_net::{Transport, WebClient};
@@ -16,26 +14,31 @@ use wade_rooms::Rooms;
 
 use crate::{
     availability,
-    data_dir::{DataDir, REGISTRATION_TOKEN_FILE},
+    data_dir::{ADMIN_TOKEN_FILE, DataDir, REGISTRATION_TOKEN_FILE},
+    health,
     home::Home,
-    listener::{Listener, tls_acceptor},
+    https::Https,
+    listener::Listener,
     metrics::Metrics,
+    one_port::one_port,
     process,
+    secrets::new_token,
     settings::{self, RegistrationMode, Settings},
     storage::Storage,
 };
 
 pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let mut stop_signal = pin!(process::stop_signal()?);
+    let hangups = process::hangups()?;
     process::raise_open_files_limit();
 
     // A folder in use is the likeliest reason for a port in use, so it is reported first. A new
     // folder is made last, so that a start that fails leaves nothing behind.
     let open_folder = || DataDir::open(&settings.data_dir);
     let existing = settings.data_dir.exists().then(open_folder).transpose()?;
-    let tls = settings.federation.tls.as_ref().map(tls_acceptor).transpose()?;
+    let https = Https::start(&settings, hangups)?;
     let clients = Listener::bind(settings.client_listen, None)?;
-    let peers = Listener::bind(settings.federation.listen, tls)?;
+    let peers = Listener::bind(settings.federation.listen, https.acceptor()?)?;
     let metrics = settings.metrics_listen.map(Metrics::start_recording).transpose()?;
     let connections = Connections::new(settings.trusted_proxies.clone());
     let folder = existing.map_or_else(open_folder, Ok)?;
@@ -49,14 +52,35 @@ pub(crate) async fn serve(settings: Settings) -> Result<()> {
     let lease = storage.lease();
     let home = Home::open(storage, &settings.server_name).await?;
 
+    let (peers_too, clients_too) =
+        (settings.client_serves_federation, settings.federation.serve_clients);
     let (client_api, federation_api) = assemble(settings, &home).await?;
-    let [client_api, federation_api] =
-        [client_api, federation_api].map(|api| availability::guard(api, lease.clone()));
-    let name = &home.identity.server_name;
-    tracing::info!(clients = %clients.url()?, peers = %peers.url()?, "{name} is ready");
+    let both = one_port(client_api.clone(), federation_api.clone());
+    let client_api = if peers_too { both.clone() } else { client_api };
+    let federation_api = if clients_too { both } else { federation_api };
+    let [client_api, federation_api] = [client_api, federation_api].map(|api| {
+        let api = health::with_readiness(api, https.presented());
+        health::with_health(availability::guard(api, lease.clone()))
+    });
+    let (name, clients_url, peers_url) = (&home.identity.server_name, clients.url()?, peers.url()?);
+    let presented = https.presented();
+    let announce = async {
+        match &presented {
+            Some(presented) => {
+                if let Err(why) = presented.check() {
+                    tracing::warn!("{name} is not ready: {why}");
+                }
+                presented.until_acceptable().await;
+            }
+            None => tracing::info!("without a certificate, peers need a reverse proxy to reach it"),
+        }
+        tracing::info!(clients = %clients_url, peers = %peers_url, "{name} is ready");
+    };
 
     let stop = CancellationToken::new();
-    let ((), (), _, outcome) = tokio::join!(
+    let (_, _, (), (), _, outcome) = tokio::join!(
+        stop.run_until_cancelled(announce),
+        stop.run_until_cancelled(https.renew(&home.storage.folder)),
         clients.serve(client_api, connections.clone(), stop.clone()),
         peers.serve(federation_api, connections.clone(), stop.clone()),
         OptionFuture::from(metrics.map(|it| it.serve(connections, stop.clone()))),
@@ -115,7 +139,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         presence: settings.presence,
         rate_limits: settings.rate_limits,
     };
-    let client_api = wade_client::router(
+    let ClientApi { router, accounts, sessions } = ClientApi::start(
         client_settings,
         store.clone(),
         rooms,
@@ -123,34 +147,30 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<(Router,
         features,
         gateways,
     );
-    let federation_api = federation.router();
-    Ok(match settings.client_serves_federation {
-        true => (both_apis(client_api, federation_api.clone()), federation_api),
-        false => (client_api, federation_api),
-    })
-}
-
-fn both_apis(client_api: Router, federation_api: Router) -> Router {
-    const FOR_PEERS: [&str; 3] =
-        ["/_matrix/federation/", "/_matrix/key/", "/.well-known/matrix/server"];
-    Router::new().fallback(move |request: Request| {
-        let is_for_peers = FOR_PEERS.iter().any(|start| request.uri().path().starts_with(start));
-        if is_for_peers { federation_api } else { client_api }.oneshot(request)
-    })
+    let admin_services = wade_admin::Services { accounts, sessions };
+    let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
+    Ok((client_api, federation.router()))
 }
 
 fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {
-    Ok(match (settings.mode, &settings.token) {
-        (RegistrationMode::Closed, _) => Registration::Closed,
-        (RegistrationMode::Open, _) => Registration::Open,
-        (RegistrationMode::Token, Some(token)) => Registration::Token(token.clone()),
-        (RegistrationMode::Token, None) => {
-            let generate = || Alphanumeric.sample_string(&mut rand::rng(), 24);
-            let token = storage.secret(REGISTRATION_TOKEN_FILE, generate)?;
-            storage.share_secret(REGISTRATION_TOKEN_FILE, &token)?;
-            let path = storage.folder.path().join(REGISTRATION_TOKEN_FILE);
-            tracing::info!("to register, use the token in {}", path.display());
-            Registration::Token(token)
-        }
+    let generated = |name| {
+        let token = storage.secret(name, new_token)?;
+        storage.share_secret(name, &token)?;
+        tracing::info!(
+            "to register, use the token in {}",
+            storage.folder.path().join(name).display()
+        );
+        anyhow::Ok(token)
+    };
+    Ok(match settings.mode {
+        RegistrationMode::Closed => Registration::Closed,
+        RegistrationMode::Open => Registration::Open,
+        RegistrationMode::Token => Registration::Token {
+            for_users: settings
+                .token
+                .clone()
+                .map_or_else(|| generated(REGISTRATION_TOKEN_FILE), Ok)?,
+            for_admin: storage.folder.secret(ADMIN_TOKEN_FILE, new_token)?,
+        },
     })
 }

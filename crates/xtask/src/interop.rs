@@ -1,4 +1,5 @@
-//! Installs Synapse, three client libraries and a client under `target/`, and runs the tests that use them.
+//! Installs Synapse, three client libraries and a client under `target/`, and an ACME authority.
+//! Then it runs the tests that use them.
 
 use std::{
     env, fs,
@@ -26,7 +27,19 @@ pub(crate) fn install() -> Result<()> {
     install_once("rust", &sources, rust_sdk_client)?;
     install_once("python", &["requirements.txt"], python_packages)?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
+    install_pebble()?;
     link_chromium()
+}
+
+/// An ACME authority, and the DNS server that comes with it.
+fn install_pebble() -> Result<()> {
+    let is_there =
+        || ["pebble", "pebble-challtestsrv"].iter().all(|it| succeeds(&mut command(it, "-h")));
+    if !is_there() {
+        try_to_install("pebble");
+    }
+    ensure!(is_there(), "the tests of ACME need Pebble (on Debian: apt-get install pebble)");
+    Ok(())
 }
 
 /// Leaves a link to the browser where the tests look for it. `CHROMIUM` names one of your choice.

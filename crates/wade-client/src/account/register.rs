@@ -23,22 +23,41 @@ impl Registration {
     fn stage(&self) -> Result<AuthType> {
         match self {
             Self::Closed => Err(MatrixError::forbidden("Registration is closed")),
-            Self::Token(_) => Ok(AuthType::RegistrationToken),
+            Self::Token { .. } => Ok(AuthType::RegistrationToken),
             Self::Open => Ok(AuthType::Dummy),
         }
     }
 
-    fn is_passed_by(&self, auth: &AuthData) -> bool {
+    /// `None` if `auth` does not pass the stage.
+    async fn admit<'a>(
+        &self,
+        auth: &'a AuthData,
+        accounts: &Accounts,
+    ) -> Result<Option<Admitted<'a>>> {
         match auth {
-            AuthData::RegistrationToken(auth) => self.has_token(&auth.token),
-            AuthData::Dummy(_) => matches!(self, Self::Open),
-            _ => false,
+            AuthData::RegistrationToken(auth) => self.admit_token(&auth.token, accounts).await,
+            AuthData::Dummy(_) => Ok(matches!(self, Self::Open).then_some(Admitted::User)),
+            _ => Ok(None),
         }
     }
 
-    fn has_token(&self, guess: &str) -> bool {
-        matches!(self, Self::Token(token) if token.as_bytes().ct_eq(guess.as_bytes()).into())
+    async fn admit_token<'a>(
+        &self,
+        token: &'a str,
+        accounts: &Accounts,
+    ) -> Result<Option<Admitted<'a>>> {
+        let Self::Token { for_users, for_admin } = self else { return Ok(None) };
+        let is = |known: &str| bool::from(known.as_bytes().ct_eq(token.as_bytes()));
+        if is(for_admin) && !accounts.is_admin_token_spent(token).await? {
+            return Ok(Some(Admitted::Admin { token }));
+        }
+        Ok(is(for_users).then_some(Admitted::User))
     }
+}
+
+enum Admitted<'a> {
+    User,
+    Admin { token: &'a str },
 }
 
 pub(crate) async fn register(
@@ -53,11 +72,18 @@ pub(crate) async fn register(
     limiters.registrations.admit(&address)?;
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
     let user_id = accounts.available(&request.username.unwrap_or_else(random_word)).await?;
-    if !request.auth.as_ref().is_some_and(|auth| settings.registration.is_passed_by(auth)) {
-        return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref())));
+    let admitted = match &request.auth {
+        Some(auth) => settings.registration.admit(auth, &accounts).await?,
+        None => None,
+    };
+    match admitted {
+        Some(Admitted::User) => accounts.create(&user_id, request.password, Role::User).await?,
+        Some(Admitted::Admin { token }) => {
+            accounts.create_admin(&user_id, request.password, token).await?;
+        }
+        None => return Ok(Interactive::Challenged(challenge(stage, request.auth.as_ref()))),
     }
 
-    accounts.create(&user_id, request.password, Role::User).await?;
     let mut response = register::Response::new(user_id);
     if !request.inhibit_login {
         let new = NewSession {
@@ -85,11 +111,12 @@ pub(crate) async fn availability(
 }
 
 pub(crate) async fn check_token(
-    (settings, limiters): (Arc<Settings>, Arc<Limiters>),
+    (settings, accounts, limiters): (Arc<Settings>, Accounts, Arc<Limiters>),
     address: Address,
     request: check_token::Request,
 ) -> Result<check_token::Response> {
     settings.registration.stage()?;
     limiters.registrations.admit(&address)?;
-    Ok(check_token::Response::new(settings.registration.has_token(&request.token)))
+    let admitted = settings.registration.admit_token(&request.token, &accounts).await?;
+    Ok(check_token::Response::new(admitted.is_some()))
 }

@@ -27,6 +27,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("media.sql"),
     include_str!("log_index.sql"),
     include_str!("reports.sql"),
+    include_str!("admin_tokens.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

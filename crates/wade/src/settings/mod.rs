@@ -5,6 +5,7 @@ mod source;
 mod tests;
 
 use std::{
+    collections::BTreeSet,
     env,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32},
@@ -15,19 +16,31 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ruma::OwnedServerName;
 use serde::Deserialize;
-use tracing_subscriber::filter::Targets;
 use wade_client::{PresenceMode, Turn};
 use wade_graph::RoomVersion;
 use wade_limits::RateLimits;
+use wade_net::Url;
 use wade_store::postgres;
 
 use self::source::Source;
+use crate::{
+    log,
+    tls::{
+        acme::{self, Acme},
+        files::Files,
+    },
+};
+
+/// Where the settings are looked for, in this order, unless the command line names a file.
+pub(crate) const LOCAL_FILE: &str = "wade.toml";
+pub(crate) const SYSTEM_FILE: &str = "/etc/wade/wade.toml";
 
 #[derive(Debug)]
 pub(crate) struct Settings {
     pub server_name: OwnedServerName,
     pub data_dir: PathBuf,
-    pub log: Targets,
+    pub log: log::Levels,
+    pub log_format: log::Format,
     pub client_listen: SocketAddr,
     pub client_serves_federation: bool,
     pub client_public_url: Option<String>,
@@ -50,15 +63,18 @@ pub(crate) struct Settings {
 #[derive(Debug)]
 pub(crate) struct Federation {
     pub listen: SocketAddr,
-    pub tls: Option<TlsFiles>,
+    /// `None` behind a reverse proxy.
+    pub tls: Option<Tls>,
+    pub serve_clients: bool,
     pub outgoing: wade_net::Settings,
     pub conduct: wade_federation::Settings,
 }
 
-#[derive(Debug)]
-pub(crate) struct TlsFiles {
-    pub certificates: PathBuf,
-    pub key: PathBuf,
+/// Where the federation listener's certificate comes from.
+#[derive(Clone, Debug)]
+pub(crate) enum Tls {
+    Files(Files),
+    Acme(Acme),
 }
 
 #[derive(Debug)]
@@ -82,13 +98,28 @@ impl Settings {
         let environment = env::vars_os().filter_map(|(name, value)| {
             Some((name.into_string().ok()?, value.into_string().ok()?))
         });
-        Self::read(Source::new(file, environment)?)
+        let usual = || [LOCAL_FILE, SYSTEM_FILE].map(Path::new).into_iter().find(|it| it.exists());
+        Self::read(Source::new(file.or_else(usual), environment)?)
+    }
+
+    /// The name that peers connect to, and expect in the certificate.
+    pub(crate) fn peers_host(&self) -> &str {
+        self.federation.conduct.well_known.as_ref().unwrap_or(&self.server_name).host()
+    }
+
+    /// Every name by which the federation listener is reached.
+    fn public_hosts(&self) -> BTreeSet<String> {
+        let for_clients = self.client_public_url.as_ref().filter(|_| self.federation.serve_clients);
+        let for_clients = for_clients.and_then(|url| Url::parse(url).ok());
+        let hosts = for_clients.iter().filter_map(Url::host_str).chain([self.peers_host()]);
+        hosts.map(str::to_ascii_lowercase).collect()
     }
 
     fn read(mut source: Source) -> Result<Self> {
         let server_name = source.take("server_name")?;
         let data_dir: PathBuf = source.take("data_dir")?.unwrap_or_else(|| "data".into());
-        let log: String = source.take("log")?.unwrap_or_else(|| "info".into());
+        let log = source.take("log")?.unwrap_or_default();
+        let log_format = source.take("log_format")?.unwrap_or_default();
         let client_listen = source.take("client.listen")?;
         let client_serves_federation = source.take("client.serve_federation")?.unwrap_or(false);
         let client_public_url: Option<String> = source.take("client.public_url")?;
@@ -97,6 +128,9 @@ impl Settings {
             Some(true) | None => RateLimits::Enforced,
         };
         let federation = Federation::read(&mut source, rate_limits)?;
+        let has_acme = source.take("acme.enabled")?.unwrap_or(false);
+        let acme_directory: Option<String> = source.take("acme.directory")?;
+        let acme_contact = source.take("acme.contact")?;
         let lifetime_s: Option<NonZeroU32> = source.take("client.access_token_lifetime_s")?;
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
@@ -132,11 +166,13 @@ impl Settings {
         if let Some(path) = federation.outgoing.extra_ca.iter().find(|path| !path.is_file()) {
             bail!("wrong value for `federation.extra_ca`: there is no file {}", path.display());
         }
-        Ok(Self {
-            server_name: server_name.context("the setting `server_name` is required")?,
+        let mut settings = Self {
+            server_name: server_name.context(
+                "the setting `server_name` is required; `wade init` sets up a new server",
+            )?,
             data_dir: source.resolve(data_dir),
-            // ruma narrates every authorization, so it stays quiet unless asked for by name.
-            log: format!("ruma=error,{log}").parse().context("wrong value for `log`")?,
+            log,
+            log_format,
             client_listen: client_listen.unwrap_or((Ipv4Addr::LOCALHOST, 8008).into()),
             client_serves_federation,
             client_public_url,
@@ -161,7 +197,18 @@ impl Settings {
                 ],
             },
             metrics_listen,
-        })
+        };
+        if has_acme {
+            ensure!(
+                settings.federation.tls.is_none(),
+                "set either `acme.enabled` or `federation.tls_cert`, and not both"
+            );
+            let directory = Url::parse(acme_directory.as_deref().unwrap_or(acme::LETS_ENCRYPT));
+            let directory = directory.context("wrong value for `acme.directory`")?;
+            let acme = Acme { directory, contact: acme_contact, names: settings.public_hosts() };
+            settings.federation.tls = Some(Tls::Acme(acme));
+        }
+        Ok(settings)
     }
 }
 
@@ -169,6 +216,7 @@ impl Federation {
     /// `None` if only half of the TLS pair is there.
     fn read(source: &mut Source, rate_limits: RateLimits) -> Result<Option<Self>> {
         let listen = source.take("federation.listen")?;
+        let serve_clients = source.take("federation.serve_clients")?.unwrap_or(false);
         let certificates = source.take("federation.tls_cert")?.map(|path| source.resolve(path));
         let key = source.take("federation.tls_key")?.map(|path| source.resolve(path));
         let extra_ca: Vec<PathBuf> = source.take("federation.extra_ca")?.unwrap_or_default();
@@ -199,12 +247,12 @@ impl Federation {
         };
 
         let tls = match (certificates, key) {
-            (Some(certificates), Some(key)) => Some(TlsFiles { certificates, key }),
+            (Some(certificates), Some(key)) => Some(Tls::Files(Files { certificates, key })),
             (None, None) => None,
             _ => return Ok(None),
         };
         let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, 8448).into());
-        Ok(Some(Self { listen, tls, outgoing, conduct }))
+        Ok(Some(Self { listen, tls, serve_clients, outgoing, conduct }))
     }
 }
 

@@ -73,6 +73,9 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nfederation.tls_key = 'k'", "`federation.tls_cert`"),
         ("server_name = 'a'\nfederation.allow_ips = ['lan']", "`lan`"),
         ("server_name = 'a'\nfederation.extra_ca = ['ca.pem']", "ca.pem"),
+        ("server_name = 'a'\nlog = 'verbose'", "`verbose` is not one of"),
+        ("server_name = 'a'\nlog = 'info,wade_http='", "`log`"),
+        ("server_name = 'a'\nlog_format = 'xml'", "`text` or `json`"),
         ("server_name = 'a'\n[client", "line 2"),
     ];
     for (file, named) in cases {

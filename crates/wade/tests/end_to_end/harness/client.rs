@@ -120,7 +120,7 @@ impl Client {
         content_type: Option<&str>,
         body: Bytes,
     ) -> anyhow::Result<http::Response<Bytes>> {
-        let prefix = if path.starts_with("/_") || path.starts_with("/.") {
+        let prefix = if path.starts_with("/_") || path.starts_with("/.") || path == "/metrics" {
             ""
         } else {
             "/_matrix/client/v3"

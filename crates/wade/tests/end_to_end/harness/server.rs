@@ -99,6 +99,11 @@ impl Server {
         self
     }
 
+    pub(crate) fn unset(&mut self, setting: &str) -> &mut Self {
+        self.settings.remove(setting);
+        self
+    }
+
     pub(crate) fn name(&self) -> &str {
         self.settings["server_name"].as_str().unwrap()
     }
@@ -200,6 +205,17 @@ impl Server {
     /// A client without an access token.
     pub(crate) fn client(&self) -> Client {
         Client::new(self.client_port.address())
+    }
+
+    /// It has one only if `registration.mode` is `token`.
+    pub(crate) fn admin_token(&self) -> String {
+        fs::read_to_string(self.data_dir().join("admin.token")).unwrap().trim().to_owned()
+    }
+
+    /// Registers an admin, which spends [`Self::admin_token`].
+    pub(crate) async fn admin(&self, localpart: &str) -> User {
+        let (client, token) = (self.client(), self.admin_token());
+        User::from_login(&client, User::register_by_token(&client, localpart, &token).await)
     }
 
     /// Registers a new user.

@@ -31,6 +31,12 @@ impl User {
         Self::from_login(&client, client.post("/register", body).await)
     }
 
+    pub(crate) async fn register_by_token(client: &Client, localpart: &str, token: &str) -> Answer {
+        let auth = json!({ "type": "m.login.registration_token", "token": token });
+        let body = json!({ "username": localpart, "password": PASSWORD, "auth": auth });
+        client.post("/register", body).await
+    }
+
     /// The session that a successful registration or login started.
     #[track_caller]
     pub(crate) fn from_login(client: &Client, answer: Answer) -> Self {

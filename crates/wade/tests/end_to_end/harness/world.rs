@@ -1,7 +1,9 @@
 use std::{
     env, fs,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, SystemTime},
 };
 
 use axum::Router;
@@ -22,6 +24,7 @@ use super::{Gate, Server};
 #[derive(Clone)]
 pub(crate) struct World {
     folder: Arc<TempDir>,
+    issuer: Arc<CertifiedIssuer<'static, KeyPair>>,
     /// Where its servers keep their data, unless that is SQLite.
     pub postgres: Option<&'static Cluster>,
 }
@@ -46,20 +49,35 @@ impl World {
     pub(crate) fn on_sqlite() -> Self {
         let mut folder = TempDir::with_prefix("wade-test-").unwrap();
         folder.disable_cleanup(env::var_os("KEEP_TEST_FILES").is_some());
-        let world = Self { folder: Arc::new(folder), postgres: None };
 
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Wade's tests");
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let authority = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        let authority = Arc::new(authority);
+        let world = Self { folder: Arc::new(folder), issuer: authority.clone(), postgres: None };
+
         // Servers are named by address and port, so one certificate serves them all.
         let key = KeyPair::generate().unwrap();
         let params = CertificateParams::new(["127.0.0.1", "localhost"].map(String::from)).unwrap();
         fs::write(world.authority(), authority.pem()).unwrap();
-        fs::write(world.certificate(), params.signed_by(&key, &authority).unwrap().pem()).unwrap();
+        fs::write(world.certificate(), params.signed_by(&key, &*authority).unwrap().pem()).unwrap();
         fs::write(world.private_key(), key.serialize_pem()).unwrap();
         world
+    }
+
+    /// A certificate for the space-separated `names` and its key, valid for `days` counted from now.
+    pub(crate) fn issue(&self, names: &str, days: Range<i32>) -> String {
+        let day = |day: i32| {
+            let (now, offset) = (SystemTime::now(), Duration::from_hours(24) * day.unsigned_abs());
+            if day < 0 { now - offset } else { now + offset }.into()
+        };
+        let names = Vec::from_iter(names.split(' ').map(String::from));
+        let (key, mut params) =
+            (KeyPair::generate().unwrap(), CertificateParams::new(names).unwrap());
+        (params.not_before, params.not_after) = (day(days.start), day(days.end));
+        params.signed_by(&key, &*self.issuer).unwrap().pem() + &key.serialize_pem()
     }
 
     /// A running server, open for registration and without rate limits.

@@ -3,12 +3,14 @@
 //! Every story is told in both directions and in each room version, with both libraries on both
 //! servers. They need what `cargo xtask interop` installs, so a plain `cargo test` skips them.
 
+mod acme;
 mod carrying;
 mod encryption;
 mod ephemeral;
 mod hydrogen;
 mod media;
 mod odd_events;
+mod pebble;
 mod person;
 mod repair;
 mod sliding_sync;

@@ -1,0 +1,18 @@
+//! What a server's admins may see and do.
+//!
+//! It is served beside the client API, and takes the same access tokens. This crate never decides
+//! anything about a room: it asks the crates that do.
+
+mod admin;
+mod routes;
+mod server;
+mod services;
+
+use axum::Router;
+
+pub use self::services::Services;
+
+/// Serves the admin API, and leaves every other path to `client_api`.
+pub fn router(services: Services, client_api: Router) -> Router {
+    routes::all(services).into_router_before(client_api)
+}

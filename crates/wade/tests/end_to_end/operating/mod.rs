@@ -1,0 +1,7 @@
+//! What an operator meets: setting a server up, starting it, watching it and keeping it current.
+
+mod admins;
+mod certificates;
+mod init;
+mod observing;
+mod starting;
