@@ -8,6 +8,7 @@ use wade_graph::RoomVersion;
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
+server::Server,
 };
 use crate::Display;
 
@@ -86,4 +87,29 @@ fn after_a_rejoin_history_is_in_its_real_order() {
     assert_eq!(shown.len(), model.order.len());
     let expected = [old, vec![first, meanwhile, join]].concat();
     assert_eq!(Vec::from_iter(shown.into_iter().filter(|id| expected.contains(id))), expected);
+}
+
+#[test]
+fn a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation() {
+    let mut model = room();
+    let fork = model.heads();
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let scroll_back = |server: &mut Server, model: &Model| {
+        server.store_outliers(model, model.order.clone());
+        server.engine.backfill(1, &model.history()).unwrap();
+        server.run();
+    };
+    scroll_back(&mut server, &model);
+    let clock = std::mem::replace(&mut model.clock, 0);
+    let parent = model.add_after(message(MALLORY, "Long ago"), &fork, &[]);
+    let child = model.add_after(message(MALLORY, "And then"), slice::from_ref(&parent), &[]);
+    model.clock = clock;
+
+    server.push(&model, &child);
+    server.resync(&model);
+    scroll_back(&mut server, &model);
+
+    assert_eq!(server.shown(Display::Quiet)[..2], [model.order[0].clone(), parent]);
 }

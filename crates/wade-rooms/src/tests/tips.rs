@@ -121,3 +121,20 @@ fn missing_parents_are_sought_for_each_server_however_many_another_has() {
     server.restart();
     assert!(server.engine.status().missing.contains_key(&hole));
 }
+
+#[test]
+fn a_join_that_survives_only_as_the_auth_event_of_a_message_counts() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = model.add(member("@bob:far", "@bob:far", "join"));
+    model.add(message("@bob:far", "Lost"));
+    let survivor = model.add(message("@bob:far", "Saved"));
+    server.store_outliers(&model, [join.clone()]);
+    server.push(&model, &survivor);
+
+    server.engine.set_aside(&survivor).unwrap();
+    server.run();
+
+    assert!(server.shown(Display::Quiet).contains(&join));
+}

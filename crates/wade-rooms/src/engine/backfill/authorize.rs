@@ -68,6 +68,7 @@ impl Engine {
                 return Ok(BackfillVerdict::Bad);
             } else if meta.under_full_state.is_some()
                 || backfill_auth.lineage.includes(&self.buffer, &link)?
+ || self.is_in_full_state(&link)?
             {
                 backfill_auth.good.insert(index);
             } else if backfill_auth.disowned.iter().any(|id| id == link.id()) {
@@ -97,6 +98,12 @@ impl Engine {
             backfill_auth.good.insert(index);
         }
         Ok(BackfillVerdict::Good)
+    }
+
+    /// Such an event may come from a branch that our join did not cite.
+    fn is_in_full_state(&self, event: &Event) -> Result<bool> {
+        let (Some(state), Some(slot)) = (self.state().full(), event.slot()) else { return Ok(false) };
+        Ok(state.0.get(&self.buffer, slot)?.is_some_and(|entry| entry.event == event.index))
     }
 
     /// Where the lineage does not know, what the event cites stands in.

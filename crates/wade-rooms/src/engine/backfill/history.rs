@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedEventId, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
 use wade_store::{
@@ -187,9 +187,7 @@ impl Engine {
             given.max_by_key(|event| (event.depth(), event.origin_server_ts())).cloned()
         };
         while let Some(event) = newest(&gap, &events) {
-            let row = self.row_of(event.index)?.filter(|row| row.display != Display::Hidden);
-            // Either an earlier stay or an earlier backfill has shown it, and all before it.
-            let is_done = row.is_some_and(|row| row.log_index < LogIndex::start_of(participation));
+            let is_done = self.is_shown_as_history(event.id(), participation)?;
             if !is_done && gap.previous.is_after(&event) {
                 let in_force = levels.at(&self.buffer, &event)?;
                 self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
@@ -214,12 +212,13 @@ impl Engine {
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
-                if row.is_none() {
+                if self.row_of(event.index)?.is_none_or(|row| row.display == Display::Hidden) {
                     self.prepend(&mut gap, &event, display)?;
                     outcome.added += 1;
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
-                gap.frontier.extend_from_slice(event.prev_events());
+                for parent in event.prev_events() {
+ if !self.is_shown_as_history(parent, participation)? { gap.frontier.push(parent.clone()); } }
             }
             self.tips.remove(event.hash());
             self.extend_ancestry(&mut gap, &event)?;
@@ -233,7 +232,14 @@ impl Engine {
         Ok(outcome)
     }
 
-    /// An edge's branch may have been walked first, past the place where it left the join's.
+    /// Whether an earlier participation or an earlier backfill has shown it, and all before it.
+    fn is_shown_as_history(&mut self, id: &EventId, participation: u32) -> Result<bool> {
+        let Some(index) = self.buffer.find(id)? else { return Ok(false) };
+        let row = self.row_of(index)?.filter(|row| row.display != Display::Hidden);
+        Ok(row.is_some_and(|row| row.log_index < LogIndex::start_of(participation)))
+    }
+
+    /// A side branch may have been walked first, past the point where it left the join's branch.
     fn extend_ancestry(&mut self, gap: &mut Gap, event: &Arc<Event>) -> Result<()> {
         let start = LogIndex::start_of(gap.oldest.participation());
         let walked = gap.oldest.max(LogIndex(start.0 - MOST_UNASKED))..start;
@@ -261,8 +267,17 @@ impl Engine {
 
     /// A hidden event takes a row too, so that a long run of them counts as progress.
     fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
+        let mut log_index = gap.oldest.previous();
+        // A branch can turn up after the rest, and clients stop scrolling at the room's creation.
+        if let Some(first) = self.buffer.log_row(gap.oldest)?
+            && *self.buffer.event(first.event)?.kind() == TimelineEventType::RoomCreate
+        {
+            self.buffer.set_log_row(LogRow { log_index, ..first });
+            self.buffer.amend(first.event, |meta| meta.log_index = Some(log_index))?;
+            log_index = first.log_index;
+        }
         gap.oldest = gap.oldest.previous();
-        let (log_index, state) = (gap.oldest, RoomState::Partial(PartialState::new(gap.state)));
+        let state = RoomState::Partial(PartialState::new(gap.state));
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         if display != Display::Hidden {
             self.record_reliance(event, log_index)?;

@@ -6,7 +6,7 @@
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
 
-use crate::{Result, engine::Engine};
+use crate::{Arrival, NeededAs, Result, engine::Engine};
 
 impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
@@ -24,12 +24,28 @@ impl Engine {
             // Nothing need descend from a suspect, but the state before it follows from its parents'.
             self.request_parents(&boundary_event, &origin)?;
         }
+        self.add_auth_events_to_graph(&boundary_event)?;
         for (child, origin) in self.pending.children_of(id) {
             let stored = self.buffer.find_meta(&child)?;
             if stored
                 .is_some_and(|(_, meta)| meta.supplied_state.is_none() && !meta.fails_auth_events)
             {
                 self.pending.boundary_events.insert(child, origin);
+            }
+        }
+        Ok(())
+    }
+
+    /// The auth events of `event` are among its ancestors. If its parents are lost, nothing else
+    /// may lead to them, and they would never count in the state.
+    fn add_auth_events_to_graph(&mut self, event: &Event) -> Result<()> {
+        let Some(origin) = self.pending.get(event.id()).map(|waiting| waiting.origin.clone()) else { return Ok(()) };
+        for &index in &event.auth {
+            if self.mode().auth_result(&self.buffer.meta(index)?).is_none()
+                && let Some(cited) = self.stored_as_received(index)?
+                && !self.is_boundary_event(&cited)
+            {
+                self.pending.add(cited, &origin, NeededAs::Parent, Arrival::Fetched);
             }
         }
         Ok(())
