@@ -71,7 +71,7 @@ async fn a_merge_leaves_synapse_with_our_state_and_its_users_see_no_dummy_event(
     bob.join(room, hub.name()).await;
     converge(&bob, &ada, room).await;
     [&other_gate, &synapse_gate].iter().for_each(|gate| gate.shut_out(hub.name()));
-    hub_gate.hold("/");
+    hub_gate.hold("/_matrix/federation/");
     ada.set_topic(room, "Soldering").await;
     ada.act(room, "ban", &tom).await.ok();
     for _ in 0..5 {
@@ -113,7 +113,7 @@ async fn synapse_is_shown_a_ban_that_crossed_the_join_of_its_only_user() {
     bob.join(room, hub.name()).await;
     converge(&bob, &ada, room).await;
     other_gate.shut_out(hub.name());
-    hub_gate.hold("/");
+    hub_gate.hold("/_matrix/federation/");
     ada.act(room, "ban", &sam).await.ok();
     ada.say(room, "Not for Sam").await;
     for _ in 0..5 {
