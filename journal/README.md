@@ -27,6 +27,8 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [One writer for each room, and a sync is the difference between two marks](one-writer-and-sync.md)
 - [Each event has a provisional verdict and a final one](two-verdicts.md)
 - [The state behind a join comes from peers](the-join-boundary.md)
+- [A fork that lasts is merged by a dummy event](merging-forks.md)
+- [Events decide who is in the room](who-is-in-the-room.md)
 - [A costly resolution runs in the background](resolving-in-the-background.md)
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
@@ -51,6 +53,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [Why flooding, and not a tree](gossip.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Servers compare heads, and repair](repair.md)
+- [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 
 ## Clients

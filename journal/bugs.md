@@ -38,4 +38,8 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | the same | An invitation from another Wade server showed as "Empty room", since its preview lacked the inviter's member event. | `an_invite_from_another_server_says_who_is_inviting` | "clients: mend what Element showed" |
 | the same | The settings said "Unable to load email addresses": ruma leaves an empty list out. | `the_empty_list_of_addresses_is_there_for_elements_settings` | the same |
 | the simulator, with forgeries | An event whose state had been assumed was offered again, and leaving the pending list ended the search for its state. The room stayed partial for ever. | `an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again` | `4fd185a` |
-| random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `so_they_do_if_some_states_are_denied` | `a2091b4` |
+| random graphs | A re-authorization skipped the first row of a message that had been set aside and stayed shown. | `so_they_do_if_some_states_are_unavailable_for_a_while` | `a2091b4` |
+| a run with a wrong clock | A newcomer whose clock was slow fetched minutes of the past before it showed news. The join's parents now correct its time. | `a_newcomer_whose_clock_is_slow_shows_news_without_fetching_the_past` | `ea59eb1` |
+| reading, as an attacker | An outsider could name a head and have us ask it for the gap, in a request that names our own heads. | `an_outsider_that_names_a_head_is_asked_nothing` | `b7daf84` |
+| the same | A second invite erased the record that a user had declined, so a resident could put them in. | `a_second_invite_does_not_help_a_resident_to_put_in_a_user_who_has_declined` | `da60549` |
+| simulator, scrolling back | A branch that turned up late was put before the room's creation, where no client looks. | `a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation` | |

@@ -116,5 +116,5 @@ I expected one cause when a returning user's messages were out of order in one s
 
 ## Whether it still stands
 
-Tokens, catching up and confirming a join stand. For a room that we still know, events now decide who is in it, and no
-poll does. [docs/disks.md](../docs/disks.md) is the operator's guide.
+Tokens, catching up and confirming a join stand. For a room that we still know, [events now decide](who-is-in-the-room.md) who is in it, and no
+poll does. A resident no longer passes on an emptied server's events, which [spread like any others](spreading-events.md). [docs/disks.md](../docs/disks.md) is the operator's guide.

@@ -162,4 +162,4 @@ seeds. One rule has replaced them.
 
 ## Whether it still stands
 
-Comparing heads stands. It now also covers events that are held and not in the graph.
+Comparing heads stands. It now also covers [events that no head leads to](spreading-events.md).

@@ -78,4 +78,4 @@ state. A witness is now asked even then, after eight failures (`f7b8116`).
 ## Whether it still stands
 
 Boundary events and peer-supplied states stand. Guessing at heads and the rounds of assuming are gone: forks are merged
-by a dummy event, and [messages do not wait long](showing-messages-early.md) for a state. The [index](README.md) lists those decisions.
+by [a dummy event](merging-forks.md), and [messages do not wait long](showing-messages-early.md) for a state. The [index](README.md) lists those decisions.

@@ -1,0 +1,55 @@
+# Whatever a server has spreads, whether or not it is in the graph
+
+## The problem
+
+Repair compares heads, and a head is an accepted event in the graph. But the only copy of an event may be something
+else: rejected, waiting for a lost ancestor, or left over from before its server rejoined. Each time the simulator lost
+such an event, we added a way to send it again, until there were six. Seeds still failed: in 700014261 a rejected event
+did not spread, and in 700017749 a joiner never pushed its own join. Reading the code showed that a rejoin also dropped
+pending events that we had acknowledged.
+
+The mechanisms had costs of their own. One of them had a resident push to the whole room whatever a rejoining server had
+sent among the last 4,096 events, so a member could have its events broadcast again by joining again.
+
+## Options
+
+| | |
+|---|---|
+| A seventh mechanism | It cures its own seed. |
+| Set reconciliation (not built) | Each pair's sets differ by what came before their joins, so the scope of the set is the old problem. |
+| Version vectors (not built) | Plain servers have none, and an old disk uses a number twice. |
+| Push every such event to each peer (built before, deleted) | About a mebibyte for each peer, and one server's flood pushed out the others' events. |
+| **Name them beside the heads** | A few IDs in an answer that is sent anyway. |
+
+## The choice
+
+A *tip* is an event that came as news and has no child here (`b7daf84`). The answer to a comparison of heads names our
+tips, and the asker fetches those it lacks, and then their parents. A plain peer cannot be asked which it has, so it is
+pushed each tip once. A peer that refuses a comparison because it has not heard of us is pushed our heads, which lead to our join.
+
+Anybody can sign an event that is rejected, so tips are bounded:
+
+- Only a server that is or was in the room can have tips: 32 each, and 512 in all. The server with the most gives way.
+- A child takes its parent's entry only if both are from one server. Otherwise a flooder could cite a tip and then push out its own child.
+- Missing parents are sought for ever, ever more slowly, under the same quota. It used to be the latest 64.
+
+We have no state for a pending event, so we cannot tell who may see it. It is served only to a member, and only if
+history has been shared, or the member has been joined, since before it.
+
+With this rule and [the other](merging-forks.md) [two](who-is-in-the-room.md), the simulator passed 300 of 300 ordinary seeds under its
+stricter checks, and 247 of 250 with deaths, quarrels and changing join rules.
+
+## What failed
+
+**We hoped for less code.** This commit deleted 469 lines and added 662, and the three rules together added about 950
+more than they removed. A trial without quotas or privacy limits had taken 184 lines. What did shrink is the number of mechanisms.
+
+**One of the six stays.** An event of our own that comes back from a peer after an old disk still goes into the outbox
+again. Without that, a plain peer that missed it would wait for a repair round.
+
+**A join can survive as nothing but an auth event.** In seed 2455 with all twists, a message's parent was lost, and
+every server held its sender's join and never added it to the graph. When no peer knows the state before an event, its auth events are now added like news.
+
+## Whether it still stands
+
+Yes. An event whose only copy came in the answer to a join that never completed is no tip, and does not spread.

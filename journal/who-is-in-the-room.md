@@ -1,0 +1,51 @@
+# Events decide who is in the room, and no poll does
+
+## The problem
+
+A server can be wrong about its own membership in both directions.
+
+- **Out, and counted in.** Resolution undoes a ban after the user's server has stopped listening. We had it ask the
+  witnesses and join again, and one witness that was only behind had a veto. Five seeds failed so, among them 700001853.
+- **In, and counted out.** A ban crosses a join, so the ban's server never pushes it to the newcomer. The user stayed joined at
+  home for good in 29 of 2,200 seeds. The simulator counted those and passed them.
+
+## Options
+
+| | |
+|---|---|
+| A majority of witnesses, or ranking them by power (not built) | A poll is a second way to work out the state, and will differ from the first. |
+| Push the ban (built before) | A newcomer may have the ban and not count it, since it is shallower than its join. |
+| Let a removed server go on following the room | It would learn everything that is said after its ban. |
+| **Keep listening, and show a removed server the heads that leave it out** | A record on disk for each removed server. |
+
+## The choice
+
+**A server that is out keeps listening** (`da60549`). It takes what is pushed for a room that it knows, and resolves it.
+If that undoes a ban, the user is back in the same timeline, and nothing is signed. If the user's own last act was to leave, we sign a leave again in the same commit.
+
+**A server that is put out is shown why.** Whoever counted it in waits until every head leaves it out, which
+[a merge](merging-forks.md) brings about, and then owes it those heads. The debt is on disk. The server may fetch their ancestors,
+redacted from the moment that we saw it go, and nothing that we stored later.
+
+A poll remains only for a room of which we have no record at all, after [a lost disk](lost-disks.md).
+
+In a trial, 46 of 2,800 seeds ended with a removed user still joined before the rules, and 2 with them. As built, with the check made
+a failure, none of 550 did. Two tests with Synapse in the room show that it ends with our state, and puts its banned user out.
+
+## What failed
+
+**A banned user can keep a head in which they are joined,** and would be shown ever newer heads while we waited. So the wait
+ends after 256 events. A new branch earns its server newer heads only in a public room, where it could join under another name anyway.
+
+**Comparing heads leaked them.** Following a removed server's claim pulled from it, and a pull names our present heads (`1726793`).
+
+**We owed heads to a server that had left by itself,** though it knows why it is out. It is now owed nothing.
+
+**A removed server can lose the reason with a disk.** Its next push puts it back among those that we owe.
+
+**After a rejoin, `/messages` had the first participation behind all older history.** A branch that left the trunk before the
+first join led the second backfill past it. Such events are now handed to the earlier gap.
+
+## Whether it still stands
+
+Yes. If every other server is plain, nobody shows us a ban that is shallower than our join, until an event cites it.
