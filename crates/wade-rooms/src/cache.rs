@@ -18,14 +18,14 @@ const EVENT_BYTES: u64 = 12 << 20;
 const NODE_BYTES: u64 = 16 << 20;
 /// Enough for 200,000 members.
 const IMPORT_EVENT_BYTES: u64 = 384 << 20;
-/// What an item costs beside itself: its counts, its key and its place in the cache.
+/// What an item costs beside itself: its reference counts, its key and its entry in the cache.
 const OVERHEAD: usize = 96;
 /// Each has an equal share of the bytes, and must be large beside the largest event.
 const SHARDS: usize = 4;
 /// Resolving the whole state of the largest room takes a core and about 250 MiB.
 const RESOLUTIONS_AT_ONCE: usize = 2;
 
-/// What they hold never changes, so there is nothing to invalidate.
+/// Their contents never change, so there is nothing to invalidate.
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,

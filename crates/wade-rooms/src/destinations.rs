@@ -17,7 +17,7 @@ impl Destinations {
         self.0.get(server).is_some_and(|spans| is_open(spans))
     }
 
-    /// The servers for which [`Self::contains`] holds.
+    /// The servers for which [`Self::contains`] is true.
     pub fn servers(&self) -> impl Iterator<Item = &OwnedServerName> {
         self.0.iter().filter(|(_, spans)| is_open(spans)).map(|(server, _)| server)
     }

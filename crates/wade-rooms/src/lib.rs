@@ -1,6 +1,6 @@
 //! Rooms: one writer for each, and the views that readers use.
 //!
-//! This crate decides what a room holds, what its state is and what clients are shown. It never
+//! This crate decides which events a room has, what its state is and what clients are shown. It never
 //! knows HTTP or a peer's address: it says what it lacks, and is given events and states.
 //!
 //! - [`Rooms`] finds, creates and imports rooms.
@@ -13,12 +13,12 @@
 //! # How far an event has come
 //!
 //! 1. *Pending*: verified, but waiting for auth events or parents.
-//! 2. *Held*: stored with its whole auth chain. If it goes no further it is an outlier.
-//! 3. *Placed*: judged against the state before it, and given a row in the room's log. During
-//!    partial state that judgement is *provisional*; under full state it is *settled*.
+//! 2. *Stored*, with its whole auth chain. If it goes no further it is an outlier.
+//! 3. *In the graph*: authorized against the state before it, and given a row in the room's log.
+//!    A verdict under partial state is *provisional*, and is checked again under full state.
 //!
-//! An event's state comes from its parents, except at an *edge*: an event from before our join,
-//! whose parents we do not follow. There a peer must tell us the state.
+//! An event's state comes from its parents, except at a *boundary event*: one from before our join,
+//! whose parents we do not follow. There a peer must supply the state.
 
 mod cache;
 mod destinations;

@@ -22,9 +22,9 @@ pub(crate) struct Notifier {
 }
 
 impl Notifier {
-    /// Tells those who wait that a room's status is no longer `before`.
+    /// Wakes those who wait for a room's status to be other than `before`.
     pub(crate) fn report(&self, room: &RoomId, before: Option<&Status>, now: &Status) {
-        // A change of state may have changed the audience or the ACL.
+        // A change of state may have changed the destinations or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
             self.deliveries.mark(room);
         }

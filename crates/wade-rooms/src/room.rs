@@ -57,12 +57,12 @@ pub struct SuppliedState {
     pub source: OwnedServerName,
 }
 
-/// What came of comparing a witness's state with the one that we were told.
+/// What came of comparing a witness's state with a peer-supplied one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Comparison {
     /// In how many slots the two differ.
     pub differing: usize,
-    /// In how many of those the witness proved us wrong. The room is then reviewed.
+    /// In how many of those the witness proved us wrong. The room is then re-authorized.
     pub corrected: usize,
     /// Some of the events that we keep and that its state lacks, each after its auth events.
     pub surplus: Vec<EventIndex>,
@@ -213,13 +213,13 @@ impl Room {
         self.writer.call_with(urgency, receive).await
     }
 
-    /// Stores events as outliers, in any order, and gives back those whose auth events are
-    /// neither held nor among them. Live events wait meanwhile, so give about a thousand at most.
+    /// Stores events as outliers, in any order, and gives back those whose auth events are neither
+    /// stored nor among them. Live events wait meanwhile, so give about a thousand at most.
     pub async fn store_outliers(&self, events: Vec<Verified>) -> Result<Vec<Verified>> {
         self.writer.call(move |engine| engine.store_outliers(events, Demand::Soon)).await
     }
 
-    /// Begins a stay in the room. If one of our users is in it already, the join is instead
+    /// Begins a participation in the room. If one of our users is in it already, the join is instead
     /// received like any event, and may still be pending when this returns.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
         let JoinAnswer { join, resident, via, state, members } = answer;
@@ -243,8 +243,8 @@ impl Room {
             .await
     }
 
-    /// Puts `members` in place of the [gathered](Self::gathered) members under `within`. Gives back
-    /// those that are not held.
+    /// Replaces the [gathered](Self::gathered) members under `within` with `members`. Gives back
+    /// those that are not stored.
     pub async fn gather(&self, within: Prefix, members: MemberBatch) -> Result<Vec<EventHash>> {
         self.writer.call(move |engine| engine.gather(within, members)).await
     }
@@ -282,8 +282,8 @@ impl Room {
         })
     }
 
-    /// Takes `source`'s word for the state before `event`, which must be held: an edge, or an event
-    /// whose parent nobody serves.
+    /// Takes the state before `event` from `source`. The event must be stored, and be a boundary
+    /// event or one whose parent nobody serves.
     pub async fn supply_state(
         &self,
         event: &EventId,
@@ -309,7 +309,7 @@ impl Room {
             .await
     }
 
-    /// Checks the state that we were told before one of [`View::supplied`] against a second
+    /// Checks one of the [peer-supplied states](View::events_with_supplied_state) against a second
     /// server's, and corrects ours where that proves it wrong (ruling 9).
     pub async fn compare(
         &self,
@@ -322,7 +322,8 @@ impl Room {
             let events = state.clone();
             let reconcile = move |view: &View| {
                 let supplied_state = view.meta(supplied_at)?.supplied_state;
-                let ours = supplied_state.ok_or_else(|| Error::invalid("that is no anchor"))?;
+                let ours =
+                    supplied_state.ok_or_else(|| Error::invalid("no peer supplied that state"))?;
                 view.reconcile(supplied_at, ours, &events, trust)
             };
             let Reconciled { ours, differing, edits, surplus } = match self.read(reconcile).await? {
@@ -362,12 +363,12 @@ impl Room {
         self.writer.call(move |engine| engine.without_forgeries(state.state()).map(full)).await
     }
 
-    /// Takes a finding on a held event whose key was contradicted. A later one may overturn it.
+    /// Takes a finding on a stored event whose key was contradicted. A later one may overturn it.
     pub async fn authenticate(&self, event: EventIndex, finding: Authenticity) -> Result<()> {
         self.writer.call(move |engine| engine.authenticate(event, finding)).await
     }
 
-    /// Lets the room turn full without an edge whose state nobody will tell. The edge and its
+    /// Lets the room turn full without a boundary event whose state nobody will supply. It and its
     /// descendants are withdrawn and become pending. A parent of our join cannot be set aside.
     pub async fn set_aside(&self, boundary_event: OwnedEventId) -> Result<()> {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
@@ -384,7 +385,7 @@ impl Room {
         self.update(move |engine| engine.confirm_join(event)).await
     }
 
-    /// Takes their word that they cannot. The next [join](Self::join) then begins a new stay.
+    /// Records that they cannot. The next [join](Self::join) then begins a new participation.
     pub async fn refute_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.refute_join(event)).await
     }

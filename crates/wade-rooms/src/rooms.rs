@@ -33,7 +33,7 @@ struct Shared {
     /// More than one for an ID only if a resident lied about the version.
     by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
     by_number: RwLock<HashMap<RoomNumber, Room>>,
-    /// Held while a room is added, so that two never take one number or one ID.
+    /// Locked while a room is added, so that two never take one number or one ID.
     adding: parking_lot::Mutex<Roster>,
 }
 
@@ -87,7 +87,7 @@ impl Rooms {
         })
     }
 
-    /// The rooms that may hold `event`: nearly always one or none.
+    /// The rooms that may have `event`: nearly always one or none.
     pub async fn with_event(&self, event: &EventId) -> Result<Vec<Room>> {
         let Some(hash) = EventHash::of(event) else { return Ok(Vec::new()) };
         let numbers = self.0.store.read(move |store| store.rooms_with_event(hash)).await?;
@@ -129,8 +129,8 @@ impl Rooms {
         .await
     }
 
-    /// The room to [hold](Room::store_outliers) a resident's answer in and to [join](Room::join). Until
-    /// that succeeds, nobody else can find it.
+    /// The room to [store](Room::store_outliers) a resident's answer in and to [join](Room::join).
+    /// Until that succeeds, nobody else can find it.
     pub async fn prepare(&self, id: &RoomId, version: RoomVersion) -> Result<Room> {
         if self.get(id).is_some_and(|room| room.version() != version) {
             return Err(Error::invalid(format!("the room is not of version {}", version.id())));
@@ -175,8 +175,8 @@ impl Rooms {
         Ok(self.0.store.commit(batch).await.map(drop)?)
     }
 
-    /// Waits for rooms whose outbox or audience may have changed. For one caller only.
-    /// Every room is reported once at the start.
+    /// Waits for rooms whose outbox or destinations may have changed. For one caller only. Every room
+    /// is reported once at the start.
     pub async fn awaiting_delivery(&self) -> Vec<Room> {
         self.attend(&self.0.news.deliveries).await
     }
@@ -186,12 +186,14 @@ impl Rooms {
         self.0.news.deliveries.mark(room.id());
     }
 
-    /// Waits for rooms that have wants, edges or partial state. For one caller only.
+    /// Waits for rooms that have missing events, boundary events or partial state. For one caller
+    /// only.
     pub async fn awaiting_fetches(&self) -> Vec<Room> {
         self.attend(&self.0.news.fetches).await
     }
 
-    /// Waits for rooms with full state whose unchecked anchors have changed. For one caller only.
+    /// Waits for rooms with full state whose unchecked peer-supplied states have changed. For one
+    /// caller only.
     pub async fn awaiting_checks(&self) -> Vec<Room> {
         self.attend(&self.0.news.checks).await
     }
@@ -202,7 +204,7 @@ impl Rooms {
         self.attend(&self.0.news.repairs).await
     }
 
-    /// Waits for rooms whose audience may have changed. For one caller only. Every room is
+    /// Waits for rooms whose destinations may have changed. For one caller only. Every room is
     /// reported once at the start.
     pub async fn awaiting_destination_changes(&self) -> Vec<Room> {
         self.attend(&self.0.news.destination_changes).await

@@ -1,4 +1,4 @@
-//! Holding a room back while what is on our disk may be older than what we once had.
+//! Making a room's users wait while what is on our disk may be older than what we once had.
 
 use tokio::sync::watch;
 

@@ -15,7 +15,7 @@ use wade_store::{
 
 use crate::{Destinations, JoinBoundary, fair_list::FairList};
 
-/// Anchors, each with the server that told us its state.
+/// Events, each with the server that supplied the state before it.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
 
 /// Cloning it costs time in proportion to the heads and nothing else.
@@ -31,13 +31,13 @@ pub struct Status {
     pub heads: Vec<EventIndex>,
     /// See [`crate::Room::add_uncounted_head`].
     pub uncounted_heads: Vec<EventIndex>,
-    /// Where this stay began. Little from before it is ever wanted.
+    /// Where this participation began. Little from before it is ever fetched.
     pub join_boundary: JoinBoundary,
-    /// The resident of this stay, and then the other servers that its first user named.
+    /// The resident that we joined through, and then the other servers that the joining user named.
     pub via: Arc<[OwnedServerName]>,
-    /// Our join, until others have [shown](crate::Room::confirm_join) that they can place it.
+    /// Our join, until others have [shown](crate::Room::confirm_join) that they count it.
     pub unconfirmed: Option<EventIndex>,
-    /// The end of the stay before this one, if our users never left it: its join was denied.
+    /// The end of the previous participation, if it ended because nobody counted our join.
     pub abandoned: Option<Mark>,
 
     /// `Some` while the room has lost events, and so signs none.
@@ -50,31 +50,31 @@ pub struct Status {
 
     /// Events to fetch and give to [`crate::Room::receive`].
     pub missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
-    /// Events before which a peer must [tell](crate::Room::supply_state) us the state, each with the
+    /// Events before which a peer must [supply](crate::Room::supply_state) the state, each with the
     /// server that it came from.
     pub boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
     pub tips: Tips,
     /// The servers that are yet to be [shown](crate::Room::mark_removal_shown) why they are out.
     pub removed: Arc<BTreeSet<OwnedServerName>>,
-    /// The anchors still to be [compared](crate::Room::compare) with other servers.
+    /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
     /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
     pub needs_backfill: bool,
-    /// How many held events have proved to be forged.
+    /// How many stored events have proved to be forged.
     pub forgeries: usize,
     pub unproven: Arc<crate::Unproven>,
     /// How many events wait for others.
     pub pending: usize,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
-    /// False while the state may yet change without any new event: during a review of earlier
-    /// verdicts, and while a deep fork is being resolved.
+    /// False while the state may yet change without any new event: during re-authorization, and while
+    /// a deep fork is being resolved.
     pub is_steady: bool,
 
     pub us: OwnedServerName,
     /// The one that was left at `position`.
     pub(crate) mark: Mark,
-    /// A full state that is likely to be close to whatever a peer tells us next.
+    /// A full state that is likely to be close to whatever a peer supplies next.
     pub(crate) reference_state: State,
     /// The current state without anything provisional that a third server could have forged.
     pub(crate) confirmed_state: State,
@@ -117,9 +117,9 @@ pub struct MissingEvent {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NeededAs {
-    /// As an auth event. It is not placed, so its own parents will not be wanted.
+    /// As an auth event. It is stored as an outlier, so its own parents are not needed.
     Auth,
-    /// As the parent of an event that was placed by a told state, and so waits for nothing.
+    /// As the parent of an event that was added on a peer-supplied state, and so waits for nothing.
     Hole,
     Parent,
 }
@@ -127,7 +127,8 @@ pub enum NeededAs {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resync {
     pub join: OwnedEventId,
-    /// Each is first wanted and then an edge. Telling the state at `join` itself does as well.
+    /// Each is first missing and then a boundary event. Supplying the state at `join` itself does as
+    /// well.
     pub join_parents: Vec<OwnedEventId>,
     /// Slots that the resident filled with events which we could not verify in time.
     pub unverified: imbl::OrdSet<Slot>,

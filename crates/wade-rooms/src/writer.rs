@@ -28,7 +28,7 @@ use crate::{
     notifier::Notifier,
 };
 
-/// For how long a turn may review, and then move pending events on, before it commits. What an
+/// For how long a turn may re-authorize, and then move pending events on, before it commits. What an
 /// event costs varies a hundredfold with its merge, so no count of events would do.
 const SLICE: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);

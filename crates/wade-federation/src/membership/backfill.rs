@@ -1,4 +1,4 @@
-//! Fetching the history before a stay, when a user scrolls back to it.
+//! Fetching the history before a participation, when a user scrolls back to it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -57,16 +57,19 @@ impl Silent {
 }
 
 impl Remote {
-    /// Tries to extend the history before `stay`, and says whether it has grown. When no server
+    /// Tries to extend the history before `participation`, and says whether it has grown. When no server
     /// helps it has not, which is no error: the gap stays open for another try.
-    pub async fn backfill(&self, room: &Room, stay: u32) -> Result<bool, RemoteError> {
-        let oldest = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|gap| gap.oldest)));
+    pub async fn backfill(&self, room: &Room, participation: u32) -> Result<bool, RemoteError> {
+        let oldest =
+            || room.read(move |view| view.gap(participation).map(|gap| gap.map(|gap| gap.oldest)));
         let Some(before) = oldest().await? else { return Ok(false) };
         let (remote, room) = (self.clone(), room.clone());
         let work = spawn(async move {
             let _turn = remote.backfills.take(room.id()).await;
-            match room.read(move |view| view.gap(stay)).await? {
-                Some(gap) if gap.oldest == before => remote.fill(&room, stay, gap.frontier).await,
+            match room.read(move |view| view.gap(participation)).await? {
+                Some(gap) if gap.oldest == before => {
+                    remote.fill(&room, participation, gap.frontier).await
+                }
                 // Whoever had the turn before did it for us.
                 _ => Ok(()),
             }
@@ -75,7 +78,12 @@ impl Remote {
         Ok(oldest().await? != Some(before))
     }
 
-    async fn fill(&self, room: &Room, stay: u32, mut frontier: Vec<OwnedEventId>) -> Result<()> {
+    async fn fill(
+        &self,
+        room: &Room,
+        participation: u32,
+        mut frontier: Vec<OwnedEventId>,
+    ) -> Result<()> {
         // Half are drawn by lot, or a few events that nobody serves could shut out all the rest.
         let less_promising = frontier.len().saturating_sub(MAX_STARTING_POINTS / 2);
         frontier[..less_promising].shuffle(&mut rand::rng());
@@ -87,7 +95,7 @@ impl Remote {
         }
         servers.sort_by_cached_key(|server| self.silent.includes(server));
         for server in servers {
-            match self.fill_from(room, stay, frontier.clone(), &server).await {
+            match self.fill_from(room, participation, frontier.clone(), &server).await {
                 Ok(0) => {}
                 Ok(_) => break,
                 Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
@@ -101,7 +109,7 @@ impl Remote {
     async fn fill_from(
         &self,
         room: &Room,
-        stay: u32,
+        participation: u32,
         frontier: Vec<OwnedEventId>,
         server: &OwnedServerName,
     ) -> Result<usize> {
@@ -124,7 +132,7 @@ impl Remote {
 
         let (mut added, mut asked) = (0, None);
         loop {
-            let outcome = room.backfill(stay, history.clone()).await?;
+            let outcome = room.backfill(participation, history.clone()).await?;
             added += outcome.added;
             let Some((event, stop)) = outcome.needs_state else { return Ok(added) };
             if asked.replace((event.clone(), stop)) == Some((event.clone(), stop)) {
@@ -133,7 +141,7 @@ impl Remote {
             let state = source.learn_state(&event, &Precedent::default(), STATE_TIMEOUT).await;
             match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
                 Ok(state) => room.supply_state(&event, state, server.clone()).await?,
-                // Synapse tells no state at an event that it has rejected.
+                // Synapse gives no state at an event that it has rejected.
                 Err(failure) if stop == Stop::UnconfirmedAuth && failure.refusal().is_some() => {
                     history.disowned.push(event);
                 }

@@ -20,7 +20,7 @@ use wade_store::{
 use super::saved::{Part, Saved};
 use crate::{Error, Result, cache::ReadCache};
 
-/// A waiting event is compared with the held copy each time that it is looked at.
+/// A pending event is compared with the stored copy each time that it is looked at.
 const RECENT_BODIES: usize = 1024;
 const RECENT_SENDERS: usize = 4096;
 const RECENT_NODES: usize = 8192;
@@ -113,12 +113,12 @@ impl WriteBuffer {
         EventIndex(self.counters.events)
     }
 
-    /// Spares the children of a held event the search for its number.
+    /// Spares the children of a stored event the search for its number.
     pub(super) fn expect_children(&mut self, event: &Event) {
         self.recent_ids.insert(event.hash(), event.index);
     }
 
-    /// The event's number and standing, if it is held.
+    /// The event's number and standing, if it is stored.
     pub(super) fn find_meta(&mut self, id: &EventId) -> Result<Option<(EventIndex, EventMeta)>> {
         EventHash::of(id).map_or(Ok(None), |hash| self.find_meta_of(hash))
     }
@@ -182,10 +182,10 @@ impl WriteBuffer {
         Ok(event)
     }
 
-    /// Swaps a stripped copy for the intact `pdu`.
+    /// Swaps a redacted copy for the intact `pdu`.
     pub(super) fn restore(&mut self, index: EventIndex, pdu: Pdu) -> Result<()> {
         let event = Arc::new(Event::new(index, pdu, self.event(index)?.auth.clone()));
-        // The rules may read what was stripped.
+        // The rules may read fields that the redacted copy lacked.
         self.allowed.clear();
         self.batch.restore_event(self.cache.number, &event);
         if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {

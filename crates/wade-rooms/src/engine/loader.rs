@@ -17,11 +17,11 @@ use super::{
 };
 use crate::Result;
 
-/// A longer chain of state events is worth placing even if no message follows it.
+/// A longer chain of state events is added to the graph even if no message follows it.
 const RUN_LIMIT: usize = 1000;
 
-/// State events between absent messages are only held, and added to the state together. Placing
-/// them would write a state for each, which nobody could ask for.
+/// State events between absent messages are stored as outliers, and added to the state together.
+/// Adding them to the graph would write a state for each, which nobody could ask for.
 pub(crate) struct Loader {
     engine: Engine,
     /// State events that each follow an earlier one, since the last absent parent.

@@ -143,7 +143,7 @@ impl Engine {
         Ok(log_index.map(|log_index| self.buffer.log_row(log_index)).transpose()?.flatten())
     }
 
-    /// Hides an event that clients were shown, and has them told so.
+    /// Hides an event that clients were shown, and sends them a notice.
     pub(crate) fn withdraw(&mut self, event: EventIndex) -> Result<()> {
         if let Some(row) = self.row_of(event)?.filter(|row| row.display != Display::Hidden) {
             self.buffer.set_log_row(LogRow { display: Display::Hidden, ..row });

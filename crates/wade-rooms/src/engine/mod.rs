@@ -1,4 +1,4 @@
-//! The logic of one room. It has no clock, socket or task: it is called, and then told to commit.
+//! The logic of one room. It has no clock, socket or task: the writer calls it, and then commits.
 //!
 //! A peer's event goes through [`receive`], and our own users' events start in [`send`].
 //! [`partial_state`] covers a join until the room has full state, [`backfill`] what came before it,

@@ -1,4 +1,4 @@
-//! `converge`: the state is a function of the events held.
+//! `converge`: the state is a function of the stored events.
 
 use rand::{RngExt, seq::SliceRandom};
 

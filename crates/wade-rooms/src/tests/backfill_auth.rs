@@ -109,7 +109,7 @@ fn history_lacks_all_that_rests_on_a_forged_chain_at_the_price_of_one_request() 
     assert_shows_the_accepted(&server, &model);
 }
 
-/// Synapse tells no state at an event that it has rejected, so history would end there.
+/// Synapse gives no state at an event that it has rejected, so history would end there.
 #[test]
 fn history_goes_on_past_a_forged_change_of_its_visibility_without_a_request() {
     let mut model = room();

@@ -1,4 +1,4 @@
-//! `order` and `converge` across a gap that was closed by being told the state, and filled later.
+//! `order` and `converge` across a gap that was closed by a peer-supplied state, and filled later.
 
 use std::collections::BTreeSet;
 
@@ -40,12 +40,12 @@ impl Story {
         ids.iter().for_each(|id| self.server.push(&self.model, id));
     }
 
-    /// The founder speaks after `parent`, which nobody serves, so the server is told the state.
-    fn leap_over(&mut self, parent: &OwnedEventId) {
+    /// The founder speaks after `parent`, which nobody serves, so a peer supplies the state.
+    fn skip_over(&mut self, parent: &OwnedEventId) {
         let parents = std::slice::from_ref(parent);
-        let leap = self.model.add_after(message(FOUNDER, "across"), parents, &[]);
-        self.server.push(&self.model, &leap);
-        self.server.supply_state(&self.model, &leap);
+        let skip = self.model.add_after(message(FOUNDER, "across"), parents, &[]);
+        self.server.push(&self.model, &skip);
+        self.server.supply_state(&self.model, &skip);
     }
 
     fn all_say(&mut self, users: std::ops::Range<usize>) -> Vec<OwnedEventId> {
@@ -58,7 +58,7 @@ fn only_the_events_that_their_own_senders_overtook_stay_out_of_sync_whenever_we_
     for restart_after in [0, 1, 7, 20, 39] {
         let mut story = Story::with_users(45);
         let missed = story.all_say(0..45);
-        story.leap_over(&missed[44]);
+        story.skip_over(&missed[44]);
         let later = story.all_say(0..40);
         story.push(&later[..=restart_after]);
         story.server.restart();
@@ -79,7 +79,7 @@ fn a_second_gap_is_guarded_like_the_first() {
     let mut story = Story::with_users(21);
     for _ in 0..2 {
         let missed = story.all_say(0..21);
-        story.leap_over(&missed[20]);
+        story.skip_over(&missed[20]);
         let later = story.all_say(0..20);
         story.push(&later);
         story.server.restart();
@@ -93,7 +93,7 @@ fn an_event_in_a_gap_is_no_head_though_only_a_rejected_event_leads_on_from_it() 
     let mut story = Story::with_users(1);
     let missed = story.model.add(topic(FOUNDER, "Soldering"));
     let rejected = story.model.add(topic(&user(0), "Spam"));
-    story.leap_over(&rejected);
+    story.skip_over(&rejected);
     story.push(&[missed, rejected]);
 
     assert_eq!(story.server.engine.status().heads.len(), 1);
@@ -101,12 +101,12 @@ fn an_event_in_a_gap_is_no_head_though_only_a_rejected_event_leads_on_from_it() 
 }
 
 #[test]
-fn the_events_of_a_gap_overrule_the_state_that_we_were_told() {
+fn the_events_of_a_gap_overrule_a_peer_supplied_state() {
     let mut story = Story::with_users(1);
     let ban = story.model.add(member(FOUNDER, &user(0), "ban"));
-    let leap = story.model.add(message(FOUNDER, "across"));
-    story.server.push(&story.model, &leap);
-    story.server.supply_state_as(&story.model, &leap, &story.model[&ban].before);
+    let skip = story.model.add(message(FOUNDER, "across"));
+    story.server.push(&story.model, &skip);
+    story.server.supply_state_as(&story.model, &skip, &story.model[&ban].before);
     story.server.restart();
     story.push(&[ban]);
 
@@ -114,11 +114,11 @@ fn the_events_of_a_gap_overrule_the_state_that_we_were_told() {
 }
 
 #[test]
-fn the_events_of_a_gap_are_still_sought_once_we_have_been_told_the_state_and_after_a_restart() {
+fn the_events_of_a_gap_are_still_sought_once_a_peer_has_supplied_the_state_and_after_a_restart() {
     for restarts in [false, true] {
         let mut story = Story::with_users(3);
         let missed = story.all_say(0..3);
-        story.leap_over(&missed[2]);
+        story.skip_over(&missed[2]);
         if restarts {
             story.server.restart();
         }
@@ -133,7 +133,7 @@ fn the_events_of_a_gap_are_still_sought_once_we_have_been_told_the_state_and_aft
 }
 
 #[test]
-fn what_nobody_can_place_is_passed_on_to_those_who_were_there_until_its_ancestors_turn_up() {
+fn an_event_with_lost_ancestors_is_passed_on_to_those_who_were_there_until_they_turn_up() {
     let mut story = Story::with_users(2);
     let (early, parent) =
         ("@ada:early", story.model.add(member("@ada:early", "@ada:early", "join")));
@@ -161,7 +161,7 @@ fn what_nobody_can_place_is_passed_on_to_those_who_were_there_until_its_ancestor
 }
 
 #[test]
-fn words_from_before_a_join_that_was_made_again_stay_out_of_sync_if_they_turn_up_after_all() {
+fn messages_from_before_a_join_that_was_made_again_stay_out_of_sync_if_they_turn_up_after_all() {
     let (mut story, ada) = (Story::with_users(1), "@ada:home");
     let trunk = story.model.heads();
     let lost = story.model.add(message(&user(0), "thought to be lost"));

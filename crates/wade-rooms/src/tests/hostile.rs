@@ -127,7 +127,7 @@ fn a_banned_user_mints_only_so_many_heads_and_the_rest_wait_to_be_merged_away() 
     let crowd = server.engine.status().heads.len();
     assert!(crowd < 150, "{crowd} heads");
 
-    // Citing one herself gets it no further, but it never holds up anyone who may speak.
+    // Citing one herself gets it no further, but it never delays anyone who may speak.
     let her_own = model.add_after(message(MALLORY, "these too"), &minted[280..], &[]);
     server.push(&model, &her_own);
     assert_eq!(server.engine.status().heads.len(), crowd);

@@ -1,4 +1,5 @@
-//! Edges that turn up after the state at the join is known, while witnesses are slow about others.
+//! Boundary events that turn up after the state at the join is known, while witnesses are slow about
+//! others.
 
 use ruma::{OwnedEventId, server_name};
 
@@ -9,13 +10,13 @@ use super::{
 };
 use crate::Display;
 
-/// Ada's server has just joined, and the room has yet to hear of the edges.
-fn a_join_beside_edges(model: &mut Model, count: usize) -> (Server, Vec<OwnedEventId>) {
+/// Ada's server has just joined, and has yet to hear of the boundary events.
+fn a_join_beside_boundary_events(model: &mut Model, count: usize) -> (Server, Vec<OwnedEventId>) {
     let (last, start) = (model.add(message(FOUNDER, "the last in common")), model.order.len());
     let boundary_events = Vec::from_iter((0..count).map(|n| {
         let beside = message(MALLORY, &format!("beside {n}"));
         let beside = model.add_after(beside, std::slice::from_ref(&last), &[]);
-        model.add_after(topic(MALLORY, &format!("edge {n}")), &[beside], &[])
+        model.add_after(topic(MALLORY, &format!("old {n}")), &[beside], &[])
     }));
     let branches = model.order.split_off(start);
     chatter(model);
@@ -24,7 +25,7 @@ fn a_join_beside_edges(model: &mut Model, count: usize) -> (Server, Vec<OwnedEve
     (server, boundary_events)
 }
 
-/// Pushes `boundary_event`, and tells the state at every other.
+/// Pushes `boundary_event`, and supplies the state at every other.
 fn supply_all_but(server: &mut Server, model: &Model, boundary_event: &OwnedEventId) {
     server.push(model, boundary_event);
     server.fetch_all(model);
@@ -35,9 +36,9 @@ fn supply_all_but(server: &mut Server, model: &Model, boundary_event: &OwnedEven
 }
 
 #[test]
-fn users_read_on_behind_a_new_edge_while_a_witness_is_silent_about_an_earlier_one() {
+fn users_read_on_behind_a_new_boundary_event_while_a_witness_is_silent_about_an_earlier_one() {
     let mut model = room();
-    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 2);
+    let (mut server, boundary_events) = a_join_beside_boundary_events(&mut model, 2);
     supply_all_but(&mut server, &model, &boundary_events[0]);
 
     let start = model.order.len();
@@ -54,9 +55,9 @@ fn users_read_on_behind_a_new_edge_while_a_witness_is_silent_about_an_earlier_on
 }
 
 #[test]
-fn a_stream_of_new_edges_does_not_keep_the_room_partial() {
+fn a_stream_of_new_boundary_events_does_not_keep_the_room_partial() {
     let mut model = room();
-    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 4);
+    let (mut server, boundary_events) = a_join_beside_boundary_events(&mut model, 4);
 
     boundary_events
         .iter()

@@ -328,7 +328,7 @@ fn a_head_from_before_a_rejoin_that_the_resident_lacked_is_merged_on_a_witnesses
 }
 
 #[test]
-fn an_event_of_an_earlier_stay_that_was_dated_after_our_return_is_no_head_when_pushed_again() {
+fn an_event_from_before_a_rejoin_that_was_dated_after_our_return_is_no_head_when_pushed_again() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
@@ -351,7 +351,7 @@ fn an_event_of_an_earlier_stay_that_was_dated_after_our_return_is_no_head_when_p
 }
 
 #[test]
-fn words_from_before_a_clock_was_put_back_are_not_shown_after_later_ones() {
+fn messages_from_before_a_clock_was_put_back_are_not_shown_after_later_ones() {
     let mut model = room();
     let slow_clock = model.clock;
     chatter(&mut model);

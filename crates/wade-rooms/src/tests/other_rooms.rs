@@ -8,7 +8,7 @@ use wade_graph::RoomVersion;
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
     model::{FOUNDER, Model, draft, member, message},
-server::Server,
+    server::Server,
 };
 use crate::Display;
 

@@ -56,7 +56,7 @@ pub(super) fn pick_parents(
             preferred = vec![parent.id.clone()];
         }
     } else if rng.random_bool(0.15) {
-        // Not even an ancestor, so it may be judged only after the event that cites it.
+        // Not even an ancestor, so it may be authorized only after the event that cites it.
         preferred.extend(model.order.iter().skip(known_from).rev().take(4).cloned());
     }
     (parents, preferred)

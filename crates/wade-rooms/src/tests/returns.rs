@@ -49,7 +49,7 @@ fn under_full_state() -> (Server, Model, Vec<OwnedEventId>) {
 }
 
 #[test]
-fn words_that_crossed_a_kick_are_followed_even_after_a_restart() {
+fn messages_that_crossed_a_kick_are_followed_even_after_a_restart() {
     let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     let kick = is_kicked(&mut server, &mut model, &heard);
@@ -77,7 +77,7 @@ fn so_they_are_if_a_server_that_the_resident_has_not_heard_built_on_them() {
 }
 
 #[test]
-fn so_they_are_after_a_stay_in_which_the_user_said_nothing() {
+fn so_they_are_after_a_participation_in_which_the_user_said_nothing() {
     let (mut server, mut model, heard) = under_full_state();
     let first = says(&mut server, &mut model, ADA);
     leaves(&mut server, &mut model, ADA);
@@ -92,7 +92,7 @@ fn so_they_are_after_a_stay_in_which_the_user_said_nothing() {
 }
 
 #[test]
-fn a_user_who_returns_after_another_follows_their_own_last_words() {
+fn a_user_who_returns_after_another_follows_their_own_last_message() {
     let (mut server, mut model, _) = under_full_state();
     server.send(&mut model, member(BOB, BOB, "join")).unwrap();
     let heard = [leaves(&mut server, &mut model, ADA)];
@@ -108,7 +108,7 @@ fn a_user_who_returns_after_another_follows_their_own_last_words() {
 }
 
 #[test]
-fn words_from_a_stay_that_never_turned_full_are_followed_and_nothing_is_withdrawn() {
+fn messages_from_a_participation_that_never_turned_full_are_followed_and_nothing_is_withdrawn() {
     let mut model = room();
     let heard = model.heads();
     let mut server = ada_joins(&mut model);
@@ -129,7 +129,7 @@ fn words_from_a_stay_that_never_turned_full_are_followed_and_nothing_is_withdraw
 
 /// Her leave wins over her return, since the clock was put back between them.
 #[test]
-fn words_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
+fn messages_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
     let (mut server, mut model, heard) = under_full_state();
     model.clock += 1000;
     says(&mut server, &mut model, ADA);
@@ -148,7 +148,7 @@ fn words_that_followed_them_and_were_rejected_do_not_make_way_for_others() {
 
 /// With the join dated so early, nothing seems to be from before it.
 #[test]
-fn old_words_are_not_shown_after_later_ones_from_an_earlier_stay() {
+fn old_messages_are_not_shown_after_later_ones_from_an_earlier_participation() {
     let mut model = room();
     let first = model.add(message(MALLORY, "first"));
     chatter(&mut model);
@@ -169,9 +169,9 @@ fn old_words_are_not_shown_after_later_ones_from_an_earlier_stay() {
     assert!(!server.shown(Display::Live).contains(&first));
 }
 
-/// Backfill would show that it is none, but stops where it meets the earlier stay.
+/// Backfill would show that it is none, but stops where it meets the earlier participation.
 #[test]
-fn a_postdated_event_from_before_an_earlier_stay_is_no_head() {
+fn a_postdated_event_from_before_an_earlier_participation_is_no_head() {
     let mut model = room();
     let clock = model.clock;
     model.clock += 1_000_000;
@@ -215,7 +215,7 @@ fn one_that_is_deeper_than_our_return_through_a_resident_far_behind_is_merged() 
 }
 
 #[test]
-fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
+fn what_was_built_on_in_an_earlier_participation_is_no_head_on_a_peers_word() {
     let (mut server, mut model, join) = under_full_state();
     let last_event = says(&mut server, &mut model, ADA);
     let heard = [leaves(&mut server, &mut model, ADA)];
@@ -230,7 +230,7 @@ fn what_was_built_on_in_an_earlier_stay_is_no_head_on_a_peers_word() {
 }
 
 #[test]
-fn a_branch_of_an_earlier_stay_counts_though_peers_have_only_its_beginning() {
+fn a_branch_of_an_earlier_participation_counts_though_peers_have_only_its_beginning() {
     let (mut server, mut model, heard) = under_full_state();
     let last_event = says(&mut server, &mut model, ADA);
     let leave = leaves(&mut server, &mut model, ADA);

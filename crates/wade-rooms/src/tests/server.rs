@@ -138,7 +138,7 @@ impl Server {
 
     /// Begins a turn, in which one merge comes back from the background.
     fn turn(&mut self) {
-        // One slice more, so that reviews end both within a turn and between two.
+        // One slice more, so that re-authorization ends both within a turn and between two.
         let has_time = std::cell::Cell::new(true);
         self.engine.reauthorize_while(|| has_time.take()).unwrap();
         if let Some(merge) = self.merging.pop() {
@@ -148,7 +148,7 @@ impl Server {
         }
     }
 
-    /// Compares each anchor's state with what `witness` says it is.
+    /// Compares each peer-supplied state with what `witness` says it is.
     pub(super) fn compare(
         &mut self,
         model: &Model,
@@ -227,7 +227,7 @@ impl Server {
         Some(model.adopt(Verified::from_storage(event.pdu.clone(), Body::Intact)))
     }
 
-    /// Answers every want, but tells no state.
+    /// Fetches every missing event, but supplies no state.
     pub(super) fn fetch_all(&mut self, model: &Model) {
         while let Some((id, _)) = self.engine.status().missing.get_min() {
             self.receive(model[id].event.clone(), Arrival::Fetched);
@@ -244,7 +244,7 @@ impl Server {
         self.run();
     }
 
-    /// Answers every want and tells the state at every edge.
+    /// Fetches every missing event and supplies the state at every boundary event.
     pub(super) fn resync(&mut self, model: &Model) {
         self.urgency = Urgency::UntilIdle;
         self.run();
@@ -255,7 +255,7 @@ impl Server {
         }
     }
 
-    /// As [`Self::resync`], where every peer denies the state before one edge.
+    /// As [`Self::resync`], where no peer supplies the state before one boundary event.
     pub(super) fn resync_without(&mut self, model: &Model, denied: &OwnedEventId) {
         // Once for the resync that it holds up, and once for whatever then waits for it.
         for _ in 0..2 {

@@ -1,4 +1,4 @@
-//! An edge whose state every peer denies, as Synapse does for an event that it has rejected.
+//! A boundary event whose state no peer supplies, as with Synapse for an event that it has rejected.
 
 use ruma::OwnedEventId;
 
@@ -11,10 +11,10 @@ use crate::Display;
 
 const ADA: &str = "@ada:newcomer";
 
-/// Ada's server has just joined, and has yet to hear of the edge.
-fn a_join_beside_an_edge(model: &mut Model) -> (Server, OwnedEventId) {
+/// Ada's server has just joined, and has yet to hear of the boundary event.
+fn a_join_beside_a_boundary_event(model: &mut Model) -> (Server, OwnedEventId) {
     let beside = model.add(message(MALLORY, "beside the join"));
-    let boundary_event = model.add_after(topic(MALLORY, "edge"), &[beside], &[]);
+    let boundary_event = model.add_after(topic(MALLORY, "old"), &[beside], &[]);
     let branch = model.order.split_off(model.order.len() - 2);
     chatter(model);
     let server = ada_joins(model);
@@ -25,7 +25,7 @@ fn a_join_beside_an_edge(model: &mut Model) -> (Server, OwnedEventId) {
 #[test]
 fn a_room_that_has_built_on_it_goes_on_from_the_state_at_its_child() {
     let mut model = room();
-    let (mut server, boundary_event) = a_join_beside_an_edge(&mut model);
+    let (mut server, boundary_event) = a_join_beside_a_boundary_event(&mut model);
     server.resync(&model);
     let start = model.order.len();
     chatter(&mut model);
@@ -39,9 +39,9 @@ fn a_room_that_has_built_on_it_goes_on_from_the_state_at_its_child() {
 }
 
 #[test]
-fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_tells_any_state_since() {
+fn our_users_message_stays_though_the_resident_built_on_it_and_nobody_supplies_any_state_since() {
     let mut model = room();
-    let (mut server, boundary_event) = a_join_beside_an_edge(&mut model);
+    let (mut server, boundary_event) = a_join_beside_a_boundary_event(&mut model);
     let start = model.order.len();
     (0..4).for_each(|_| chatter(&mut model));
     follow(&mut server, &model, start);

@@ -252,8 +252,8 @@ fn a_server_that_the_resident_did_not_list_is_owed_what_we_sent_meanwhile() {
 }
 
 #[test]
-fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
-    let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "edge"}));
+fn a_boundary_event_that_nobody_vouches_for_holds_up_only_its_descendants() {
+    let name = draft(MALLORY, "m.room.name", Some(""), json!({"name": "old"}));
     let (story, mut server, boundary_event) = set_aside(name);
     assert_eq!(story.withdrawn(&server), [&*boundary_event]);
 
@@ -266,7 +266,7 @@ fn an_edge_that_nobody_vouches_for_holds_up_only_its_descendants() {
 
 #[test]
 fn if_it_is_a_message_that_the_current_state_allows_it_stays_in_the_timeline() {
-    let (story, mut server, boundary_event) = set_aside(message(MALLORY, "edge"));
+    let (story, mut server, boundary_event) = set_aside(message(MALLORY, "old"));
 
     server.supply_state(&story.model, &boundary_event);
 
@@ -356,7 +356,7 @@ fn coming_straight_back_carries_on_with_the_same_resync() {
 }
 
 #[test]
-fn an_intact_copy_replaces_a_stripped_one() {
+fn an_intact_copy_replaces_a_redacted_one() {
     let mut story = story();
     let mut server = story.present_throughout();
     let id = story.model.add(message(FOUNDER, "hello"));
@@ -391,7 +391,7 @@ fn a_redaction_is_undone_when_it_is_withdrawn() {
 }
 
 #[test]
-fn history_missed_between_two_stays_lands_between_them() {
+fn history_missed_between_two_participations_lands_between_them() {
     let mut story = story();
     let mut server = story.ada_joins();
     server.resync(&story.model);
@@ -432,7 +432,7 @@ fn a_rejected_event_cannot_make_a_head_of_something_long_past() {
 }
 
 #[test]
-fn a_parent_of_the_join_that_arrives_as_an_outlier_still_becomes_an_edge() {
+fn a_parent_of_the_join_that_arrives_as_an_outlier_still_becomes_a_boundary_event() {
     let mut story = story();
     let mut server = story.ada_joins();
     let parent = server.engine.status().resync.unwrap().join_parents.remove(0);
@@ -475,10 +475,10 @@ fn our_users_message_survives_a_parent_of_the_join_that_nobody_vouches_for() {
 }
 
 #[test]
-fn in_a_long_resync_our_users_build_on_a_guess_once_the_resident_has_and_not_before() {
+fn in_a_long_resync_our_users_build_on_an_assumed_state_once_the_resident_has_and_not_before() {
     let mut story = story();
     let beside = story.model.add_after(message(MALLORY, "beside the join"), &[story.last()], &[]);
-    let boundary_event = story.model.add_after(message(MALLORY, "edge"), &[beside], &[]);
+    let boundary_event = story.model.add_after(message(MALLORY, "old"), &[beside], &[]);
     let branch = story.model.order.split_off(story.model.order.len() - 2);
     story.model.add(message(FOUNDER, "deep enough"));
     let mut server = story.ada_joins();

@@ -107,15 +107,15 @@ fn missing_parents_are_sought_for_each_server_however_many_another_has() {
     let mut model = room();
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    let mut leap = |sender| {
+    let mut skip = |sender| {
         let hole = model.add(message(sender, "Missed"));
-        let leap = model.add(message(sender, "Across"));
-        server.push(&model, &leap);
-        server.supply_state(&model, &leap);
+        let skip = model.add(message(sender, "Across"));
+        server.push(&model, &skip);
+        server.supply_state(&model, &skip);
         hole
     };
-    let hole = leap(FOUNDER);
-    (0..100).for_each(|_| drop(leap(MALLORY)));
+    let hole = skip(FOUNDER);
+    (0..100).for_each(|_| drop(skip(MALLORY)));
 
     assert!(server.engine.status().missing.contains_key(&hole));
     server.restart();

@@ -1,4 +1,4 @@
-//! Comparing what we hold with what a peer holds, given little more than its heads.
+//! Comparing our events with a peer's, given little more than its heads.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -48,7 +48,7 @@ pub struct Missed {
 /// A walk back through what a peer has, latest first.
 #[derive(Default)]
 struct Trace {
-    /// From this place on, `theirs` is all that the peer is known to have.
+    /// From this row on, `theirs` is all that the peer is known to have.
     start: Option<LogIndex>,
     theirs: HashSet<EventIndex>,
     frontier: BTreeMap<LogIndex, Arc<Event>>,

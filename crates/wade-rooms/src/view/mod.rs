@@ -163,24 +163,24 @@ impl View {
         Ok(LogEntry { log_index: row.log_index, event: self.event(row.event)?, state: row.state })
     }
 
-    /// The history before a stay that is still to be fetched, if any is.
+    /// The history before a participation that is still to be fetched, if any is.
     pub fn gap(&self, participation: u32) -> Result<Option<Gap>> {
         let gap =
             self.cache.store.room_field::<Gap>(self.cache.number, &gap_field(participation))?;
         Ok(gap.filter(|gap| !gap.frontier.is_empty()))
     }
 
-    /// A held event, whatever its standing.
+    /// A stored event, whatever its standing.
     pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
         self.cache.find(id)?.map(|index| self.event(index)).transpose()
     }
 
-    /// Whether any copy is held.
+    /// Whether any copy is stored.
     pub fn has(&self, event: EventHash) -> Result<bool> {
         Ok(self.cache.store.index_of(self.cache.number, event)?.is_some())
     }
 
-    /// Whether an intact and proven copy is held, so that another need not be verified.
+    /// Whether an intact and proven copy is stored, so that another need not be verified.
     pub fn has_intact(&self, id: &EventId) -> Result<bool> {
         let proven = self.cache.find(id)?.filter(|&index| !self.status.unproven.contains(index));
         proven.map_or(Ok(false), |index| Ok(self.cache.body(index)? == Body::Intact))
@@ -199,7 +199,7 @@ impl View {
         indexes.into_iter().map(|index| self.event(index)).collect()
     }
 
-    /// The held event among `ids` that fills `slot`.
+    /// The stored event among `ids` that fills `slot`.
     pub fn find_in_slot(&self, ids: &[OwnedEventId], slot: Slot) -> Result<Option<Arc<Event>>> {
         for id in ids {
             if let Some(event) = self.find(id)?.filter(|event| event.slot() == Some(slot)) {

@@ -1,4 +1,4 @@
-//! Making sense of the states that peers tell us.
+//! Making sense of peer-supplied states.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use crate::{Result, View, scratch::Scratch};
 /// Beyond this many, one `/state` costs less than asking for each event.
 const FEW: usize = 500;
 
-/// As many as one transaction holds.
+/// As many as fit in one transaction.
 const MAX_SURPLUS: usize = 50;
 
 /// A peer's word on a state.
@@ -39,7 +39,7 @@ impl StateIds {
     }
 }
 
-/// Nothing changed, because the room must first hold some of a state's events.
+/// Nothing changed, because the room must first store some of a state's events.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Lacking {
     #[error("{} of its events cannot be had or verified", .0.len())]
@@ -58,7 +58,7 @@ pub(crate) struct Reconciled {
 }
 
 impl View {
-    /// The state before `event`, if it is full and no review may be about to change it.
+    /// The state before `event`, if it is full and re-authorization is not about to change it.
     pub fn steady_state_before(&self, event: EventIndex) -> Result<Option<FullState>> {
         let is_steady = self.status.is_steady && !self.status.state.is_partial();
         let under_full_state = self.meta(event)?.under_full_state.filter(|_| is_steady);
@@ -122,8 +122,8 @@ impl View {
         ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |_| differing += 1)?;
         let mut edits = reconcile(scratch, self.version(), ours, theirs, depth, trust)?;
         if trust == Trust::Stranger {
-            // They must win against the present too, or a stranger could keep any right that it
-            // had at the anchor, such as that of joining a room which has since been closed.
+            // They must win against the present state too, or a stranger could keep any right that it
+            // once had, such as that of joining a room which has since been closed.
             let undo = edits.keys().map(|&slot| Ok((slot, ours.get(scratch, slot)?)));
             let undo = undo.collect::<Result<_>>()?;
             let without = self.status.state.known().edited(scratch, undo)?;

@@ -16,7 +16,7 @@ const BULK: usize = 512;
 /// An event in the form in which it may leave the server.
 #[derive(Clone, Debug)]
 pub struct Shown {
-    /// Already stripped if it is redacted.
+    /// Without its content if it is redacted.
     pub event: Arc<Event>,
     pub redacted_because: Option<Arc<Event>>,
 }

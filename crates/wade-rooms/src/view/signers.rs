@@ -1,4 +1,4 @@
-//! Finding the events whose signatures are in doubt.
+//! Finding the events whose signatures must be checked again.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -8,7 +8,7 @@ use wade_graph::{Event, EventIndex, FullState, Graph, Pdu, Prefix};
 use crate::{Lacking, Result, StateIds, View};
 
 impl View {
-    /// The next few held events, starting at `from`, that may bear `server`'s signature.
+    /// The next few stored events, starting at `from`, that may bear `server`'s signature.
     pub fn signed_by(&self, server: &ServerName, from: EventIndex) -> Result<Vec<Arc<Event>>> {
         let found = self.cache.store.signed_by(self.cache.number, server, from)?;
         found.into_iter().map(|index| self.event(index)).collect()

@@ -14,8 +14,8 @@ use crate::{
 /// The heads that a join leaves uncited are merged within seconds, even at hundreds a second.
 const ROWS_TO_SEARCH: usize = 8192;
 
-/// An event whose state is derived from those of some anchors. A server that agrees with us about
-/// it has nothing to tell us about them that would change the room's state.
+/// An event whose state derives from some peer-supplied states. If a server agrees with us about it,
+/// no difference in those states could change the room's.
 #[derive(Debug)]
 pub struct CommonDescendant {
     pub event: Arc<Event>,
@@ -24,12 +24,12 @@ pub struct CommonDescendant {
 }
 
 impl View {
-    /// The most anchors that [`Self::common_descendant`] looks at.
+    /// The most peer-supplied states that [`Self::common_descendant`] looks at.
     pub const MAX_ANCESTORS: usize = u64::BITS as usize;
 
-    /// The events of this stay before which the state is a peer's word. Every other state is
-    /// derived from theirs. The oldest come first and should be compared first: a lie about one
-    /// can make us reject events that the true state at a later one has.
+    /// The events of this participation before which a peer supplied the state. Every other state is
+    /// derived from theirs. The oldest come first and should be compared first: a lie about one can
+    /// make us reject events that the true state at a later one has.
     pub fn events_with_supplied_state(&self) -> Result<Vec<Arc<Event>>> {
         let supplied =
             self.cache.store.room_field::<SuppliedAt>(self.cache.number, SUPPLIED_FIELD)?;
@@ -41,7 +41,7 @@ impl View {
     pub fn common_descendant(&self, supplied: &[EventIndex]) -> Result<Option<CommonDescendant>> {
         let supplied = self.oldest_first(supplied.iter().copied().take(Self::MAX_ANCESTORS))?;
         let Some(oldest) = supplied.first() else { return Ok(None) };
-        // For each event, a bit for each anchor behind it.
+        // For each event, a bit for each peer-supplied state behind it.
         let mut behind = HashMap::new();
         let mut start = self.status.log_end;
         for (bit, supplied_at) in supplied.iter().enumerate() {

@@ -71,7 +71,7 @@ fn stopped() -> Error {
 #[derive(Clone)]
 pub(crate) struct Queue {
     pub(super) jobs: mpsc::Sender<Queued>,
-    /// From the start of a commit until the status tells of it.
+    /// From the start of a commit until the status shows it.
     pub(super) is_status_behind: Arc<AtomicBool>,
 }
 

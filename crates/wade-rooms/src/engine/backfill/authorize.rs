@@ -1,6 +1,6 @@
-//! Check 5 for history, whose states we do not have (journal/authorizing-history.md).
+//! Authorizing backfilled events, whose states we do not have (journal/authorizing-history.md).
 //!
-//! An event is held to what the state at our join says was in force at its depth. The outcome
+//! An event is checked against what the state at our join says was in force at its depth. The outcome
 //! decides only whether it is shown, as a soft failure does, and so can never change the state.
 
 use std::{
@@ -50,8 +50,8 @@ impl Engine {
         Ok(BackfillAuth { lineage, disowned, good: HashSet::new() })
     }
 
-    /// The credit of `event` and of all that it rests on, oldest first: a forged chain falls with
-    /// its first link.
+    /// Checks `event` and its auth chain, oldest first, so that a forged chain fails at its first
+    /// link.
     pub(crate) fn authorize_backfilled(
         &mut self,
         backfill_auth: &mut BackfillAuth,
@@ -68,7 +68,7 @@ impl Engine {
                 return Ok(BackfillVerdict::Bad);
             } else if meta.under_full_state.is_some()
                 || backfill_auth.lineage.includes(&self.buffer, &link)?
- || self.is_in_full_state(&link)?
+                || self.is_in_full_state(&link)?
             {
                 backfill_auth.good.insert(index);
             } else if backfill_auth.disowned.iter().any(|id| id == link.id()) {
@@ -102,7 +102,9 @@ impl Engine {
 
     /// Such an event may come from a branch that our join did not cite.
     fn is_in_full_state(&self, event: &Event) -> Result<bool> {
-        let (Some(state), Some(slot)) = (self.state().full(), event.slot()) else { return Ok(false) };
+        let (Some(state), Some(slot)) = (self.state().full(), event.slot()) else {
+            return Ok(false);
+        };
         Ok(state.0.get(&self.buffer, slot)?.is_some_and(|entry| entry.event == event.index))
     }
 

@@ -1,4 +1,4 @@
-//! Backfill: showing what came before a stay, newest first, when a user scrolls back to it.
+//! Backfill: showing what came before a participation, newest first, when a user scrolls back to it.
 
 use std::{
     collections::{HashMap, hash_map::Entry},
@@ -31,15 +31,15 @@ use crate::{
 /// Parents that nobody serves would otherwise pile up.
 const FRONTIER_LIMIT: usize = 500;
 
-/// How much history a stay fetches that no user asked for. Anyone can push an ancient event.
+/// How many events of history we fetch that no user asked for. Anyone can push an ancient event.
 pub(crate) const MOST_UNASKED: u64 = 2000;
 
-/// The history before a stay that has not been fetched.
+/// The history before a participation that has not been fetched.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Gap {
     /// The events to backfill from, the most promising last. Empty once the gap is closed.
     pub frontier: Vec<OwnedEventId>,
-    /// The place of the oldest event of the stay that is in the log so far.
+    /// The participation's oldest row in the log so far.
     pub oldest: LogIndex,
     /// The state before that event, as far as visibility for our own users goes.
     state: State,
@@ -48,7 +48,7 @@ pub struct Gap {
     previous: JoinBoundary,
 }
 
-/// A peer's answer, all of which is held.
+/// A peer's answer, all of which is stored.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub events: Vec<OwnedEventId>,
@@ -60,7 +60,8 @@ pub struct History {
 pub struct Backfilled {
     /// How many events were passed, shown or not.
     pub added: usize,
-    /// [Tell](crate::Room::supply_state) the state before this event, and give the same history again.
+    /// [Supply](crate::Room::supply_state) the state before this event, and give the same history
+    /// again.
     pub needs_state: Option<(OwnedEventId, Stop)>,
 }
 
@@ -148,7 +149,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Has history fetched back to the last stay, or as far as any is fetched unasked.
+    /// Has history fetched back to the previous participation, or for [`MOST_UNASKED`] events.
     pub(crate) fn request_recent_history(&mut self) -> Result<()> {
         self.gaps.get(&self.buffer.cache, self.log.participation())?.0.ancestry.want_all();
         Ok(())
@@ -201,7 +202,7 @@ impl Engine {
                         break;
                     }
                 };
-                // Nobody may tell the state at a forgery, and it changed nothing.
+                // Peers may refuse the state at a forgery. It changed nothing, so we do not ask.
                 let unchanged = (display == Display::Hidden).then_some(gap.state);
                 let Some(state) = self.rewind(gap.state, &event)?.or(unchanged) else {
                     outcome.needs_state = Some((event.id().to_owned(), Stop::Visibility));
@@ -218,7 +219,10 @@ impl Engine {
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
                 for parent in event.prev_events() {
- if !self.is_shown_as_history(parent, participation)? { gap.frontier.push(parent.clone()); } }
+                    if !self.is_shown_as_history(parent, participation)? {
+                        gap.frontier.push(parent.clone());
+                    }
+                }
             }
             self.tips.remove(event.hash());
             self.extend_ancestry(&mut gap, &event)?;
@@ -257,7 +261,7 @@ impl Engine {
         Ok(())
     }
 
-    /// An edge can cite anything. What the stay itself has judged is not for backfill to revise.
+    /// A boundary event can cite anything. Backfill must not revise an event that came as news.
     fn came_as_news(&mut self, event: &Event, participation: u32) -> Result<bool> {
         let (meta, start) = (self.buffer.meta(event.index)?, LogIndex::start_of(participation));
         Ok(!meta.below_join

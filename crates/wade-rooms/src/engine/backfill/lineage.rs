@@ -38,7 +38,7 @@ impl Lineage {
         Ok(found == Some(event.index))
     }
 
-    /// What held `slot` just short of `depth`, if the line goes back that far.
+    /// What filled `slot` just short of `depth`, if the line goes back that far.
     pub(crate) fn below(
         &mut self,
         buffer: &WriteBuffer,

@@ -17,7 +17,7 @@ use crate::{
     engine::{Engine, buffer::WriteBuffer},
 };
 
-/// The name of the note that says whether a redaction came after its sender lost the power.
+/// The name of the saved field that says whether a redaction came after its sender lost the power.
 pub(crate) fn too_late_field(redaction: EventIndex) -> String {
     format!("too late {}", redaction.0)
 }
@@ -38,7 +38,8 @@ impl Engine {
         Ok(entry.map(|entry| entry.event))
     }
 
-    /// Holds a redaction that [claims power](Self::claims_power_to_redact) to the levels in force.
+    /// Checks a redaction that [claims power](Self::claims_power_to_redact) against the levels in
+    /// force.
     pub(crate) fn weigh_redaction(&mut self, redaction: &Event, in_force: Levels) -> Result<()> {
         let cited = cited_levels(&self.buffer, redaction)?;
         let others = redaction.auth.iter().copied().filter(|&index| Some(index) != cited);

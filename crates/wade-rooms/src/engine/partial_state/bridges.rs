@@ -1,6 +1,6 @@
 //! Bridges: events that were added to the graph with a peer's state, because a parent was missing.
 //!
-//! That parent is still sought, and the peer's word holds only until it turns up.
+//! That parent is still sought, and the peer-supplied state is used only until it turns up.
 
 use std::collections::BTreeSet;
 

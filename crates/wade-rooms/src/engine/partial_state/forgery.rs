@@ -1,6 +1,7 @@
 //! Events that we took in under a key which has since proved false.
 //!
-//! A forgery counts as failing check 4, so the ordinary review withdraws it and all that cites it.
+//! A forgery counts as failing its auth events, so re-authorization withdraws it and all that cites
+//! it.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,7 @@ use wade_graph::{Body, Edits, EventIndex, Graph, State, Verified};
 
 use crate::{Result, engine::Engine};
 
-/// What has been found out about a held event whose signature was in doubt.
+/// What has been found out about a stored event whose signing key was contradicted.
 #[derive(Debug)]
 pub enum Authenticity {
     /// This copy of it verifies.
@@ -61,7 +62,7 @@ impl Engine {
         if event.state_key().is_some() { self.purge_supplied_states(index) } else { Ok(()) }
     }
 
-    /// Takes forgeries out of the states that we were told. Witnesses will say what belongs there.
+    /// Takes forgeries out of the peer-supplied states. Witnesses will say what belongs there.
     fn purge_supplied_states(&mut self, changed: EventIndex) -> Result<()> {
         for supplied_at in self.supplied.at().clone() {
             let Some(supplied_state) = self.buffer.meta(supplied_at)?.supplied_state else {
@@ -73,7 +74,7 @@ impl Engine {
             } else if self.forgeries.0.contains(&changed) {
                 continue;
             }
-            // No one server told us the state as it now is, so every witness may be heard.
+            // No one server supplied the state as it now is, so every witness may be asked.
             self.supplied.check(supplied_at, &self.identity.server_name);
         }
         Ok(())

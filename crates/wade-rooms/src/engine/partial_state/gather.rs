@@ -1,7 +1,7 @@
 //! The members of a resync's first state, put together one subtree at a time.
 //!
-//! Nothing rests on them until a state is [told](Engine::supply_state). They are kept with the join, so
-//! that neither a crash nor a change of teller has a subtree fetched twice.
+//! Nothing depends on them until a state is [supplied](Engine::supply_state). They are saved with the
+//! join, so that neither a crash nor a change of source has a subtree fetched twice.
 
 use wade_graph::{Edits, Entry, EventHash, Listed, Prefix, State, Verified};
 
@@ -22,7 +22,7 @@ impl Engine {
         self.join.gathered().ok_or_else(|| Error::invalid("no resync is under way"))
     }
 
-    /// Looks `listed` up in the turn that holds `events`, when that takes no search on disk.
+    /// Looks `listed` up in the turn that stores `events`, when that takes no search on disk.
     pub(crate) fn store_listed(
         &mut self,
         events: Vec<Verified>,

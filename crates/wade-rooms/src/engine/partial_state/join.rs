@@ -43,12 +43,13 @@ pub enum Members {
 struct PartialJoin {
     join: EventIndex,
     resident: OwnedServerName,
-    /// The state before the join, which stands in for the state at every edge.
+    /// The state before the join, which stands in for the state at every boundary event.
     assumed_state: State,
     /// The resident's state with our own users' changes: nothing that a third server could have
     /// forged. Our users' events cite it (ruling 5).
     confirmed: State,
-    /// The edges that were placed by a guess and still await their state, with their origins.
+    /// The boundary events that were added on an assumed state and await the true one, with their
+    /// origins.
     assumed: BTreeMap<EventIndex, OwnedServerName>,
     last_supplied: State,
     /// See [`super::gather`].
@@ -65,7 +66,7 @@ pub(crate) struct Join {
     via: Saved<Arc<[OwnedServerName]>>,
     /// `Some` exactly while the state is partial.
     partial: Saved<Option<PartialJoin>>,
-    /// What the fetcher is told of that.
+    /// What the status says of that.
     resync: Option<Resync>,
 }
 
@@ -195,7 +196,7 @@ impl Engine {
     }
 
     /// Whether a join follows straight on from an unfinished resync that our last user left. A new
-    /// stay would have to ask for the whole state once more, at an event that we can work out.
+    /// participation would fetch the whole state again, at an event whose state we can work out.
     fn resumes_participation(&mut self, join: &Verified) -> Result<bool> {
         if !self.join.is_partial() {
             return Ok(false);
@@ -292,10 +293,11 @@ impl Engine {
         self.reauth.unblock();
     }
 
-    /// Whether our users may build on an event whatever guesses lie behind it. Otherwise, in a busy
-    /// room, each of theirs would fork from the join, and cost every server a merge of all that has
-    /// changed since. The resident holds what it builds on, and we rely on it for the join's parents
-    /// in the same way. Only a message counts, since another server may sign an invite (journal/the-join-boundary.md).
+    /// Whether our users may build on an event even if assumed states lie behind it. Otherwise, in a
+    /// busy room, each of their events would fork from the join, and cost every server a merge of all
+    /// that has changed since. The resident has the ancestors of its own events, so we trust it here
+    /// as we do for the join's parents. Only a message counts, since another server may sign an
+    /// invite (journal/the-join-boundary.md).
     pub(crate) fn vouches_for_its_past(&self, pdu: &Pdu) -> bool {
         self.join
             .partial
@@ -305,7 +307,7 @@ impl Engine {
             && self.log.end().0 - self.log.floor().0 >= self.cache().tuning.long_resync
     }
 
-    /// Ends partial state, once a review has settled all but the `without_state` events.
+    /// Ends partial state, once all but the `without_state` events have been re-authorized.
     pub(crate) fn turn_full(&mut self, without_state: &[EventIndex]) -> Result<()> {
         let Some(partial) = self.join.partial.take() else { return Ok(()) };
         self.join.resync = None;
@@ -335,8 +337,8 @@ impl Engine {
         arrival: Arrival,
     ) -> Result<()> {
         let Some(partial) = &*self.join.partial else { return Ok(()) };
-        // A parent of the join is no firmer than any other edge: we may be told the state at the
-        // join itself, and then set the parent aside with all else that follows from it.
+        // A parent of the join is treated like any other boundary event: a peer may supply the state
+        // at the join itself, and the parent is then set aside with whatever else follows it.
         self.add_to_graph(
             event,
             Basis { state: partial.assumed_state, provenance: Provenance::Assumed },
@@ -354,7 +356,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Notes what an accepted event of our own users changes, unless it is from an earlier stay.
+    /// Records what an accepted event of our own users changes, unless it is from an earlier
+    /// participation.
     pub(crate) fn confirm(&mut self, event: &Event) -> Result<()> {
         if self.join.partial.as_ref().is_some_and(|partial| event.index >= partial.join)
             && self.author(event) == Author::Ours

@@ -1,9 +1,9 @@
-//! Judging a stretch of the log again under full state, a slice at a time, while live events go
+//! Authorizing a stretch of the log again under full state, a slice at a time, while live events go
 //! on being added to its end.
 //!
-//! A review ends partial state, and it is also how any later surprise is put right. Verdicts are
-//! corrected as it passes them. The heads and the current state change in the one commit in
-//! which it catches up.
+//! Re-authorization ends partial state, and also corrects any mistake that is found later. Verdicts
+//! are corrected as it passes them. The heads and the current state change in the one commit in which
+//! it catches up.
 
 use std::ops::Range;
 
@@ -97,7 +97,7 @@ struct Reauthorization {
     is_blocked: bool,
     heads: Heads,
     behind: Behind,
-    /// The edges that were set aside, and their descendants.
+    /// The boundary events that were set aside, and their descendants.
     without_state: Vec<EventIndex>,
     /// The backfilled rows that rest on the state at the join, and have yet to be looked at.
     history: Range<LogIndex>,
@@ -112,7 +112,7 @@ enum Before {
 }
 
 impl Engine {
-    /// Sees to it that everything from `log_index` on is judged again.
+    /// Has everything from `log_index` on authorized again.
     pub(crate) fn reauthorize_from(&mut self, log_index: LogIndex) {
         let checkpoint = LogIndex(log_index.0 - log_index.0 % self.cache().tuning.checkpoint_every)
             .max(self.log.floor());
@@ -124,7 +124,7 @@ impl Engine {
         self.reauth.rewind = Some(earliest(self.reauth.rewind));
     }
 
-    /// Reviews at least a little, and goes on while there is time. Call it first in a turn: it
+    /// Re-authorizes at least a little, and goes on while there is time. Call it first in a turn: it
     /// reads the log and the checkpoints from disk.
     pub(crate) fn reauthorize_while(&mut self, has_time: impl Fn() -> bool) -> Result<()> {
         self.reauthorize_some()?;
@@ -182,7 +182,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Saves a review's heads, or else the room's own, as they are just before `log_index`.
+    /// Saves the re-authorization's heads, or else the room's own, as they are just before
+    /// `log_index`.
     pub(crate) fn checkpoint_if_due(
         &mut self,
         log_index: LogIndex,
@@ -260,7 +261,7 @@ impl Engine {
         Ok(())
     }
 
-    /// The resolution of the review's heads. If that is costly, the review is blocked meanwhile.
+    /// The resolution of the re-authorization's heads. If that is costly, it waits for the result.
     fn state_so_far(&mut self, reauth: &mut Reauthorization) -> Result<Option<State>> {
         let state = self.resolve_for_reauth(reauth.heads.merge())?;
         reauth.is_blocked |= state.is_none();

@@ -1,7 +1,7 @@
-//! Getting past an edge whose state every peer denies (journal/the-join-boundary.md).
+//! Getting past a boundary event whose state no peer will supply (journal/the-join-boundary.md).
 //!
-//! That need not mean that the room has passed it by. Synapse tells no state at an event that it has
-//! rejected, and no server does at one whose child it was told the state at.
+//! The room may still have built on such an event. Synapse gives no state at an event that it has
+//! rejected, and a server that was supplied the state at its child knows none either.
 
 use ruma::EventId;
 use wade_graph::{AuthEvents, Event, Graph, Slot, State};
@@ -12,7 +12,7 @@ impl Engine {
     pub(crate) fn set_aside(&mut self, id: &EventId) -> Result<()> {
         let Some(index) = self.buffer.find(id)? else { return Ok(()) };
         let boundary_event = self.buffer.event(index)?;
-        // Once the join is settled, its parents are edges like any other.
+        // Once the state at the join is known, its parents are ordinary boundary events.
         if self.has_assumed_state(index)
             && (self.has_state_at_join() || !self.is_join_parent(&boundary_event))
         {
@@ -21,7 +21,7 @@ impl Engine {
         if let Some(origin) = self.unconfirmed_auth.cited_by(index)
             && self.pending.get(id).is_some()
         {
-            // Nothing need descend from a suspect, but the state before it follows from its parents'.
+            // An unconfirmed auth event may have no children, but its parents give its state too.
             self.request_parents(&boundary_event, &origin)?;
         }
         self.add_auth_events_to_graph(&boundary_event)?;
@@ -39,7 +39,10 @@ impl Engine {
     /// The auth events of `event` are among its ancestors. If its parents are lost, nothing else
     /// may lead to them, and they would never count in the state.
     fn add_auth_events_to_graph(&mut self, event: &Event) -> Result<()> {
-        let Some(origin) = self.pending.get(event.id()).map(|waiting| waiting.origin.clone()) else { return Ok(()) };
+        let Some(origin) = self.pending.get(event.id()).map(|waiting| waiting.origin.clone())
+        else {
+            return Ok(());
+        };
         for &index in &event.auth {
             if self.mode().auth_result(&self.buffer.meta(index)?).is_none()
                 && let Some(cited) = self.stored_as_received(index)?
@@ -51,8 +54,9 @@ impl Engine {
         Ok(())
     }
 
-    /// Our user's `event` follows an edge that is set aside, and must not wait with it (ruling 5).
-    /// `state` is that of all that is settled before it, and gives way once its parents are.
+    /// Our user's `event` follows a boundary event that is set aside, and must not wait with it
+    /// (ruling 5). `state` resolves those of its ancestors whose state is known, and is replaced once
+    /// its parents have theirs.
     pub(crate) fn assume_state_for_own_event(
         &mut self,
         event: &Event,

@@ -1,4 +1,4 @@
-//! The states that peers tell us, and putting them right when another peer proves them wrong.
+//! Peer-supplied states, and correcting them when another peer proves them wrong.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -18,7 +18,7 @@ use crate::{
 
 pub(crate) const SUPPLIED_FIELD: &str = "supplied states";
 
-/// The events of this stay whose state is a peer's word. All else is derived from them.
+/// The events of this participation whose state a peer supplied. All other states derive from those.
 pub(crate) type SuppliedAt = BTreeSet<EventIndex>;
 
 pub(crate) struct SuppliedStates {
@@ -78,11 +78,11 @@ impl Engine {
         self.check_create(state)?;
         let state = self.without_forgeries(state)?;
         let meta = self.buffer.meta(index)?;
-        // What we have worked out ourselves, or been told before, changes only by `replace_supplied_state`.
+        // A state that we derived, or were supplied before, changes only by `replace_supplied_state`.
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
             self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
             self.supplied.insert(index);
-            // The rest are told for backfill, and no verdict rests on them.
+            // The rest are supplied for backfill, and no verdict depends on them.
             if self.has_assumed_state(index)
                 || self.pending.get(id).is_some()
                 || self.is_at_join(index)?
@@ -106,7 +106,7 @@ impl Engine {
         Arc::make_mut(&mut self.supplied.unchecked).remove(&supplied_at);
     }
 
-    /// Replaces the state that we were told, unless it is no longer `old`.
+    /// Replaces a peer-supplied state, unless it is no longer `old`.
     pub(crate) fn replace_supplied_state(
         &mut self,
         supplied_at: EventIndex,
@@ -129,7 +129,7 @@ impl Engine {
         Ok(true)
     }
 
-    /// At the end of a review: the servers that a lie hid are owed what our users sent meanwhile.
+    /// After re-authorization: the servers that a lie hid are owed what our users sent meanwhile.
     pub(crate) fn add_hidden_destinations(&mut self) -> Result<()> {
         if !std::mem::take(&mut *self.supplied.was_corrected) {
             return Ok(());

@@ -1,9 +1,9 @@
 //! Auth events that nothing vouches for (journal/two-verdicts.md).
 //!
-//! An event that was fetched only because another cites it has passed check 4 and no more. If the
-//! state knows nothing of it, it may be a forgery that everyone else rejects. So it is placed like
-//! any other old event, and its verdict cascades. Its citers do not wait, since nobody may be able
-//! to tell the state before it.
+//! An event that was fetched only as an auth event has been checked only against its own auth events.
+//! If the state knows nothing of it, it may be a forgery that everyone else rejects. So it is added
+//! to the graph like any other old event, and its verdict cascades. Events that cite it do not wait,
+//! since no peer may be able to supply the state before it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,12 +19,12 @@ use crate::{
     engine::{Engine, backfill::lineage::Lineage, receive::intake::Arrival},
 };
 
-/// One that has been replaced more often than this is a suspect too.
+/// One that has been replaced more often than this is unconfirmed too.
 const STALE: usize = 64;
-/// A suspect that nobody can settle stays for good, and must not make every send dearer.
+/// An event that nobody can confirm is listed for good, and must not make every send slower.
 const MAX_TRACED: usize = 256;
 
-/// Those that are not yet settled, each with the server that first cited it.
+/// The unconfirmed auth events, each with the server that first cited it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct UnconfirmedAuth(BTreeMap<EventIndex, OwnedServerName>);
 
@@ -67,8 +67,9 @@ impl Engine {
         }
     }
 
-    /// `cited`, with each event that may yet fall with a suspect put back to the one it replaced.
-    /// Resolution can raise a suspect into the state, and our users' events must not fall with it.
+    /// `cited`, with each event that depends on an unconfirmed one put back to the one it replaced.
+    /// Resolution can bring a forgery into the state, and our users' events must not be rejected with
+    /// it.
     pub(crate) fn without_unconfirmed_auth(&self, cited: &AuthEvents) -> Result<AuthEvents> {
         let doubtful = self.unconfirmed_behind(cited)?;
         let firm = |event: &Arc<Event>| {
@@ -84,7 +85,8 @@ impl Engine {
         cited.iter().map(firm).collect()
     }
 
-    /// The events among `cited` and in their auth chain that are suspects, or rest on one.
+    /// The events among `cited` and in their auth chain that are unconfirmed, or depend on one that
+    /// is.
     fn unconfirmed_behind(&self, cited: &AuthEvents) -> Result<BTreeSet<EventIndex>> {
         let Some(&oldest) = self.unconfirmed_auth.0.keys().next() else {
             return Ok(BTreeSet::new());
@@ -114,7 +116,7 @@ impl Engine {
         auth_event: EventIndex,
         origin: &ServerName,
     ) -> Result<()> {
-        // If it has a row already, the review is coming to it.
+        // If it has a row already, re-authorization will reach it.
         if self.mode().auth_result(&self.buffer.meta(auth_event)?).is_none()
             && let Some(stored) = self.stored_as_received(auth_event)?
         {

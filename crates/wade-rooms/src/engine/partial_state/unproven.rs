@@ -1,4 +1,4 @@
-//! Old events that are held although their signatures could not be checked (ruling 4).
+//! Old events that are stored although their signatures could not be checked (ruling 4).
 //!
 //! Such an event counts only as a part of the state at our join, which witnesses check. Anybody
 //! could have written it, so it is never added to the graph. And if that state does not rest on
@@ -17,7 +17,7 @@ impl Engine {
         unproven.unlisted.insert(event);
     }
 
-    /// Puts a proven `copy` in place of the unproven one that is held.
+    /// Replaces the stored, unproven event with a proven `copy`.
     pub(crate) fn prove(&mut self, event: EventIndex, copy: &Verified) -> Result<()> {
         let unproven = Arc::make_mut(&mut self.unproven);
         unproven.all.remove(&event);
@@ -28,7 +28,7 @@ impl Engine {
         self.authenticate(event, Authenticity::Upheld)
     }
 
-    /// Notes that the state at our join has `events`, or has them in its auth chain.
+    /// Records that the state at our join has `events`, or has them in its auth chain.
     pub(crate) fn list_unproven(&mut self, events: &[EventIndex]) {
         let unproven = Arc::make_mut(&mut self.unproven);
         events.iter().for_each(|event| _ = unproven.unlisted.remove(event));
@@ -42,8 +42,8 @@ impl Engine {
         }
     }
 
-    /// Rejects the unlisted events that `auth_event` is or rests on. State resolution could
-    /// otherwise raise one of them into the state. A proven copy would still clear it.
+    /// Rejects the unlisted events among `auth_event` and its auth chain. State resolution could
+    /// otherwise bring one of them into the state. A proven copy would still clear it.
     pub(crate) fn reject_unlisted_behind(&mut self, auth_event: EventIndex) -> Result<()> {
         let Some(&oldest) = self.unproven.unlisted.first() else { return Ok(()) };
         let mut unvisited = BTreeSet::from([auth_event]);

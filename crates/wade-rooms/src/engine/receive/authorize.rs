@@ -1,4 +1,4 @@
-//! Check 5, that the state before an event allows it, under partial or under full state.
+//! Checking that the state before an event allows it, under partial or under full state.
 
 use ruma::OwnedEventId;
 use wade_graph::{
@@ -10,8 +10,8 @@ use super::resolve::Merge;
 use crate::full_state::full;
 use crate::{Result, engine::Engine};
 
-/// Which of an event's two judgements is meant. States of different worlds are never resolved
-/// together: they would conflict in every omitted member.
+/// Which of an event's two verdicts is meant. Partial and full states are never resolved together:
+/// they would conflict in every omitted member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AuthMode {
     Provisional { join: EventIndex },
@@ -37,7 +37,7 @@ impl Basis {
     }
 }
 
-/// The states after an event's parents, all of which are placed.
+/// The states after an event's parents, all of which are in the graph.
 pub(crate) struct Parents {
     pub(crate) states: Merge,
     provenance: Provenance,
@@ -57,7 +57,7 @@ impl AuthMode {
         }
     }
 
-    /// `None` if the event is not placed in this world.
+    /// `None` if the event has not been authorized in this mode.
     pub(crate) fn auth_result(self, meta: &EventMeta) -> Option<(AuthResult, Provenance)> {
         match self {
             Self::Provisional { join } => (meta.provisional)
@@ -74,7 +74,7 @@ impl AuthMode {
 }
 
 impl Engine {
-    /// Judges a held event whose row is at `log_index`, and records the judgement.
+    /// Authorizes a stored event whose row is at `log_index`, and records the verdict.
     pub(crate) fn authorize(
         &mut self,
         mode: AuthMode,
@@ -84,7 +84,7 @@ impl Engine {
     ) -> Result<AuthResult> {
         let before = basis.state;
         let meta = self.buffer.meta(event.index)?;
-        // What came with the join's answer is behind the state that we would judge it by.
+        // What came with the join's answer is older than the state that we would check it against.
         let is_behind = matches!(mode, AuthMode::Provisional { join } if event.index < join);
         let verdict = if meta.fails_auth_events {
             Verdict::Rejected
@@ -165,7 +165,7 @@ impl Engine {
         })
     }
 
-    /// `None` unless all of them are placed in `mode`.
+    /// `None` unless all of them have been authorized in `mode`.
     pub(crate) fn parents(&mut self, mode: AuthMode, pdu: &Pdu) -> Result<Option<Parents>> {
         let mut parents = self.parents_among(mode, pdu.prev_events())?;
         if let Some(parents) = parents.as_mut().filter(|_| self.vouches_for_its_past(pdu)) {

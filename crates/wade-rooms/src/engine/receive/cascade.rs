@@ -6,8 +6,8 @@ use wade_store::rooms::LogIndex;
 use crate::{Result, engine::Engine};
 
 impl Engine {
-    /// Messages are not in the index of citers, so each auth event notes the first row that
-    /// relied on it. A review from there finds all the others.
+    /// The index of citing events leaves out messages, so each auth event records the first row that
+    /// relied on it. Re-authorizing from there finds all the others.
     pub(crate) fn record_reliance(&mut self, event: &Event, log_index: LogIndex) -> Result<()> {
         for &cited in &event.auth {
             if self.buffer.meta(cited)?.first_cited.is_none_or(|first| first > log_index) {
@@ -17,8 +17,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Repeats check 4 on all that cites `changed`, and has the log reviewed from wherever any of
-    /// it was relied on.
+    /// Checks all that cites `changed` against its auth events again, and has the log re-authorized
+    /// from wherever any of it was relied on.
     pub(crate) fn cascade(&mut self, changed: EventIndex) -> Result<()> {
         let mut unvisited = vec![(changed, changed)];
         while let Some((cited, after)) = unvisited.pop() {
@@ -36,8 +36,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether check 4 could come out otherwise than it did. Running the rules is most of what it
-    /// costs to review a message, and they give the same answer for the same events.
+    /// Whether its auth events could now give another verdict. Running the rules is most of what it
+    /// costs to re-authorize a message, and they give the same answer for the same events.
     pub(crate) fn may_be_misassessed(&mut self, event: &Event) -> Result<bool> {
         let mut doubtful =
             self.reauth.has_restored() || self.buffer.meta(event.index)?.fails_auth_events;
@@ -47,7 +47,7 @@ impl Engine {
         Ok(doubtful)
     }
 
-    /// Repeats check 4, and says whether that changed if the event is rejected.
+    /// Checks it against its auth events again, and says whether the verdict changed.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
         let fails_auth_events =
             self.forgeries.contains(event.index) || self.check_cited(event, &event.auth)?.is_err();
@@ -59,8 +59,8 @@ impl Engine {
         Ok(before.is_rejected() != self.buffer.meta(event.index)?.is_rejected())
     }
 
-    /// An intact copy has replaced a stripped one. A redaction strips fields that the rules read,
-    /// such as a power-level event's `notifications`.
+    /// An intact copy has replaced a redacted one. Redaction removes fields that the rules read, such
+    /// as a power-level event's `notifications`.
     pub(crate) fn reconsider_restored(&mut self, index: EventIndex) -> Result<()> {
         let event = self.buffer.event(index)?;
         if !event.loses_rules_when_redacted() {
@@ -71,7 +71,7 @@ impl Engine {
         self.reassess(&event)?;
         let meta = self.buffer.meta(index)?;
         if self.is_boundary_event(&event) {
-            // It may be in the auth chain of a state that we were told, and so in any merge.
+            // It may be in the auth chain of a peer-supplied state, and so in any merge.
             self.reauthorize_from(LogIndex::MIN);
         } else if let Some(log_index) = meta.log_index.filter(|_| meta.under_full_state.is_some()) {
             self.reauthorize_from(log_index);

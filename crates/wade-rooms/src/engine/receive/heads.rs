@@ -114,7 +114,7 @@ pub(crate) struct Predecessors {
 }
 
 impl Predecessors {
-    /// Only what is placed in `mode` before `log_index` counts as placed.
+    /// Only events that were authorized in `mode` before `log_index` count as being in the graph.
     pub(crate) fn of(
         buffer: &mut WriteBuffer,
         mode: AuthMode,
@@ -185,7 +185,7 @@ impl Heads {
         Merge::from_iter(self.states()).partial_since(self.partial_since)
     }
 
-    /// Notes that an accepted event follows `predecessors`.
+    /// Records that an accepted event follows `predecessors`.
     pub(crate) fn supersede(&mut self, predecessors: &Predecessors) {
         for index in &predecessors.in_graph {
             self.states.remove(index);

@@ -22,7 +22,7 @@ const MOST_OWED_STEPS: usize = 1000;
 pub enum Arrival {
     /// In a transaction. It is on disk when that is acknowledged.
     Pushed,
-    /// In answer to a request. Only what is wanted, or comes to be wanted by the rest, is kept.
+    /// In answer to a request. Only missing events are kept, with those that they turn out to need.
     Fetched,
 }
 
@@ -85,8 +85,8 @@ impl Engine {
     fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
         if let Some(index) = self.stored_copy(&event)? {
             let is_in_graph = self.mode().auth_result(&self.buffer.meta(index)?).is_some();
-            // It is in the state that we joined with, or in history: placing it would cost a
-            // request for the state before it.
+            // It is in the state that we joined with, or in history. Adding it to the graph would
+            // cost a request for the state before it.
             let is_past = self.log.join_boundary().is_after(&event);
             if is_in_graph || is_past && self.pending.get(event.id()).is_none() {
                 return Ok(());
@@ -98,7 +98,7 @@ impl Engine {
     }
 
     fn take_fetched(&mut self, mut events: Vec<Verified>, origin: &ServerName) -> Result<()> {
-        // Each one makes its own parents and auth events wanted, so the newest go first.
+        // Each one makes its own parents and auth events needed, so the newest go first.
         events.sort_by_key(|event| Reverse(event.depth()));
         let mut unneeded = usize::MAX;
         while events.len() < unneeded {
@@ -303,7 +303,7 @@ impl Engine {
         Ok(self.parents(self.mode(), event)?.is_some())
     }
 
-    /// Whether we would sooner be told the state before it than follow its parents.
+    /// Whether we ask a peer for the state before it, and do not follow its parents.
     pub(crate) fn is_boundary_event(&self, pdu: &Pdu) -> bool {
         self.log.join_boundary().is_after(pdu) || self.is_join_parent(pdu)
     }
@@ -336,7 +336,7 @@ impl Engine {
             if self.mode().auth_result(&meta).is_some() {
                 return Ok(());
             }
-            // An outlier needs only to be placed.
+            // An outlier needs only to be added to the graph.
             if let Some(stored) = self.stored_as_received(index)? {
                 self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
             }
@@ -345,7 +345,7 @@ impl Engine {
         Ok(())
     }
 
-    /// A held event, in the form in which it can be pending. An unproven one has no such form.
+    /// A stored event, in the form in which it can be pending. An unproven one has no such form.
     #[expect(clippy::disallowed_methods, reason = "it was verified before it was stored")]
     pub(crate) fn stored_as_received(
         &mut self,

@@ -42,7 +42,7 @@ impl Payer {
     }
 }
 
-/// Who is told when a merge has been resolved.
+/// Who waits for a merge to be resolved.
 pub(crate) enum Waiter {
     Pending(OwnedEventId),
     Caller(oneshot::Sender<()>),
@@ -102,7 +102,7 @@ impl MergeQueue {
         Some(queue[0].clone())
     }
 
-    /// Frees the place of a merge that has run until `now`, and charges for the time that it `took`.
+    /// Frees the slot of a merge that has run until `now`, and charges for the time that it `took`.
     pub(crate) fn charge(&mut self, merge: &Merge, now: Instant, took: Duration, is_crowd: bool) {
         for (payer, _) in self.running.extract_if(.., |(_, running)| running == merge) {
             let rate = match payer {

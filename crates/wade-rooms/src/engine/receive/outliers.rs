@@ -1,4 +1,4 @@
-//! Storing an event once its auth chain is stored, and check 4: its own auth events allow it.
+//! Storing an event once its auth chain is stored, and checking that its own auth events allow it.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -14,11 +14,11 @@ use crate::{
     engine::{Demand, Engine},
 };
 
-/// Where an event's auth events are, or which of them are not held.
+/// Where an event's auth events are, or which of them are not stored.
 pub(crate) type Authorizers = Result<Vec<EventIndex>, Vec<OwnedEventId>>;
 
 impl Engine {
-    /// Holds as many of `events` as it can, and gives back the rest.
+    /// Stores as many of `events` as it can, and gives back the rest.
     pub(crate) fn store_outliers(
         &mut self,
         mut events: Vec<Verified>,
@@ -43,7 +43,7 @@ impl Engine {
         Ok(waiting.into_values().flatten().collect())
     }
 
-    /// Holds an event whose auth events must be held already.
+    /// Stores an event whose auth events must be stored already.
     pub(crate) fn store_outlier(&mut self, event: Verified) -> Result<Arc<Event>> {
         if let Some(index) = self.stored_copy(&event)? {
             return self.buffer.event(index);
@@ -52,7 +52,7 @@ impl Engine {
         self.store_event(event, auth, Demand::Soon)
     }
 
-    /// The event's number if it is held. If this copy is the better one, it is kept instead.
+    /// The event's number if it is stored. If this copy is the better one, it is kept instead.
     pub(crate) fn stored_copy(&mut self, event: &Verified) -> Result<Option<EventIndex>> {
         let Some((index, body)) = self.buffer.find_copy(event.id())? else { return Ok(None) };
         let is_unproven = self.unproven.contains(index);
@@ -86,7 +86,7 @@ impl Engine {
         self.authorizers(pdu)?.map_err(|mut lacking| Error::Lacks(lacking.swap_remove(0)))
     }
 
-    /// An event that fails check 4 is stored all the same, since later events may name it.
+    /// An event that fails its auth events is stored all the same, since later events may cite it.
     pub(crate) fn store_event(
         &mut self,
         event: Verified,

@@ -9,7 +9,7 @@ use wade_store::{Batch, rooms::PendingRecord};
 use super::intake::Arrival;
 use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part, fair_list::FairList};
 
-/// With this much [`weight`] of its own pending, a server is told to wait.
+/// With this much [`weight`] of its own pending, a server's events are refused for now.
 const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
 /// With this much pending in all, so is every server that has more than a transaction's worth.
 const IN_ALL: usize = if cfg!(test) { 1000 } else { 60_000 };
@@ -22,7 +22,7 @@ pub(crate) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
     weight: usize,
     by_origin: HashMap<OwnedServerName, usize>,
-    /// Who is to be looked at again when an event is held or placed.
+    /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
     ready: VecDeque<OwnedEventId>,
     /// Those that wait for the heads to be fewer.
@@ -79,7 +79,7 @@ impl Pending {
         self.by_origin.get(origin).copied().unwrap_or(0)
     }
 
-    /// Notes that one of `origin`'s events weighed `old`, and now weighs `new`.
+    /// Records that one of `origin`'s events weighed `old`, and now weighs `new`.
     fn reweigh(&mut self, origin: OwnedServerName, old: usize, new: usize) {
         self.weight = self.weight + new - old;
         match self.weight_of(&origin) + new - old {
@@ -97,7 +97,7 @@ impl Pending {
         self.get(id).is_some_and(|waiting| waiting.is_needed)
     }
 
-    /// Whether [`Self::request`] has been told already that `child` needs this pending one as a parent.
+    /// Whether `child` has already [requested](Self::request) this pending event as a parent.
     pub(crate) fn is_needed_by(&self, id: &EventId, child: &EventId) -> bool {
         self.is_needed(id) && self.waiters.get(id).is_some_and(|waiters| waiters.contains(child))
     }
@@ -113,7 +113,7 @@ impl Pending {
         self.get(event.id()).is_some_and(|waiting| !(waiting.is_cited && has_child()))
     }
 
-    /// The events that wait for `parent` to be placed, each with its origin.
+    /// The events that wait for `parent` to be added to the graph, each with its origin.
     pub(crate) fn children_of(&self, parent: &EventId) -> Vec<(OwnedEventId, OwnedServerName)> {
         let waiters = self.waiters.get(parent).into_iter().flatten().filter_map(|id| self.get(id));
         let children = waiters.filter(|waiting| waiting.needed_as == NeededAs::Parent);
@@ -187,7 +187,7 @@ impl Pending {
         self.waiters.entry(awaited.to_owned()).or_default().insert(waiter.to_owned());
     }
 
-    /// As [`Self::wait`], and sees to it that `awaited`, which is not held, does get further.
+    /// As [`Self::wait`], and also has `awaited` fetched if it is missing.
     pub(crate) fn request(&mut self, awaited: &EventId, request: MissingEvent) {
         self.wait(&request.cited_by, awaited);
         if let Some(waiting) = self.events.get_mut(awaited) {

@@ -92,7 +92,7 @@ impl Default for Merges {
 }
 
 impl Merges {
-    /// Has `merge` resolved in the background, and `waiter` told afterwards.
+    /// Has `merge` resolved in the background, and `waiter` woken afterwards.
     pub(crate) fn request(&mut self, payer: Payer, merge: Merge, waiter: Option<Waiter>) {
         self.queue.push(payer, merge, waiter);
     }
@@ -123,7 +123,7 @@ impl Merges {
 }
 
 impl Engine {
-    /// `None` if it would hold up the room.
+    /// `None` if it would stall the room.
     pub(crate) fn resolve_if_cheap(&mut self, merge: &Merge) -> Result<Option<State>> {
         self.resolve_within(merge, self.cache().tuning.resolution_reads)
     }

@@ -1,8 +1,9 @@
 //! Keeping each sender's events in order when some arrive without their parents.
 //!
-//! A peer's event can be overtaken only by way of a *leap*: one placed before its parents. So
-//! nothing is noted until a room's first leap, and only an event that is shallower than a leap is
-//! looked up. The notes go to disk in sorted batches, and until then the log itself keeps them safe.
+//! A peer's event can be overtaken only by way of a *skip*: an event added to the graph before its
+//! parents. So nothing is recorded until a room's first skip, and only an event that is shallower
+//! than a skip is looked up. The records go to disk in sorted batches, and until then a restart can
+//! rebuild them from the log.
 
 use std::collections::BTreeMap;
 
@@ -72,7 +73,7 @@ impl Engine {
                 .is_some_and(|&last| last != event.hash())
     }
 
-    /// `event` is about to be placed without its parents.
+    /// `event` is about to be added to the graph without its parents.
     pub(crate) fn record_skip(&mut self, event: &Pdu) {
         let (latest, depth) = (self.log.end(), event.depth());
         *self.sender_order.skips = Some(match *self.sender_order.skips {
@@ -115,7 +116,7 @@ impl Engine {
     }
 
     /// Only for a commit, since nothing can read the batch before then. One event from beyond the
-    /// leaps overtakes all that they left behind, so each sender costs one write for each gap.
+    /// skips overtakes all that they left behind, so each sender costs one write for each gap.
     pub(crate) fn flush_sender_order_if_due(&mut self) {
         let (room, end) = (self.cache().number, self.log.end());
         let every = self.cache().tuning.sender_order_flush_every;
@@ -132,8 +133,8 @@ impl Engine {
         *self.sender_order.skips = Some(Skips { flushed_until: end, ..skips });
     }
 
-    /// A client that was there for an earlier stay has been shown its events too. They are filed
-    /// now, since a restart reads only one stay's rows, and kept in memory until then.
+    /// A client may have been shown the events of an earlier participation too. Their records are
+    /// flushed now, since a restart reads only the latest participation's rows.
     pub(crate) fn carry_sender_order_into(&mut self, participation: u32) -> Result<()> {
         self.sender_order.signed.clear();
         let Some(skips) = *self.sender_order.skips else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! What follows from a change of the current state: our users' memberships, and the audience.
+//! What follows from a change of the current state: our users' memberships, and the destinations.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use wade_graph::{Change, Entry, Event, Graph, Membership, Prefix, RoomState, Ser
 
 use crate::{Result, cache::ReadCache, engine::Engine};
 
-/// The state that the rest of the server has been told of, and what is read from it all the time.
+/// The state as the rest of the server knows it, and what is read from it all the time.
 pub(crate) struct Announced {
     state: RoomState,
     local_members: u32,
@@ -34,7 +34,7 @@ impl Announced {
 impl Engine {
     pub(crate) fn refresh_acl(&mut self) -> Result<()> {
         let event = self.state().event(&self.buffer, StateEventType::RoomServerAcl)?;
-        // Not by number: an intact copy may have replaced a stripped one.
+        // Not by number: an intact copy may have replaced a redacted one.
         if event.as_ref().map(Arc::as_ptr) != self.announced.acl_event.as_ref().map(Arc::as_ptr) {
             let parsed = event.as_deref().map(|event| ServerAcl::set_by(event));
             (self.announced.acl_event, self.announced.acl) =
@@ -54,7 +54,7 @@ impl Engine {
         for change in old.known().diff(&self.buffer, new.known(), self.local_prefix())? {
             self.record_membership(change, new)?;
         }
-        // A join and the end of a resync replace the audience whole, which costs far less.
+        // A join and the end of a resync replace all the destinations at once, which costs far less.
         if old.is_partial() == new.is_partial() && old.known() != State::EMPTY {
             let changes = old.known().diff(&self.buffer, new.known(), Prefix::MEMBERS)?;
             let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);

@@ -20,7 +20,7 @@ use crate::{
     },
 };
 
-/// When a user said that they want no more of the room.
+/// When a user left the room, declined an invite to it or forgot it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Departure {
     events_end: EventIndex,

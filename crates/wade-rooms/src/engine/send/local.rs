@@ -176,7 +176,7 @@ impl Engine {
 
         let mut cited = self.without_unconfirmed_auth(&actual)?;
         let mut event = self.sign(draft, &parents, &cited, now)?;
-        // A user whom only a suspect entitles is entitled to nothing if it falls.
+        // If only an unconfirmed auth event allows it, the user has no right without that one.
         if !cited.same_as(&actual) && cited.check_cited(self.version, &event).is_err() {
             (event, cited) = (self.sign(draft, &parents, &actual, now)?, actual);
         }

@@ -40,8 +40,10 @@ impl Engine {
         let parents = self.heads.to_merge();
         let mut refusal = Error::invalid("this server has no member in the room");
         for sender in self.possible_senders()? {
-            if self.cache().store.account(&sender)?.is_some_and(|account| account.is_deactivated) { continue; }
-let (kind, content) = (DUMMY_EVENT.into(), Default::default());
+            if self.cache().store.account(&sender)?.is_some_and(|account| account.is_deactivated) {
+                continue;
+            }
+            let (kind, content) = (DUMMY_EVENT.into(), Default::default());
             let draft = Draft { sender, kind, state_key: None, content };
             match self.build_after(&parents, &draft, now).and_then(|event| self.admit(event)) {
                 Err(error @ Error::Unauthorized(_)) => refusal = error,

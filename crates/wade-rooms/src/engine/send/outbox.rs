@@ -169,7 +169,7 @@ impl Engine {
         if self.author(event) == Author::Theirs || auth_result.verdict != Verdict::Accepted {
             return Ok(());
         }
-        // The audience is that of now, and may have servers that were not there for the event.
+        // The destinations are the present ones, and may have joined after the event.
         let then = self.buffer.meta(event.index)?.state_before().unwrap_or(self.state());
         let then = HistoryVisibility::in_state(&self.buffer, then)?;
         let is_unchanged = [auth_result.before, auth_result.after].contains(&self.state().known());

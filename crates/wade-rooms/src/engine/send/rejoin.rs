@@ -1,5 +1,5 @@
-//! Keeping a user's events in order when they come back through a resident that may not have heard
-//! their last words. The join does not descend from those, so their next event must (journal/lost-disks.md).
+//! Keeping a user's events in order when they rejoin through a resident that may not have their last
+//! event. The join does not descend from that, so their next event must (journal/lost-disks.md).
 
 use std::collections::BTreeMap;
 
@@ -17,27 +17,28 @@ use crate::{
     },
 };
 
-/// How far back in a stay's outbox they are sought. Older ones have had time to be delivered.
+/// How far back in the outbox a user's last event is sought. Older ones have had time to be
+/// delivered.
 const OUTBOX_ROWS: u32 = 1000;
 /// How many changes of a user's membership are looked through, for the one that took them out.
 const REACH: usize = 32;
 
-/// For each of our users whose events may not yet descend from those of an earlier stay.
+/// For each of our users whose events may not yet descend from those of an earlier participation.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LastSentByUser(BTreeMap<OwnedUserId, LastSent>);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastSent {
     last_event: EventIndex,
-    /// Their leave or removal, unless it crossed the words. Whoever has it has heard them.
+    /// Their leave or removal, if it descends from their last event. Whoever has it has that too.
     exit: Option<EventIndex>,
     cited_by: Option<EventIndex>,
 }
 
 impl Engine {
-    /// Before a new stay begins. Only the disk is consulted, so a restart changes nothing.
+    /// Before a new participation begins. Only the disk is consulted, so a restart changes nothing.
     pub(crate) fn record_last_sent(&mut self) -> Result<()> {
-        // Whatever cited them could not be placed either.
+        // Nobody could add an event that cited them to the graph either.
         if self.confirmation.is_refuted() {
             self.last_sent.0.clear();
             return Ok(());
@@ -80,14 +81,15 @@ impl Engine {
         Ok(follows.then_some(exit.index))
     }
 
-    /// Whether whatever has `state` before it is known to descend from the last words.
+    /// Whether whatever has `state` before it is known to descend from the user's last event.
     fn is_known_to_follow(&self, sent: LastSent, state: State) -> Result<bool> {
         let Some(exit) = sent.exit else { return Ok(false) };
         Lineage::of(state, REACH).includes(&self.buffer, &*self.buffer.event(exit)?)
     }
 
-    /// Just after the join, which had `state` before it. Words from a stay that never turned full
-    /// have no state, so they become edges, and the review has one for them before it needs it.
+    /// Just after the join, which had `state` before it. Events that we sent during an earlier
+    /// partial join have no known state. They are treated as boundary events, so that a peer supplies
+    /// it before re-authorization needs it.
     pub(crate) fn assume_state_at_last_events(
         &mut self,
         state: State,
@@ -106,8 +108,8 @@ impl Engine {
         Ok(())
     }
 
-    /// What `user` must cite beside parents that resolve to `state`. Words whose state nobody could
-    /// tell us are left out, since all that followed them would wait for it (ruling 5).
+    /// What `user` must cite beside parents that resolve to `state`. An event whose state no peer
+    /// would supply is left out, since all that followed it would wait for that (ruling 5).
     pub(crate) fn uncited_last_event(
         &mut self,
         user: &UserId,
@@ -153,8 +155,8 @@ impl Engine {
         Ok(mode.auth_result(&meta).is_some() && !mode.rejects(&meta))
     }
 
-    /// The state before an event that we admit. Last words are from another stay and have no
-    /// provisional state worth the name, so until the review they are left out.
+    /// The state before an event of our own. A parent from an earlier participation has no
+    /// provisional state, so it is left out until re-authorization.
     pub(crate) fn derive_own(&mut self, event: &Pdu) -> Result<Option<Basis>> {
         let mut ids = event.prev_events().to_vec();
         if let Some(sent) = self.last_sent.0.get(event.sender()).filter(|_| self.join.is_partial())
@@ -175,7 +177,7 @@ impl Engine {
             self.confirmation.extend_to(event.index);
             self.last_sent.0.insert(event.sender().to_owned(), sent);
         }
-        // The review may yet reject what has cited them.
+        // Re-authorization may yet reject the event that has cited it.
         if self.is_known_to_follow(sent, before)?
             || !self.join.is_partial() && self.is_followed(sent)?
         {

@@ -207,7 +207,8 @@ fn a_timestamp_may_be_negative_and_still_breaks_ties() {
     }
 }
 
-/// Gives `server` an event that is `like` another but for `changes`, which the model cannot judge.
+/// Gives `server` an event that is `like` another but for `changes`, which the model cannot
+/// authorize.
 fn verdict_on(server: &mut Server, like: &Verified, changes: Value) -> (OwnedEventId, Verdict) {
     let version = server.view().version();
     let changes = changes.as_object().unwrap().iter();

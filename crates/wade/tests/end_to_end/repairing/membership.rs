@@ -91,7 +91,7 @@ async fn is_back(user: &User, room: &str) {
 }
 
 #[tokio::test]
-async fn a_join_whose_state_nobody_can_tell_is_made_again() {
+async fn a_join_whose_state_nobody_knows_is_made_again() {
     let mut scene = Scene::new(Speaks::PlainMatrix).await;
     scene.other.gate.hold("/state");
     scene.join_on_a_limb().await;
@@ -99,7 +99,7 @@ async fn a_join_whose_state_nobody_can_tell_is_made_again() {
 }
 
 #[tokio::test]
-async fn a_join_that_nobody_can_place_is_made_again_for_all_who_were_not_removed() {
+async fn a_join_that_nobody_can_add_to_the_graph_is_made_again_for_all_who_were_not_removed() {
     let mut scene = Scene::new(Speaks::Wade).await;
     scene.join_on_a_limb().await;
     let Scene { room, hub, other, home, .. } = &scene;
