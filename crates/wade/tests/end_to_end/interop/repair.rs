@@ -82,7 +82,7 @@ async fn a_merge_leaves_synapse_with_our_state_and_its_users_see_no_dummy_event(
         converge(user, &bob, room).await;
     }
 
-    [hub_gate, other_gate, synapse_gate].iter().for_each(|gate| gate.release());
+    [&hub_gate, &other_gate, &synapse_gate].iter().for_each(|gate| gate.release());
 
     has_membership(&sam, room, &tom, "ban").await;
     converge(&sam, &ada, room).await;
@@ -122,7 +122,7 @@ async fn synapse_is_shown_a_ban_that_crossed_the_join_of_its_only_user() {
     sam.join(room, other.name()).await;
     converge(&sam, &bob, room).await;
 
-    [hub_gate, other_gate].iter().for_each(|gate| gate.release());
+    [&hub_gate, &other_gate].iter().for_each(|gate| gate.release());
 
     let is_out =
         async || (sam.get("/joined_rooms").await.ok()["joined_rooms"] == json!([])).then_some(());
