@@ -127,17 +127,18 @@ impl Pager {
         Ok(read.await?)
     }
 
-    /// Goes back a stay at a time, since the history before each may have to be fetched.
+    /// Goes back a participation at a time, since the history before each may have to be fetched.
     async fn page_back(
         self: &Arc<Self>,
         remote: &Remote,
         mut rest: Range<LogIndex>,
     ) -> Result<Page> {
-        let (mut entries, mut backfills) = (Vec::new(), 0);
+        let (mut entries, mut backfills, mut passed_gap) = (Vec::new(), 0, None);
         while !rest.is_empty() {
-            let stay = rest.end.previous().participation();
-            let gap = self.room.read(move |view| view.gap(stay)).await?;
-            let floor = gap.as_ref().map_or(LogIndex::floor_of(stay), |gap| gap.oldest);
+            let participation = rest.end.previous().participation();
+            let gap = self.room.read(move |view| view.gap(participation)).await?;
+            let gap = gap.filter(|_| passed_gap != Some(participation));
+            let floor = gap.as_ref().map_or(LogIndex::floor_of(participation), |gap| gap.oldest);
             let floor = floor.clamp(rest.start, rest.end);
             let page = self.page(floor..rest.end, self.limit() - entries.len()).await?;
             entries.extend(page.entries);
@@ -147,14 +148,17 @@ impl Pager {
             }
             if gap.is_some() && !rest.is_empty() {
                 backfills += 1;
-                if remote.backfill(&self.room, stay).await? {
+                if remote.backfill(&self.room, participation).await? {
                     continue;
                 } else if !entries.is_empty() {
                     // The next request tries again, and only then passes over the gap.
                     break;
                 }
+                // The room's creation may lie beyond it.
+                passed_gap = Some(participation);
+                continue;
             }
-            rest.end = LogIndex::floor_of(stay);
+            rest.end = LogIndex::floor_of(participation);
         }
         Ok(Page { entries, rest: Some(rest).filter(|rest| !rest.is_empty()) })
     }

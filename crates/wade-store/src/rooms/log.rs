@@ -36,7 +36,7 @@ impl LogIndex {
         Self(u64::from(participation) << PARTICIPATION_BITS | 1 << (PARTICIPATION_BITS - 1))
     }
 
-    /// Below every place of a stay, backfilled ones too, and above those of the stay before.
+    /// The lowest row of a participation. Only the room's creation is ever put there.
     pub fn floor_of(participation: u32) -> Self {
         Self(u64::from(participation) << PARTICIPATION_BITS)
     }

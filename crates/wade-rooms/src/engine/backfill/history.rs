@@ -271,16 +271,16 @@ impl Engine {
 
     /// A hidden event takes a row too, so that a long run of them counts as progress.
     fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
-        let mut log_index = gap.oldest.previous();
-        // A branch can turn up after the rest, and clients stop scrolling at the room's creation.
-        if let Some(first) = self.buffer.log_row(gap.oldest)?
-            && *self.buffer.event(first.event)?.kind() == TimelineEventType::RoomCreate
-        {
-            self.buffer.set_log_row(LogRow { log_index, ..first });
-            self.buffer.amend(first.event, |meta| meta.log_index = Some(log_index))?;
-            log_index = first.log_index;
-        }
-        gap.oldest = gap.oldest.previous();
+        // Clients stop scrolling at the room's creation, and a branch can turn up after the rest.
+        let floor = LogIndex::floor_of(gap.oldest.participation());
+        let is_creation =
+            *event.kind() == TimelineEventType::RoomCreate && display != Display::Hidden;
+        let log_index = if is_creation && self.buffer.log_row(floor)?.is_none() {
+            floor
+        } else {
+            gap.oldest = gap.oldest.previous();
+            gap.oldest
+        };
         let state = RoomState::Partial(PartialState::new(gap.state));
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         if display != Display::Hidden {
