@@ -436,7 +436,7 @@ impl Room {
         self.writer.call(end).await
     }
 
-    /// Extends a stay's history with those events of `history` that continue it.
+    /// Extends a participation's history with those events of `history` that continue it.
     pub async fn backfill(&self, participation: u32, history: History) -> Result<Backfilled> {
         self.writer.call(move |engine| engine.backfill(participation, &history)).await
     }

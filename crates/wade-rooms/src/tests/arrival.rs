@@ -26,7 +26,7 @@ pub(super) fn arrive_in_any_order(case: &Case) {
     order.extend(model.order.iter().filter(|_| rng.random_bool(0.3)).cloned());
     order.shuffle(rng);
     for (at, id) in order.iter().enumerate() {
-        // Of two copies of an event, the first is stripped.
+        // Of two copies of an event, the first is redacted.
         if order[at + 1..].contains(id) {
             server.push_redacted(&model, id);
         } else {

@@ -23,7 +23,7 @@ fn a_partial_join_and_a_resync_equal_having_been_there_all_along() {
 }
 
 #[test]
-fn so_they_do_if_some_states_are_denied_for_a_while() {
+fn so_they_do_if_some_states_are_unavailable_for_a_while() {
     for_seeds(300, |case| join_late(case, 240, Peers::SupplyOrDeny));
 }
 

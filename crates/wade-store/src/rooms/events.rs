@@ -109,7 +109,7 @@ impl Store {
         unpack::<Record<'_>>(&bytes)?.summary()
     }
 
-    /// Visits those of `hashes` that are held, in the order on disk, and gives back the others.
+    /// Visits those of `hashes` that are stored, in the order on disk, and gives back the others.
     pub fn find_events(
         &self,
         room: RoomNumber,
@@ -228,7 +228,7 @@ impl Store {
 }
 
 impl Batch {
-    /// `parents` has the numbers of those of its `prev_events` that are held, in their order.
+    /// `parents` has the numbers of those of its `prev_events` that are stored, in their order.
     pub fn add_event(
         &mut self,
         room: RoomNumber,

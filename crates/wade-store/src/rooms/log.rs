@@ -17,9 +17,9 @@ use crate::{
 const PARTICIPATION_BITS: u32 = 40;
 const ROWS_AT_ONCE: usize = 1024;
 
-/// A place in a room's log. It serves clients as a pagination token.
+/// A position in a room's log. It serves clients as a pagination token.
 ///
-/// Each *stay*, from this server's join until its last user leaves, has a stretch of its own.
+/// Each *participation*, from this server's join until it joins again, has a stretch of its own.
 /// Live events count up from the middle of the stretch and backfilled ones count down, so
 /// history fetched later still lands between the right neighbours.
 #[derive(
@@ -31,7 +31,7 @@ impl LogIndex {
     pub const MIN: Self = Self(0);
     pub const MAX: Self = Self(i64::MAX as u64);
 
-    /// The place of the first live event of a stay.
+    /// The row of the first live event of a participation.
     pub fn start_of(participation: u32) -> Self {
         Self(u64::from(participation) << PARTICIPATION_BITS | 1 << (PARTICIPATION_BITS - 1))
     }

@@ -12,7 +12,7 @@ use crate::{
     value::{Packed, column_type, params},
 };
 
-/// A place in a room's outbox, counting from zero without gaps.
+/// A position in a room's outbox, counting from zero without gaps.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

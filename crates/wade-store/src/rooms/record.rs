@@ -36,7 +36,7 @@ enum Parent {
 }
 
 impl Record<'_> {
-    /// `parents` has the numbers of those of its `prev_events` that are held, in their order.
+    /// `parents` has the numbers of those of its `prev_events` that are stored, in their order.
     pub(super) fn pack(event: &Event, body: Body, parents: &[Option<EventIndex>]) -> Vec<u8> {
         let packed = PackedPdu::of(event);
         let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {

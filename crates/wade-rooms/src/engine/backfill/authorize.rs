@@ -20,6 +20,8 @@ use crate::{
 
 /// Further back than this many changes of one slot, an event's own auth events stand.
 const REACH: usize = 10_000;
+/// A join at the peak of a large room has about a hundred.
+const MAX_SUPPLIED_STATES: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum BackfillVerdict {
@@ -68,7 +70,7 @@ impl Engine {
                 return Ok(BackfillVerdict::Bad);
             } else if meta.under_full_state.is_some()
                 || backfill_auth.lineage.includes(&self.buffer, &link)?
-                || self.is_in_full_state(&link)?
+                || self.is_in_a_full_state(&link)?
             {
                 backfill_auth.good.insert(index);
             } else if backfill_auth.disowned.iter().any(|id| id == link.id()) {
@@ -100,12 +102,20 @@ impl Engine {
         Ok(BackfillVerdict::Good)
     }
 
-    /// Such an event may come from a branch that our join did not cite.
-    fn is_in_full_state(&self, event: &Event) -> Result<bool> {
-        let (Some(state), Some(slot)) = (self.state().full(), event.slot()) else {
-            return Ok(false);
-        };
-        Ok(state.0.get(&self.buffer, slot)?.is_some_and(|entry| entry.event == event.index))
+    /// Whether our full state has `event`, or a peer-supplied one does. It may come from a branch
+    /// that our join did not cite.
+    fn is_in_a_full_state(&mut self, event: &Event) -> Result<bool> {
+        let Some(slot) = event.slot() else { return Ok(false) };
+        let mut states = Vec::from_iter(self.state().full().map(|state| state.0));
+        for &at in self.supplied.at().iter().rev().take(MAX_SUPPLIED_STATES) {
+            states.extend(self.buffer.meta(at)?.supplied_state);
+        }
+        for state in states {
+            if state.get(&self.buffer, slot)?.is_some_and(|entry| entry.event == event.index) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Where the lineage does not know, what the event cites stands in.

@@ -103,7 +103,7 @@ struct Reauthorization {
     history: Range<LogIndex>,
 }
 
-/// What a review can say of the state before an event.
+/// What re-authorization knows of the state before an event.
 #[derive(Debug)]
 enum Before {
     Known(State),
