@@ -50,6 +50,10 @@ again. Without that, a plain peer that missed it would wait for a repair round.
 **A join can survive as nothing but an auth event.** In seed 2455 with all twists, a message's parent was lost, and
 every server held its sender's join and never added it to the graph. When no peer knows the state before an event, its auth events are now added like news.
 
+**A server that had left kept the last copy to itself,** in 2 of 400 seeds with quarrels or changing join rules. Nobody asks a server that
+is out. So it now goes on comparing heads with Wade servers for an hour after its last news.
+
 ## Whether it still stands
 
 Yes. An event whose only copy came in the answer to a join that never completed is no tip, and does not spread.
+Nor does a server that is out hand over its tips, or anything to plain peers.

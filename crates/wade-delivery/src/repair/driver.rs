@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     mem,
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use rand::seq::SliceRandom;
@@ -23,10 +23,15 @@ use super::{
 };
 use crate::transaction::MAX_PDUS;
 
+/// For how long after its last news we compare heads in a room that we are out of. Ours may be the
+/// only copy of an event, and nobody asks a server that is out.
+const HANDOVER: Duration = Duration::from_hours(1);
+
 pub(super) struct Driver {
     room: Room,
     shared: Arc<Shared>,
     machine: Machine,
+    last_news: Instant,
     /// Each ends with the tips that it has pushed.
     rounds: JoinSet<(OwnedServerName, Outcome, Vec<EventHash>)>,
     /// Those of our present tips that each plain peer has been pushed.
@@ -38,8 +43,14 @@ impl Driver {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
-        let driver =
-            Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
+        let driver = Self {
+            room,
+            shared,
+            machine,
+            last_news: Instant::now(),
+            rounds: JoinSet::new(),
+            pushed_tips: HashMap::new(),
+        };
         spawn_worker("repair", driver.run(claims));
         handle
     }
@@ -55,7 +66,7 @@ impl Driver {
                         continue;
                     }
                     let before = mem::replace(&mut end, status.borrow().log_end);
-                    last = now;
+                    (last, self.last_news) = (now, Instant::now());
                     // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
@@ -79,13 +90,18 @@ impl Driver {
     }
 
     async fn make_rounds(&mut self) {
-        let mut peers = peers_of(&self.room, &self.shared).await.unwrap_or_else(|error| {
+        let peers = match self.last_news.elapsed() < HANDOVER {
+            true => servers_in(&self.room, &self.shared).await,
+            false => peers_of(&self.room, &self.shared).await,
+        };
+        let mut peers = peers.unwrap_or_else(|error| {
             tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
             Peers::default()
         });
         let status = self.room.status();
         // Until we know who was in the room when, we cannot tell what may be pushed to whom.
-        if status.state.is_partial() {
+        // And a plain peer shows its heads only to a server with a member.
+        if status.state.is_partial() || status.local_members == 0 {
             peers.plain.clear();
         }
         // A server that is out takes its turn among the plain peers, so that few visit it at once.
@@ -140,11 +156,18 @@ fn news_in(status: &Status) -> impl PartialEq + use<> {
 
 /// A server whose keys we have never needed counts as plain.
 pub(super) async fn peers_of(room: &Room, shared: &Shared) -> Result<Peers> {
+    if room.status().local_members == 0 {
+        return Ok(Peers::default());
+    }
+    servers_in(room, shared).await
+}
+
+async fn servers_in(room: &Room, shared: &Shared) -> Result<Peers> {
     let keys = shared.peer_clients.keys.clone();
     let list = move |view: &View| {
         let status = view.status();
         let acl = status.acl.clone();
-        let members = status.destinations.servers().filter(|_| status.local_members > 0);
+        let members = status.destinations.servers();
         let mut servers = Vec::from_iter(members.filter(|server| acl.allows(server)).cloned());
         servers.shuffle(&mut rand::rng());
         let (wade, plain) =

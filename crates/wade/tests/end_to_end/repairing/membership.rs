@@ -197,6 +197,20 @@ async fn a_leave_that_could_not_be_pushed_is_fetched_from_the_server_that_is_out
     has_left(&home.user, room).await;
 }
 
+#[tokio::test]
+async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
+    let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
+    hub.cut_off_from(other);
+    home.gate.shut_out(other.name());
+    let message = other.user.say(room, "Only to the leaver").await;
+    home.user.leave(room).await;
+    has_membership(&hub.user, room, &home.user, "leave").await;
+
+    home.gate.release();
+
+    hub.gets(room, &message).await;
+}
+
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.
 async fn a_ban_crosses_the_join(speaks: Speaks) {
     let Scene { room, hub, other, home, .. } = &Scene::new(speaks).await;
