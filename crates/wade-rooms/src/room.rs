@@ -380,7 +380,7 @@ impl Room {
         self.update(move |engine| engine.pass_keyless_parent(&parent)).await
     }
 
-    /// Takes peers' word that they have placed the [unconfirmed](Status::unconfirmed) `event`.
+    /// Records that peers count the [unconfirmed](Status::unconfirmed) `event`.
     pub async fn confirm_join(&self, event: EventIndex) -> Result<()> {
         self.update(move |engine| engine.confirm_join(event)).await
     }

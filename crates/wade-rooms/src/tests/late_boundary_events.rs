@@ -74,7 +74,7 @@ fn a_stream_of_new_boundary_events_does_not_keep_the_room_partial() {
 #[test]
 fn an_assumed_state_is_still_asked_for_after_a_peer_has_offered_its_event_again() {
     let mut model = room();
-    let (mut server, boundary_events) = a_join_beside_edges(&mut model, 1);
+    let (mut server, boundary_events) = a_join_beside_boundary_events(&mut model, 1);
     let event = &boundary_events[0];
     server.push(&model, event);
     server.fetch_all(&model);

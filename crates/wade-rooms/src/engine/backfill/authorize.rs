@@ -106,7 +106,7 @@ impl Engine {
     /// that our join did not cite.
     fn is_in_a_full_state(&mut self, event: &Event) -> Result<bool> {
         let Some(slot) = event.slot() else { return Ok(false) };
-        let mut states = Vec::from_iter(self.state().full().map(|state| state.0));
+        let mut states = Vec::from_iter((!self.join.is_partial()).then(|| self.current.state()));
         for &at in self.supplied.at().iter().rev().take(MAX_SUPPLIED_STATES) {
             states.extend(self.buffer.meta(at)?.supplied_state);
         }
