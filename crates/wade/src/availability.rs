@@ -22,7 +22,12 @@ use wade_store::{
     postgres::{Address, Candidate, Lease, Postgres},
 };
 
-use crate::{data_dir::DataDir, health::with_health, listener::Listener, storage::Storage};
+use crate::{
+    data_dir::DataDir,
+    health::{READINESS_PATH, with_health},
+    listener::Listener,
+    storage::Storage,
+};
 
 /// How often a standby tries a database that is away.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -33,9 +38,7 @@ pub(crate) async fn stand_by(
     address: &Address,
     listeners: [&Listener; 2],
 ) -> Result<Storage> {
-    // Only this first attempt is fatal, since a wrong URL or password is the likely reason.
-    let mut candidate =
-        Candidate::connect(address).with_context(|| format!("cannot use {address}"))?;
+    let mut candidate = Candidate::new(address);
     let refusing = CancellationToken::new();
     let _until_active = refusing.drop_guard_ref();
     let mut idle_listeners = Some(listeners);
@@ -50,6 +53,10 @@ pub(crate) async fn stand_by(
         match outcome {
             Ok(Some(postgres)) => return Storage::on_postgres(folder, postgres),
             Ok(None) => was_reachable = true,
+            // A wrong password, say. A database that is away may only be failing over.
+            Err(error @ Error::Failed(_)) => {
+                return Err(error).with_context(|| format!("cannot use {address}"));
+            }
             Err(error) => {
                 if std::mem::take(&mut was_reachable) {
                     tracing::warn!("cannot use {address}: {error}");
@@ -86,6 +93,10 @@ pub(crate) async fn lost(lease: Option<&Lease>) {
 
 async fn answer_if_active(State(lease): State<Lease>, request: Request, next: Next) -> Response {
     let answer = async {
+        // A load balancer must hear of a lapse before a standby takes over, and not after.
+        if request.uri().path() == READINESS_PATH {
+            lease.confirm_at_once()?;
+        }
         lease.confirm().await?;
         let response = next.run(request).await;
         // The process may have been paused meanwhile, and another may have taken over.

@@ -13,7 +13,7 @@ use crate::tls::Presented;
 /// 200 for as long as the process answers at all. Restart it if this fails.
 const HEALTH_PATH: &str = "/_wade/health";
 /// 200 if the process should be given traffic, and otherwise 503 with the reason.
-const READINESS_PATH: &str = "/_wade/ready";
+pub(crate) const READINESS_PATH: &str = "/_wade/ready";
 
 pub(crate) fn with_health(api: Router) -> Router {
     api.route(HEALTH_PATH, get(async || Json(json!({}))))

@@ -1,9 +1,10 @@
 //! What the server asks of the operating system: threads, open files and signals.
 
 use std::{
-    env, io, num::NonZero, os::unix::process::CommandExt, process::Command, thread, time::Duration,
+    env, ffi::CString, io, num::NonZero, os::unix::ffi::OsStringExt, thread, time::Duration,
 };
 
+use nix::unistd::execvp;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{self, Runtime},
@@ -39,8 +40,12 @@ pub(crate) fn raise_open_files_limit() {
 
 /// Replaces this process by a new one with the same ID and arguments. Returns only if that fails.
 pub(crate) fn start_over() -> io::Error {
-    let mut arguments = env::args_os();
-    Command::new(arguments.next().unwrap_or_default()).args(arguments).exec()
+    let arguments = env::args_os().flat_map(|argument| CString::new(argument.into_vec()));
+    let arguments = Vec::from_iter(arguments);
+    // The standard library's `exec` first makes SIGPIPE fatal again. Another thread that wrote to
+    // a closed connection in that moment would end the process.
+    let Err(error) = execvp(&arguments.first().cloned().unwrap_or_default(), &arguments);
+    error.into()
 }
 
 /// Starts listening for SIGTERM and SIGINT at once, and resolves on the first.

@@ -1,6 +1,6 @@
 //! How PostgreSQL spells our statements, values and errors.
 
-use std::{borrow::Cow, error::Error as StdError, iter};
+use std::{borrow::Cow, error::Error as StdError, io, iter};
 
 use bytes::BytesMut;
 use tokio_postgres::{
@@ -109,7 +109,8 @@ impl From<tokio_postgres::Error> for Error {
     fn from(error: tokio_postgres::Error) -> Self {
         let message = describe(&error);
         match error.code() {
-            None => Self::Unavailable(message),
+            None if is_network_error(&error) => Self::Unavailable(message),
+            None => Self::Failed(message),
             Some(&SqlState::UNIQUE_VIOLATION) => Self::Conflict,
             Some(&SqlState::DISK_FULL) => Self::Full,
             Some(&SqlState::DATA_CORRUPTED | &SqlState::INDEX_CORRUPTED) => Self::Damaged(message),
@@ -123,6 +124,12 @@ impl From<tokio_postgres::Error> for Error {
             },
         }
     }
+}
+
+/// As opposed to a wrong setting or a certificate that is refused, which waiting will not mend.
+fn is_network_error(error: &tokio_postgres::Error) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+    error.is_closed() || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
 }
 
 #[cfg(test)]

@@ -77,25 +77,32 @@ async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 /// A process that would like to be the active one.
-pub struct Candidate(Link);
+pub struct Candidate {
+    link: Link,
+    has_tables: bool,
+}
 
 impl Candidate {
-    pub fn connect(address: &Address) -> Result<Self> {
-        let mut link = Link { address: address.clone(), connection: None };
-        block_on(async {
-            let encoding = link.run("SHOW server_encoding", params![]).await?;
-            if encoding != [[Value::from("UTF8")]] {
-                return Err(Error::Failed("its encoding must be UTF8".to_owned()));
-            }
-            let connection = link.connection.as_ref().expect("it has just been used");
-            in_time(async { Ok(connection.client.batch_execute(CREATE_TABLES).await?) }).await
-        })?;
-        Ok(Self(link))
+    pub fn new(address: &Address) -> Self {
+        Self { link: Link { address: address.clone(), connection: None }, has_tables: false }
+    }
+
+    async fn create_tables(&mut self) -> Result<()> {
+        if self.link.run("SHOW server_encoding", params![]).await? != [[Value::from("UTF8")]] {
+            return Err(Error::Failed("its encoding must be UTF8".to_owned()));
+        }
+        let connection = self.link.connection.take().expect("it has just been used");
+        in_time(async { Ok(connection.client.batch_execute(CREATE_TABLES).await?) }).await?;
+        (self.link.connection, self.has_tables) = (Some(connection), true);
+        Ok(())
     }
 
     /// Blocks until it has taken the lease, or has seen that another process is renewing it.
     pub fn try_acquire(&mut self) -> Result<Option<Lease>> {
         block_on(async {
+            if !self.has_tables {
+                self.create_tables().await?;
+            }
             let first @ (term, renewals, is_held) = self.look().await?;
             let since = Instant::now();
             while is_held && since.elapsed() < TAKEOVER_AFTER {
@@ -109,10 +116,10 @@ impl Candidate {
             let sql = "UPDATE wade_lease SET term = ?3, is_held = true
                        WHERE term = ?1 AND renewals = ?2 RETURNING term";
             let sent = Stamp::now();
-            if self.0.run(sql, params![term, renewals, next]).await?.is_empty() {
+            if self.link.run(sql, params![term, renewals, next]).await?.is_empty() {
                 return Ok(None);
             }
-            let Link { address, connection } = &mut self.0;
+            let Link { address, connection } = &mut self.link;
             let link = Link { address: address.clone(), connection: connection.take() };
             Ok(Some(Lease::hold(link, next, renewals, sent)))
         })
@@ -120,7 +127,7 @@ impl Candidate {
 
     async fn look(&mut self) -> Result<(i64, i64, bool)> {
         let mut rows =
-            self.0.run("SELECT term, renewals, is_held FROM wade_lease", params![]).await?;
+            self.link.run("SELECT term, renewals, is_held FROM wade_lease", params![]).await?;
         Row::read(rows.pop().unwrap_or_default())
     }
 }
@@ -211,6 +218,11 @@ impl Lease {
     /// It costs nothing while the lease is valid, and otherwise waits for the next renewal.
     pub async fn confirm(&self) -> Result<()> {
         self.wait_for(State::verdict).await
+    }
+
+    /// As [`Self::confirm`], but it fails where that would wait.
+    pub fn confirm_at_once(&self) -> Result<()> {
+        self.state.borrow().verdict().unwrap_or_else(|| Err(cannot_renew()))
     }
 
     /// Waits until [`Self::confirm`] would fail.

@@ -8,25 +8,23 @@ mod connection;
 mod copy;
 mod dialect;
 mod lease;
+mod readers;
 mod writer;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicI64, Ordering},
+};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 pub use self::{
     address::Address,
     copy::Progress,
     lease::{Candidate, Lease},
 };
-use self::{
-    connection::{Connection, Rows, block_on},
-    writer::Writer,
-};
+use self::{connection::Rows, readers::Readers, writer::Writer};
 use crate::{Database, Error, Result, Transaction, Value, value::Row};
-
-/// A read mostly waits for the network, so more of them are useful at once than on SQLite.
-const MAX_READERS: usize = 16;
 
 /// The database, as the process that has the right to write sees it. Dropping the last clone gives
 /// that right up.
@@ -36,26 +34,27 @@ pub struct Postgres(Arc<Connections>);
 struct Connections {
     lease: Lease,
     writer: Mutex<Writer>,
-    /// The connections not in use. `None` is one that has not been opened yet.
-    readers: Mutex<Vec<Option<Connection>>>,
-    reader_returned: Condvar,
+    readers: Readers,
+    /// The number of the last commit, which the writer keeps up to date.
+    last_commit: Arc<AtomicI64>,
 }
 
 impl Postgres {
     /// Opens the database, or fails with [`Error::NotActive`] if another process is using it.
     pub fn open(address: &Address) -> Result<Self> {
-        Self::new(Candidate::connect(address)?.try_acquire()?.ok_or(Error::NotActive)?)
+        Self::new(Candidate::new(address).try_acquire()?.ok_or(Error::NotActive)?)
     }
 
     /// Once this returns, no earlier holder of the lease can commit anything more.
     pub fn new(lease: Lease) -> Result<Self> {
+        let last_commit = Arc::new(AtomicI64::new(0));
         let connections = Connections {
-            writer: Mutex::new(Writer::new(lease.clone())),
-            readers: Mutex::new((0..MAX_READERS).map(|_| None).collect()),
-            reader_returned: Condvar::new(),
+            writer: Mutex::new(Writer::new(lease.clone(), last_commit.clone())),
+            readers: Readers::new(lease.clone()),
+            last_commit,
             lease,
         };
-        connections.writer.lock().connect()?;
+        connections.writer.lock().claim()?;
         Ok(Self(Arc::new(connections)))
     }
 
@@ -86,31 +85,7 @@ impl Postgres {
 
 impl Connections {
     fn read(&self, statements: &[(&str, &[Value])]) -> Result<Rows> {
-        let mut idle = self.readers.lock();
-        self.reader_returned.wait_while(&mut idle, |idle| idle.is_empty());
-        let mut reader = idle.pop().flatten();
-        drop(idle);
-
-        let mut attempt = || {
-            self.lease.run(async {
-                let mut connection = match reader.take() {
-                    Some(connection) => connection,
-                    None => Connection::open(self.lease.address()).await?,
-                };
-                let rows = connection.run(statements).await?;
-                reader = Some(connection);
-                Ok(rows)
-            })
-        };
-        // A connection may have broken while it was idle, so a new one gets a second try.
-        let rows = match attempt() {
-            Err(Error::Unavailable(_)) => attempt(),
-            outcome => outcome,
-        };
-        self.readers.lock().push(reader);
-        self.reader_returned.notify_one();
-        // Rows that another process has written since would not fit what this one remembers.
-        block_on(self.lease.confirm()).and(rows)
+        self.readers.read(statements, self.last_commit.load(Ordering::Acquire))
     }
 }
 

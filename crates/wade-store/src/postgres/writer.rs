@@ -5,7 +5,15 @@
 //! that row next, a successor or this process on a new connection, knows that all earlier
 //! transactions have ended, and reads which was the last to commit.
 
-use std::{mem, thread, time::Duration};
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
 use super::{
     connection::{Connection, Rows},
@@ -34,17 +42,24 @@ const END_OPEN_TRANSACTIONS: &str = "
 pub(super) struct Writer {
     lease: Lease,
     connection: Option<Connection>,
-    /// The number of the last transaction known to have been committed. `None` before the claim.
-    last_commit: Option<i64>,
+    /// The number of the last transaction known to have been committed.
+    last_commit: Arc<AtomicI64>,
 }
 
 impl Writer {
-    pub(super) fn new(lease: Lease) -> Self {
-        Self { lease, connection: None, last_commit: None }
+    pub(super) fn new(lease: Lease, last_commit: Arc<AtomicI64>) -> Self {
+        Self { lease, connection: None, last_commit }
+    }
+
+    /// Takes up where the previous holder of the lease left off.
+    pub(super) fn claim(&mut self) -> Result<()> {
+        let found = self.connect()?;
+        self.last_commit.store(found, Ordering::Release);
+        Ok(())
     }
 
     /// Opens a connection and claims the row. Returns the number of the last commit.
-    pub(super) fn connect(&mut self) -> Result<i64> {
+    fn connect(&mut self) -> Result<i64> {
         let term = params![self.lease.term()];
         let (connection, mut rows) = self.lease.run(async {
             let mut connection = Connection::open(self.lease.address()).await?;
@@ -58,7 +73,7 @@ impl Writer {
             Ok((connection, rows))
         })?;
         let (found,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
-        if found < *self.last_commit.get_or_insert(found) {
+        if found < self.last_commit.load(Ordering::Acquire) {
             tracing::error!("the database has lost commits; is its replication synchronous?");
             return Err(self.step_down());
         }
@@ -90,7 +105,7 @@ impl Writer {
                 }
             }
         }
-        self.last_commit = Some(number);
+        self.last_commit.store(number, Ordering::Release);
         Ok(())
     }
 
@@ -101,7 +116,7 @@ impl Writer {
         let mut connection = self.connection.take().expect("it has just been opened");
         let check = "UPDATE wade_writer SET last_commit = last_commit + 1
                      WHERE term = ?1 AND last_commit = ?2 RETURNING last_commit";
-        let params = params![self.lease.term(), self.last_commit];
+        let params = params![self.lease.term(), self.last_commit.load(Ordering::Acquire)];
         let mut rows = self.lease.run(connection.run(&[("BEGIN", &[]), (check, &params)]))?;
         let (number,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
         Ok((connection, number))

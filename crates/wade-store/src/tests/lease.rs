@@ -61,3 +61,15 @@ fn a_process_steps_down_when_the_database_has_lost_a_commit() {
     Cluster::shared().sql(&url, "UPDATE wade_writer SET last_commit = last_commit - 1").unwrap();
     assert!(matches!(postgres.transaction(&mut write), Err(Error::NotActive)));
 }
+
+/// To a reader, that is how a former primary looks once its successor has had a commit.
+#[test]
+fn nothing_is_read_from_a_server_that_lacks_the_last_commit() {
+    let url = Cluster::shared().new_schema().unwrap();
+    let postgres = open(&url);
+    assert_eq!(postgres.secret("new").unwrap(), None);
+    postgres.set_secret("new", "secret").unwrap();
+    let undo = "UPDATE wade_writer SET last_commit = last_commit - 1; DELETE FROM wade_secrets";
+    Cluster::shared().sql(&url, undo).unwrap();
+    assert!(matches!(postgres.secret("new"), Err(Error::Unavailable(_))));
+}

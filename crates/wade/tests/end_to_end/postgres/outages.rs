@@ -89,3 +89,17 @@ async fn a_device_id_that_no_index_can_hold_is_its_senders_error() {
     });
     server.client().post("/login", login).await.refused(400, "M_INVALID_PARAM");
 }
+
+#[tokio::test]
+async fn a_process_that_starts_while_the_database_is_away_waits_for_it() {
+    let (cluster, mut server) = (Cluster::new().unwrap(), Server::new(&World::on_sqlite()));
+    let url = cluster.new_schema().unwrap();
+    server.set("storage.url", url.replace(":password_", ":wrong_"));
+    assert!(complaint(&mut server.command("serve")).contains("authentication failed"));
+
+    cluster.crash().unwrap();
+    server.set("storage.url", url).start_as_standby().await;
+    cluster.start().unwrap();
+    server.logs("is ready").await;
+    server.user("ada").await;
+}
