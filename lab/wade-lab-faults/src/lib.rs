@@ -27,7 +27,7 @@ pub use self::{
         run_relay,
     },
     process::{Process, Usage},
-    server::{Limits, Server, ServerSpec, Status},
+    server::{Limits, Server, ServerSpec, Status, answers},
 };
 
 /// What the link model leaves out, in sentences for a report.

@@ -297,7 +297,8 @@ impl Limits {
     }
 }
 
-async fn answers(address: SocketAddr, path: &str) -> io::Result<bool> {
+/// Whether a plain HTTP `GET` of `path` at `address` answers 200.
+pub async fn answers(address: SocketAddr, path: &str) -> io::Result<bool> {
     let mut stream = TcpStream::connect(address).await?;
     let request = format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
     stream.write_all(request.as_bytes()).await?;

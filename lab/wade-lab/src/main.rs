@@ -13,6 +13,7 @@ mod machines;
 mod node;
 mod plan;
 mod progress;
+mod replicated;
 mod run;
 mod scenario;
 mod site;

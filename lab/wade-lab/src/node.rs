@@ -72,7 +72,7 @@ impl Node {
         fs::write(folder.join("ca.pem"), template.authority.certificate_pem())?;
         fs::write(folder.join("cert.pem"), identity.certificate_pem)?;
         fs::write(folder.join("key.pem"), identity.key_pem)?;
-        fs::write(&config, settings(part, template))?;
+        fs::write(&config, settings(part, template).to_string())?;
 
         let log = template.logs.join(format!("{}.log", part.ip));
         let spec = ServerSpec {
@@ -151,7 +151,7 @@ impl Node {
 }
 
 /// Paths are relative to the file.
-fn settings(part: &Part, template: &Template) -> String {
+pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
     let name = part.name.as_str();
     let (client, federation) =
         (part.client_address().to_string(), part.listening_address().to_string());
@@ -181,5 +181,5 @@ fn settings(part: &Part, template: &Template) -> String {
         federation.extend(template.federation.clone());
         federation.extend(part.is_plain.then(|| ("extensions".to_owned(), false.into())));
     }
-    settings.to_string()
+    settings
 }

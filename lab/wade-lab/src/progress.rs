@@ -11,7 +11,7 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Progress {
     current: Mutex<Option<ProgressBar>>,
-    warnings: Mutex<Vec<String>>,
+    remarks: Mutex<Vec<String>>,
 }
 
 /// One step of a run. Dropping it prints how long it took, and what it cost this process.
@@ -46,13 +46,19 @@ impl Progress {
     }
 
     /// Says something that the report should repeat.
-    pub(crate) fn warn(&self, warning: String) {
-        self.say(&format!("! {warning}"));
-        self.warnings.lock().push(warning);
+    pub(crate) fn note(&self, remark: String) {
+        self.say(&remark);
+        self.remarks.lock().push(remark);
     }
 
-    pub(crate) fn warnings(&self) -> Vec<String> {
-        self.warnings.lock().clone()
+    /// As [`Self::note`], for something that has gone wrong.
+    pub(crate) fn warn(&self, warning: String) {
+        self.say(&format!("! {warning}"));
+        self.remarks.lock().push(warning);
+    }
+
+    pub(crate) fn remarks(&self) -> Vec<String> {
+        self.remarks.lock().clone()
     }
 }
 

@@ -94,6 +94,9 @@ pub(crate) struct Servers {
     /// How many of the least busy founders speak plain Matrix, without extensions.
     #[serde(default)]
     pub(crate) plain_founders: usize,
+    /// Whether the first resident has a standby and a replicated database.
+    #[serde(default)]
+    pub(crate) replicated: bool,
     pub(crate) size: Size,
     /// Whether they take the busiest stand-in's word for other servers' keys.
     #[serde(default)]
@@ -177,6 +180,9 @@ pub(crate) struct Faults {
     pub(crate) at: Duration,
     #[serde(default, with = "humantime_serde")]
     pub(crate) within: Duration,
+    /// Each one's `at` is this much later than the last one's.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) every: Duration,
     #[serde(default, with = "humantime_serde")]
     pub(crate) lasting: Duration,
     /// Events a second, for the kinds that make events.
@@ -212,6 +218,10 @@ pub(crate) enum Kind {
     Fork,
     LossyLink,
     Impersonation,
+    KillActive,
+    PauseActive,
+    CutOffActive,
+    DestroyPrimary,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -227,6 +237,15 @@ pub(crate) enum Victims {
     BusiestStandIns,
     /// The real servers that have sent the most in the last ten seconds. Each machine takes its own.
     BusiestUplinks,
+}
+
+impl Kind {
+    pub(crate) fn strikes_replicated(self) -> bool {
+        matches!(
+            self,
+            Self::KillActive | Self::PauseActive | Self::CutOffActive | Self::DestroyPrimary
+        )
+    }
 }
 
 impl Size {
@@ -310,6 +329,7 @@ impl Scenario {
                 .is_none_or(|raid| raid.joins > 0 && raid.servers > 0 && servers.residents > 0),
             "a raid needs servers, joins, and a resident to moderate it"
         );
+        ensure!(!servers.replicated || servers.residents > 0, "only a resident can be replicated");
         ensure!(room.servers >= 2, "a room needs at least two servers");
         let founders = [load.founder_messages, load.founder_churn];
         let stand_ins = [load.stand_in_messages, load.stand_in_churn];

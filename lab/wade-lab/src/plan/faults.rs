@@ -53,6 +53,23 @@ pub(crate) enum Blow {
         banned_after: Duration,
     },
     Misbehave(Vec<HostId>, Misbehaviour),
+    Lose(Loss),
+}
+
+/// What the replicated server can lose. Which process or node that is, is found when the time comes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Loss {
+    Active(Stroke),
+    /// The database's primary, with its disk.
+    Primary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stroke {
+    Kill,
+    Pause,
+    /// From its database. Clients and peers can still reach it.
+    CutOff,
 }
 
 /// What can befall one real server.
@@ -79,12 +96,15 @@ pub(super) fn draw(
 ) -> Result<Vec<PlannedFault>> {
     let mut timeline = Vec::new();
     for faults in &scenario.faults {
-        for _ in 0..faults.times {
-            let (at, lasting) = (some_time(faults.at, faults.within, rng), faults.lasting);
+        for turn in 0..u32::try_from(faults.times)? {
+            let earliest = faults.at + faults.every * turn;
+            let (at, lasting) = (some_time(earliest, faults.within, rng), faults.lasting);
             let blows = blows(faults, at, cast, rng)?;
             timeline.extend(blows.into_iter().map(|blow| PlannedFault { at, lasting, blow }));
         }
     }
+    let has_losses = timeline.iter().any(|fault| matches!(fault.blow, Blow::Lose(_)));
+    ensure!(scenario.servers.replicated || !has_losses, "its faults need a replicated server");
     timeline.extend(scenario.raid.map(|shape| raid(shape, cast)).transpose()?);
     timeline.sort_by_key(|fault| fault.at);
     Ok(timeline)
@@ -103,6 +123,7 @@ fn raid(shape: RaidShape, cast: &Cast) -> Result<PlannedFault> {
 fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Result<Vec<Blow>> {
     let Faults { kind, on, servers, per_s, .. } = *faults;
     let role = match on {
+        _ if kind.strikes_replicated() => Role::Resident,
         Victims::Founders => Role::Founder,
         Victims::Residents => Role::Resident,
         Victims::Joiners => Role::Joiner,
@@ -157,6 +178,10 @@ fn blows(faults: &Faults, at: Duration, cast: &Cast, rng: &mut impl Rng) -> Resu
             ensure!(!role.is_real() && per_s > 0, "only stand-ins impersonate, at some `per_s`");
             Ok(victims.iter().map(|&by| Blow::Impersonation { by, per_s }).collect())
         }
+        Kind::KillActive => Ok(vec![Blow::Lose(Loss::Active(Stroke::Kill))]),
+        Kind::PauseActive => Ok(vec![Blow::Lose(Loss::Active(Stroke::Pause))]),
+        Kind::CutOffActive => Ok(vec![Blow::Lose(Loss::Active(Stroke::CutOff))]),
+        Kind::DestroyPrimary => Ok(vec![Blow::Lose(Loss::Primary)]),
         Kind::Partition => partition(Cut::BothWays, others),
         Kind::Fork => Ok(vec![Blow::Fork { side: victims, others, per_s }]),
         Kind::Forgery => {

@@ -17,7 +17,7 @@ use wade_lab_room::{Room, RoomSpec};
 
 pub(crate) use self::{
     cast::{Block, Cast, Part, Role},
-    faults::{Blow, Mishap, PlannedFault},
+    faults::{Blow, Loss, Mishap, PlannedFault, Stroke},
     joins::{JOINING_USER, PlannedJoin},
     traffic::{Act, DRIFTER, accounts, founder_traffic, silent_members},
 };

@@ -61,7 +61,7 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
         ));
     }
     lab.progress.say(&overhead);
-    let remarks = machines.exchange([vec![overhead], lab.progress.warnings()].concat()).await?;
+    let remarks = machines.exchange([vec![overhead], lab.progress.remarks()].concat()).await?;
     if !lab.leads() {
         return Ok(());
     }
@@ -76,7 +76,11 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
         format!("Each fsync takes {time:?} and flushes nothing, as if no disk were shared.")
     });
     let notary = scenario.servers.notary.then(|| "One stand-in is trusted as a notary.".to_owned());
-    let conditions = [size.to_owned()].into_iter().chain(fsync).chain(notary);
+    let replicated = scenario.servers.replicated.then(|| {
+        "The first resident is replicated, and the costs under its name are its load balancer's."
+            .to_owned()
+    });
+    let conditions = [size.to_owned()].into_iter().chain(fsync).chain(notary).chain(replicated);
     let left_out = LINK_MODEL_OMITS.iter().chain(SERVER_MODEL_OMITS);
     lab.recorder.record(Run {
         scenario: scenario.name.clone(),

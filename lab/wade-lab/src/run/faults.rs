@@ -17,7 +17,7 @@ use wade_lab_check::history::{Failure, Fault, FaultKind, Id, Recovery, Time};
 use wade_lab_faults::{Cut, HostId, Link, Status};
 use wade_lab_room::{Misbehaviour, Mischief, Scope};
 
-use super::{Lab, joiner, meter, upsets};
+use super::{Lab, failover, joiner, meter, upsets};
 use crate::{
     client::Draft,
     node::{KEY_FILE, Node},
@@ -67,6 +67,9 @@ pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Account {
             Blow::Fork { side, others, per_s } => {
                 let apart = partition(&lab, Cut::BothWays, side, others, lasting);
                 tokio::join!(apart, upsets::dispute(&lab, [side, others], *per_s, lasting)).0
+            }
+            Blow::Lose(loss) => {
+                return Vec::from_iter(failover::strike(&lab, *loss, lasting).await);
             }
             Blow::Forgery { per_s } => upsets::forge(&lab, at, *per_s, lasting).await,
             Blow::SlowLink(host) => slow_link(&lab, *host, lasting).await,

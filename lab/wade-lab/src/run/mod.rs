@@ -2,6 +2,7 @@
 
 mod audit;
 mod facts;
+mod failover;
 mod faults;
 mod joiner;
 mod ledger;
@@ -30,13 +31,16 @@ use self::{
     joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
     side_room::SideRoom,
 };
-use crate::{machines::Machines, node::Node, plan::Plan, progress::Progress};
+use crate::{
+    machines::Machines, node::Node, plan::Plan, progress::Progress, replicated::Replicated,
+};
 
 /// This machine's share of a running federation. Dropping it ends every process.
 pub(crate) struct Lab {
     pub(crate) plan: Plan,
     pub(crate) nodes: BTreeMap<HostId, Arc<Node>>,
     pub(crate) stand_ins: StandIns,
+    replicated: Option<Replicated>,
     /// Its number in the roster.
     machine: usize,
     processes: Machine,
@@ -71,6 +75,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     audit::audit(lab, machines, &unseen).await?;
     background.shutdown().await;
 
+    failover::account(lab, machines).await?;
     facts::record_run(lab, machines, overhead).await?;
     lab.enter(Stage::End);
     Ok(lab.recorder.finish()?)

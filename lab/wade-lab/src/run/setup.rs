@@ -34,6 +34,7 @@ use crate::{
     node::{Node, Template},
     plan::{Block, Cast, JOINING_USER, Part, Plan, Role, accounts},
     progress::Progress,
+    replicated::Replicated,
     scenario::{Kind, Scenario},
 };
 
@@ -73,7 +74,15 @@ pub(crate) async fn set_up(
     drop(task);
 
     let machine = Machine::new(&setup.data)?;
-    let nodes = create_nodes(&plan, setup, &machine, &authority)?;
+    let logs = setup.out.join("lab-logs");
+    fs::create_dir_all(&logs)?;
+    let template = template(&plan, setup, &logs, &authority);
+    let nodes = create_nodes(&plan, &template, &machine, here)?;
+    let mut replicated = None;
+    if let Some(part) = plan.cast.founders().next().filter(|_| plan.scenario.servers.replicated) {
+        replicated =
+            Some(Replicated::create(part, &template, &machine, &setup.roster, machines).await?);
+    }
     let founders: Vec<_> = nodes.values().filter(|node| node.part.role != Role::Joiner).collect();
     let imports = for_each(&progress, "Importing it", founders, async |node| {
         let has_history = plan.scenario.room.history_messages.is_some();
@@ -86,6 +95,13 @@ pub(crate) async fn set_up(
     let (room, path) = (plan.room.clone(), setup.out.join(ROOM_FILE));
     let copy = async { aside(move || if here == 0 { write(&room, &path) } else { Ok(()) }).await? };
     tokio::try_join!(imports, copy)?;
+    if let Some(server) = &replicated {
+        let _task = progress.task("Moving a resident to the replicated database", None);
+        if let Some(node) = nodes.get(&server.part.id) {
+            server.move_in(node, &setup.wade, &machine).await?;
+        }
+        machines.exchange(()).await?;
+    }
 
     let rules = plan.room.spec().version.rules().context("unknown room version")?;
     let ledger = Arc::new(Ledger::new(&plan.cast, rules));
@@ -100,6 +116,9 @@ pub(crate) async fn set_up(
         let sockets = Arc::new(Switched(network.switchboard()?));
         StandIns::start(&plan.room, &authority, &layout, here, sockets, recorder.clone())?
     };
+    if let Some(server) = &replicated {
+        server.start_processes().await?;
+    }
     for_each(&progress, "Starting servers", nodes.values().collect(), async |node| {
         node.start().await?;
         node.register_users().await
@@ -117,6 +136,7 @@ pub(crate) async fn set_up(
         plan,
         nodes,
         stand_ins,
+        replicated,
         build,
         network,
         recorder,
@@ -139,21 +159,19 @@ fn write(room: &Room, path: &Path) -> Result<()> {
     Ok(file.sync_all()?)
 }
 
-fn create_nodes(
-    plan: &Plan,
-    setup: &Setup,
-    machine: &Machine,
-    authority: &Authority,
-) -> Result<BTreeMap<HostId, Arc<Node>>> {
+fn template<'a>(
+    plan: &'a Plan,
+    setup: &'a Setup,
+    logs: &'a Path,
+    authority: &'a Authority,
+) -> Template<'a> {
     let Plan { scenario, cast, room, .. } = plan;
-    let logs = setup.out.join("lab-logs");
-    fs::create_dir_all(&logs)?;
     let loses_power = scenario.faults.iter().any(|faults| faults.kind == Kind::PowerLoss);
     let notary = cast.playing(Role::StandIn).next().filter(|_| scenario.servers.notary);
-    let template = Template {
+    Template {
         wade: &setup.wade,
         data: &setup.data,
-        logs: &logs,
+        logs,
         seed: scenario.seed,
         room: room.id().as_str(),
         authority,
@@ -164,13 +182,21 @@ fn create_nodes(
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },
             fsync: scenario.servers.fsync.map_or(Fsync::Real, Fsync::Takes),
         },
-    };
+    }
+}
+
+fn create_nodes(
+    Plan { cast, room, .. }: &Plan,
+    template: &Template,
+    machine: &Machine,
+    here: usize,
+) -> Result<BTreeMap<HostId, Arc<Node>>> {
     let create = |part: &Part| {
         let users =
             room.servers().get(part.id.0).map_or_else(|| vec![JOINING_USER.into()], accounts);
-        Ok((part.id, Arc::new(Node::create(machine, &template, part, users)?)))
+        Ok((part.id, Arc::new(Node::create(machine, template, part, users)?)))
     };
-    cast.real_on(setup.roster.this).map(create).collect()
+    cast.real_on(here).map(create).collect()
 }
 
 /// Works on as many servers at once as there are cores.
