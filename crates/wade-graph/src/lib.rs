@@ -36,7 +36,7 @@ pub use self::{
     membership::Membership,
     packing::PackedPdu,
     reconcile::{Trust, reconcile},
-    resolve::{Memo, Resolution, resolve, resolve_partial},
+    resolve::{Memo, Resolution, SlotResolver, resolve, resolve_partial},
     slot::{Prefix, Slot},
     state::{
         Change, Digest, Edits, Entries, Entry, Event, EventIndex, FullState, Graph, GraphMut,

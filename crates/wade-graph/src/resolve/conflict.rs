@@ -42,6 +42,20 @@ impl<'a> Conflict<'a> {
         self.holders.iter().filter_map(|(&(_, event), inputs)| Some((event?, inputs)))
     }
 
+    pub(super) fn slots(&self) -> BTreeSet<Slot> {
+        self.holders.keys().map(|&(slot, _)| slot).collect()
+    }
+
+    /// Those of the [holdings](Self::holdings) that are in `slot`.
+    pub(super) fn holdings_in(
+        &self,
+        slot: Slot,
+    ) -> impl Iterator<Item = (EventIndex, &Inputs)> + Clone {
+        let from_slot = self.holders.range((slot, None)..);
+        let in_slot = from_slot.take_while(move |((its, _), _)| *its == slot);
+        in_slot.filter_map(|(&(_, event), inputs)| Some((event?, inputs)))
+    }
+
     /// The conflicted state set.
     pub(super) fn events(&self) -> BTreeSet<EventIndex> {
         self.holdings().map(|(event, _)| event).collect()

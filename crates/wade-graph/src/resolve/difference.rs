@@ -41,14 +41,14 @@ pub(super) fn auth_difference<G: Graph>(
 
 /// Events still to visit, with the inputs that reach them.
 #[derive(Default)]
-struct Frontier {
+pub(super) struct Frontier {
     reached: BTreeMap<EventIndex, Inputs>,
     /// How many are not reached by every input.
     open: usize,
 }
 
 impl Frontier {
-    fn reach(&mut self, event: EventIndex, by: &Inputs) {
+    pub(super) fn reach(&mut self, event: EventIndex, by: &Inputs) {
         let reached = self.reached.entry(event).or_insert_with(|| Inputs::with_capacity(by.len()));
         let is_open = |reached: &Inputs| !reached.is_clear() && !reached.is_full();
         self.open -= usize::from(is_open(reached));
@@ -56,7 +56,8 @@ impl Frontier {
         self.open += usize::from(is_open(reached));
     }
 
-    fn pop(&mut self) -> Option<(EventIndex, Inputs)> {
+    /// The newest event, unless all that are left are reached by every input.
+    pub(super) fn pop(&mut self) -> Option<(EventIndex, Inputs)> {
         let (event, reached) = (self.open > 0).then(|| self.reached.pop_last())??;
         self.open -= usize::from(!reached.is_full());
         Some((event, reached))

@@ -2,6 +2,7 @@
 //!
 //! `wade-rooms` tests it on random graphs against ruma's resolution of whole states.
 
+mod by_slot;
 mod conflict;
 mod difference;
 mod mainline;
@@ -11,7 +12,7 @@ mod replay;
 
 use std::collections::HashSet;
 
-pub use self::memo::Memo;
+pub use self::{by_slot::SlotResolver, memo::Memo};
 use self::{conflict::Conflict, memo::Reader};
 use crate::state::summary;
 use crate::{Edits, Graph, GraphMut, RoomVersion, State};
@@ -59,16 +60,7 @@ pub fn resolve_partial<G: Graph>(
     states: &[State],
     join_depth: u64,
 ) -> Result<Resolution, G::Error> {
-    // Oldest first, so that of several equal states everyone comes to use the same root.
-    let mut sorted = states.to_vec();
-    sorted.sort_unstable();
-    sorted.dedup();
-    let (mut distinct, mut digests) = (Vec::new(), HashSet::new());
-    for state in sorted {
-        if digests.insert(state.digest(graph)?) {
-            distinct.push(state);
-        }
-    }
+    let mut distinct = distinct(graph, states)?;
     if distinct.len() < 2 {
         return Ok(distinct.pop().unwrap_or(State::EMPTY).into());
     }
@@ -80,6 +72,21 @@ pub fn resolve_partial<G: Graph>(
     if version.resolution().consider_conflicted_state_subgraph {
         full_conflicted_set.extend(difference::conflicted_subgraph(reader, &conflict.events())?);
     }
-    let replayed = replay::replay(reader, &conflict, full_conflicted_set)?;
+    let unconflicted = |slot| Ok(conflict.unconflicted(graph, slot)?.map(|entry| entry.event));
+    let replayed = replay::replay(reader, &unconflicted, full_conflicted_set)?;
     conflict.settle(graph, replayed)
+}
+
+/// Oldest first, so that of several equal states everyone comes to use the same root.
+fn distinct<G: Graph>(graph: &G, states: &[State]) -> Result<Vec<State>, G::Error> {
+    let mut sorted = states.to_vec();
+    sorted.sort_unstable();
+    sorted.dedup();
+    let (mut distinct, mut digests) = (Vec::new(), HashSet::new());
+    for state in sorted {
+        if digests.insert(state.digest(graph)?) {
+            distinct.push(state);
+        }
+    }
+    Ok(distinct)
 }

@@ -34,6 +34,10 @@ pub(super) fn take_power_events<G: Graph>(
         }
     }
 
+    if taken.len() < 2 {
+        return Ok(taken.into_values().collect());
+    }
+
     let mut edges: EventIdMap<&EventId, EventIdSet<&EventId>> = EventIdMap::new();
     let mut details = HashMap::new();
     for event in taken.values() {

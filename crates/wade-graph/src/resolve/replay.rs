@@ -10,18 +10,21 @@ use std::{
 
 use ruma::events::StateEventType;
 
-use super::{conflict::Conflict, memo::Reader, order, summary::Summary};
+use super::{memo::Reader, order, summary::Summary};
 use crate::{Entry, EventIndex, Graph, Slot};
+
+/// Looks a slot up in the unconflicted state.
+type Unconflicted<'a, E> = &'a dyn Fn(Slot) -> Result<Option<EventIndex>, E>;
 
 /// Replays the full conflicted set, and gives the events that passed last in each slot.
 pub(super) fn replay<G: Graph>(
     reader: &Reader<'_, G>,
-    conflict: &Conflict<'_>,
+    unconflicted: Unconflicted<'_, G::Error>,
     full_conflicted_set: BTreeSet<EventIndex>,
 ) -> Result<HashMap<Slot, Entry>, G::Error> {
     let load = |index| Ok((index, reader.summary(index)?));
     let mut events = full_conflicted_set.into_iter().map(load).collect::<Result<_, _>>()?;
-    let mut replay = Replay { reader, conflict, passed: HashMap::new() };
+    let mut replay = Replay { reader, unconflicted, passed: HashMap::new() };
 
     replay.apply(order::take_power_events(reader, &mut events)?)?;
     let power_levels = replay.get(Slot::of(StateEventType::RoomPowerLevels))?;
@@ -29,22 +32,21 @@ pub(super) fn replay<G: Graph>(
     Ok(replay.passed)
 }
 
-struct Replay<'a, G> {
+struct Replay<'a, G: Graph> {
     reader: &'a Reader<'a, G>,
-    conflict: &'a Conflict<'a>,
+    unconflicted: Unconflicted<'a, G::Error>,
     passed: HashMap<Slot, Entry>,
 }
 
 impl<G: Graph> Replay<'_, G> {
     /// What the state that has been replayed so far has in `slot`.
     fn get(&self, slot: Slot) -> Result<Option<EventIndex>, G::Error> {
-        let Reader { graph, version, .. } = *self.reader;
-        let entry = match self.passed.get(&slot) {
-            Some(&entry) => Some(entry),
-            None if version.resolution().begin_iterative_auth_checks_with_empty_state_map => None,
-            None => self.conflict.unconflicted(graph, slot)?,
-        };
-        Ok(entry.map(|entry| entry.event))
+        let rules = self.reader.version.resolution();
+        match self.passed.get(&slot) {
+            Some(entry) => Ok(Some(entry.event)),
+            None if rules.begin_iterative_auth_checks_with_empty_state_map => Ok(None),
+            None => (self.unconflicted)(slot),
+        }
     }
 
     fn apply(&mut self, events: Vec<Arc<Summary>>) -> Result<(), G::Error> {

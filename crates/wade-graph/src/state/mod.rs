@@ -4,6 +4,7 @@
 //! writes one path, equal subtrees are never visited by a diff, and nothing has to be loaded
 //! before a room can be used.
 
+mod aligned;
 mod diff;
 mod graph;
 mod knowledge;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::aligned::Aligned;
 use self::node::Shape;
 pub use self::{
     diff::Change,

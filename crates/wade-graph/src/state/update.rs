@@ -71,7 +71,7 @@ fn build<G: GraphMut>(graph: &mut G, entries: &[Entry]) -> Result<Option<NodeId>
 }
 
 /// Gives the entries under `branch` their one right shape, which removals may have changed.
-fn join<G: GraphMut>(graph: &mut G, branch: Branch) -> Result<Option<NodeId>, G::Error> {
+pub(super) fn join<G: GraphMut>(graph: &mut G, branch: Branch) -> Result<Option<NodeId>, G::Error> {
     let present: Vec<NodeId> = branch.children.into_iter().flatten().collect();
     if present.len() < 2 {
         return Ok(present.first().copied());

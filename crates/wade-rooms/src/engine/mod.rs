@@ -110,7 +110,7 @@ impl Engine {
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
             current,
-            merges: Merges::default(),
+            merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
             soft_failures: Saved::load(&cache, "soft failures")?,
             sender_order: SenderOrder::load(&cache)?,

@@ -24,6 +24,8 @@ fn a_deep_fork_is_not_resolved_for_each_event_and_nobody_is_kept_from_speaking()
             let user = format!("@user{}:{server}", n / 3);
             let rename = json!({"membership": "join", "displayname": n.to_string()});
             let draft = match n % 3 {
+                // With the power levels in conflict, no slot can be resolved alone.
+                _ if n == 0 => model.levels(FOUNDER, json!({format!("@moderator:{server}"): 50})),
                 2 => message(&user, "hello"),
                 _ => draft(&user, "m.room.member", Some(&user), rename),
             };

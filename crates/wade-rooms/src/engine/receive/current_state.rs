@@ -151,10 +151,11 @@ impl Engine {
         self.announce()
     }
 
-    /// While a resolution of the heads is running, trying another would only use up the allowance.
+    /// While a resolution of the heads is running, another of the whole conflict would only use up
+    /// the allowance.
     pub(crate) fn resolve_heads_if_cheap(&mut self, heads: &Merge) -> Result<Option<State>> {
         match self.current.background.running {
-            Some(_) => Ok(self.merges.known(heads)),
+            Some(_) => self.resolve_if_independent(heads),
             None => self.resolve_if_cheap(heads),
         }
     }

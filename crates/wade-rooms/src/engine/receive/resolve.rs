@@ -8,7 +8,8 @@ use std::{
 
 use quick_cache::unsync::Cache;
 use wade_graph::{
-    Event, EventIndex, Graph, Memo, Node, NodeId, Resolution, RoomVersion, State, resolve_partial,
+    Event, EventIndex, Graph, GraphMut, Memo, Node, NodeId, Resolution, RoomVersion, SlotResolver,
+    State, resolve_partial,
 };
 
 use super::merge_queue::{MergeQueue, Payer, Waiter};
@@ -80,18 +81,22 @@ impl MergeJob {
 
 pub(crate) struct Merges {
     known: Cache<Merge, State>,
+    by_slot: SlotResolver,
     queue: MergeQueue,
     /// What the recent costly resolutions have read, and when the last of them ended.
     memo: Option<(Arc<Memo>, Instant)>,
 }
 
-impl Default for Merges {
-    fn default() -> Self {
-        Self { known: Cache::new(RESOLUTIONS_KEPT), queue: MergeQueue::default(), memo: None }
-    }
-}
-
 impl Merges {
+    pub(crate) fn new(version: RoomVersion) -> Self {
+        Self {
+            known: Cache::new(RESOLUTIONS_KEPT),
+            by_slot: SlotResolver::new(version),
+            queue: MergeQueue::default(),
+            memo: None,
+        }
+    }
+
     /// Has `merge` resolved in the background, and `waiter` woken afterwards.
     pub(crate) fn request(&mut self, payer: Payer, merge: Merge, waiter: Option<Waiter>) {
         self.queue.push(payer, merge, waiter);
@@ -112,6 +117,7 @@ impl Merges {
     /// For when an event's content has changed, and with it what resolves to what.
     pub(crate) fn forget(&mut self) {
         self.known.clear();
+        self.by_slot.forget();
         self.memo = None;
     }
 
@@ -128,6 +134,11 @@ impl Engine {
         self.resolve_within(merge, self.cache().tuning.resolution_reads)
     }
 
+    /// `None` unless the [`SlotResolver`] can tell at once.
+    pub(crate) fn resolve_if_independent(&mut self, merge: &Merge) -> Result<Option<State>> {
+        self.resolve_by_slot(merge, self.cache().tuning.resolution_reads)
+    }
+
     /// `None` if it is costly. It is then resolved in the background, which unblocks the
     /// re-authorization.
     pub(crate) fn resolve_for_reauth(&mut self, merge: Merge) -> Result<Option<State>> {
@@ -140,11 +151,11 @@ impl Engine {
     }
 
     fn resolve_within(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
-        let known = self.merges.known(merge);
-        if known.is_some() || self.merges.queue.contains(merge) {
-            return Ok(known);
+        let state = self.resolve_by_slot(merge, reads)?;
+        if state.is_some() || self.merges.queue.contains(merge) {
+            return Ok(state);
         }
-        let metered = Metered { buffer: &self.buffer, reads_left: Cell::new(reads) };
+        let metered = Metered { buffer: &mut self.buffer, reads_left: Cell::new(reads) };
         match merge.resolve(&Memo::default(), &metered, self.version) {
             Ok(resolution) => self.remember(merge, resolution).map(Some),
             Err(Stop::Exhausted) => Ok(None),
@@ -152,9 +163,22 @@ impl Engine {
         }
     }
 
+    /// An attempt that runs out of `reads` is not wasted: the next similar one goes on from there.
+    fn resolve_by_slot(&mut self, merge: &Merge, reads: u32) -> Result<Option<State>> {
+        if let Some(state) = self.merges.known(merge) {
+            return Ok(Some(state));
+        }
+        let metered = &mut Metered { buffer: &mut self.buffer, reads_left: Cell::new(reads) };
+        match self.merges.by_slot.resolve(metered, &merge.0, merge.1) {
+            Ok(state) => Ok(state.inspect(|&state| self.merges.known.insert(merge.clone(), state))),
+            Err(Stop::Exhausted) => Ok(None),
+            Err(Stop::Failed(error)) => Err(error),
+        }
+    }
+
     /// Resolves on the writer's thread, whatever it costs.
     pub(crate) fn resolve_now(&mut self, merge: &Merge) -> Result<State> {
-        if let Some(state) = self.merges.known(merge) {
+        if let Some(state) = self.resolve_if_independent(merge)? {
             return Ok(state);
         }
         let memo = self.merges.memo.clone().map(|(memo, _)| memo).unwrap_or_default();
@@ -202,7 +226,7 @@ impl Engine {
 
 /// Counting reads catches every way of being expensive: wide conflicts and long chains alike.
 struct Metered<'a> {
-    buffer: &'a WriteBuffer,
+    buffer: &'a mut WriteBuffer,
     reads_left: Cell<u32>,
 }
 
@@ -231,5 +255,11 @@ impl Graph for Metered<'_> {
 
     fn citers(&self, cited: EventIndex, after: EventIndex) -> Result<Vec<EventIndex>, Stop> {
         self.read(|buffer| buffer.citers(cited, after))
+    }
+}
+
+impl GraphMut for Metered<'_> {
+    fn add_node(&mut self, node: Node) -> NodeId {
+        self.buffer.add_node(node)
     }
 }
