@@ -1,14 +1,14 @@
 //! `PUT /send`: the events that other servers push to us.
 //!
 //! Each event stands alone, so a bad one is reported and the rest are taken. A transaction as a
-//! whole fails only when its sender should try again: when the room is busy, or the disk fails.
+//! whole fails only when its sender should try again: when a quota is used up, or the disk fails.
 
 mod admission;
 pub mod joins;
 mod key_queue;
 mod reminders;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
@@ -20,16 +20,13 @@ use wade_keys::{
     Refused, Route, WayIn,
     verify::{parse, usable},
 };
+use wade_limits::{Address, RateLimiter, RateLimits, strangers};
 use wade_resync::peer_client::PeerClients;
-use wade_rooms::{Error, Result, Room, Rooms};
+use wade_rooms::{Error, Result, Room, Rooms, Status};
 use wade_store::Store;
 
 pub use self::reminders::{Reminder, Reminders};
-use self::{
-    admission::Admission,
-    joins::Joins,
-    key_queue::{Full, KeyQueue},
-};
+use self::{admission::Admission, joins::Joins, key_queue::KeyQueue};
 use crate::outside::outside_event;
 
 /// Less than senders wait for an answer.
@@ -48,6 +45,7 @@ pub struct Inbox {
     reminders: Reminders,
     key_queue: KeyQueue,
     admission: Admission,
+    pushed_by_strangers: Arc<RateLimiter<Address>>,
 }
 
 /// Without a room there is no room version, and so no event ID to report.
@@ -66,7 +64,7 @@ fn by_room(pdus: Vec<Box<RawValue>>) -> BTreeMap<OwnedRoomId, Vec<Box<RawValue>>
 }
 
 impl Inbox {
-    /// Resumes with the events that were parked.
+    /// Resumes with the events that were waiting for keys.
     pub async fn open(
         store: Store,
         rooms: Rooms,
@@ -83,20 +81,51 @@ impl Inbox {
             reminders,
             key_queue,
             admission: Admission::default(),
+            pushed_by_strangers: RateLimiter::new(strangers::PUSHED_BYTES, RateLimits::Enforced)
+                .into(),
         })
     }
 
-    /// Takes the events of a transaction, each room's side by side.
+    /// Takes the events of a transaction that came from `address`, each room's side by side.
     pub async fn take_all(
         &self,
         pdus: Vec<Box<RawValue>>,
         origin: &OwnedServerName,
+        address: Address,
     ) -> Result<Report> {
-        let takes = by_room(pdus)
-            .into_iter()
-            .map(|(room, pdus)| self.take(Route::Transaction, room, pdus, origin));
+        let takes = by_room(pdus).into_iter();
+        let takes = takes.map(|(room, pdus)| self.take_pushed(room, pdus, origin, address));
         let reports = join_all(takes).await.into_iter().collect::<Result<Vec<_>>>()?;
         Ok(reports.into_iter().flatten().collect())
+    }
+
+    /// Charges what a stranger pushes to its address. If the strangers' share is used up, an honest
+    /// newcomer is still not refused, since its join is about to arrive by another way.
+    async fn take_pushed(
+        &self,
+        id: OwnedRoomId,
+        pdus: Vec<Box<RawValue>>,
+        origin: &OwnedServerName,
+        address: Address,
+    ) -> Result<Report> {
+        let is_in = |status: &Status| status.destinations.contains(origin);
+        let Some(room) = self.rooms.get(&id).filter(|room| !is_in(&room.watch().borrow())) else {
+            return self.take(Route::Transaction, id, pdus, origin).await;
+        };
+        let bytes = pdus.iter().map(|pdu| pdu.get().len()).sum();
+        let second_try = (bytes <= strangers::WAITING_TRANSACTION_BYTES).then(|| pdus.clone());
+        let outcome = match self.pushed_by_strangers.spend(&address, bytes) {
+            Ok(()) => self.take(Route::Transaction, id.clone(), pdus, origin).await,
+            Err(_) => Err(Error::Busy),
+        };
+        match (outcome, second_try) {
+            (Err(Error::Busy), Some(pdus)) => {
+                let joins = time::timeout(strangers::WAIT_FOR_JOIN, room.until(is_in));
+                joins.await.or(Err(Error::Busy))?;
+                self.take(Route::Transaction, id, pdus, origin).await
+            }
+            (outcome, _) => outcome,
+        }
     }
 
     /// Takes events of one room that `origin` has pushed, or given as if it had.
@@ -133,10 +162,11 @@ impl Inbox {
     /// Keeps an event that `origin` gave us until a key for it turns up.
     pub(crate) async fn queue_for_key(
         &self,
+        room: &Room,
         event: &Unverified,
         origin: &OwnedServerName,
-    ) -> Result<Result<(), Full>> {
-        self.key_queue.queue_for_key(event, origin).await
+    ) -> Result<()> {
+        self.key_queue.queue_for_keys(room, std::slice::from_ref(event), origin).await
     }
 
     async fn take_inside(
@@ -147,7 +177,7 @@ impl Inbox {
         origin: &OwnedServerName,
     ) -> Result<Report> {
         let way = WayIn::new(route, room, origin);
-        let (mut report, mut verified) = (Report::new(), Vec::new());
+        let (mut report, mut verified, mut keyless) = (Report::new(), Vec::new(), Vec::new());
         for (id, outcome) in
             self.peer_clients.verifier.parse_and_verify(&way, room.version(), pdus).await
         {
@@ -156,11 +186,10 @@ impl Inbox {
                     verified.push(event);
                     Ok(())
                 }
-                Err(Refused::KeyUnavailable { event, .. }) => self
-                    .key_queue
-                    .queue_for_key(&event, origin)
-                    .await?
-                    .map_err(|full| full.to_string()),
+                Err(Refused::KeyUnavailable { event, .. }) => {
+                    keyless.push(*event);
+                    Ok(())
+                }
                 Err(bad) => Err(bad.to_string()),
             };
             report.insert(id, taken);
@@ -172,6 +201,8 @@ impl Inbox {
         if !verified.is_empty() {
             room.receive_transaction(verified, origin.clone()).await?;
         }
+        // Last, so that a full queue keeps out only these, though the whole transaction is refused.
+        self.key_queue.queue_for_keys(room, &keyless, origin).await?;
         Ok(report)
     }
 

@@ -18,6 +18,38 @@ pub const REQUEST_BYTES: Quota =
 /// Bytes of answers that their callers have not read yet: two dozen pages of the largest size.
 pub const UNREAD_BYTES: Budget = Budget::shared("member_unread_bytes", 48 * MIB);
 
+/// Bytes of transactions that are on their way into one room: about half a second of its writer's
+/// work, if the events are of the usual size. Beyond that, senders are told to wait.
+pub const ARRIVING_IN_ROOM_BYTES: usize = 4 * MIB;
+
+/// However full a room is, a server that has nothing else on its way in may bring this many bytes.
+pub const ALWAYS_WELCOME_BYTES: usize = 4 * KIB;
+
+/// One server's transactions on their way into one room. A sender has one in flight, and the rest
+/// are for its retries and for repair.
+pub const ARRIVING_TRANSACTIONS: usize = 4;
+
+/// Each room's events that wait for others, by the server that gave them to us. An event weighs one
+/// for each kibibyte that it has, and two for each missing event that it makes us look for. A unit
+/// takes about 1.5 KiB of memory. A share holds a minute of the busiest room.
+pub const PENDING: Quota =
+    Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
+
+/// Each room's events that were taken beyond a quota of pending events, because nothing that they
+/// cite is missing and others may be waiting for them. Nearly all of them pass straight through.
+pub const PENDING_OVERDRAFT: Quota =
+    Quota { name: "pending_overdraft", each: 4096, light: 64, total: 16_384 };
+
+/// Bytes of one room's rejected events from one server. They are stored for good and shown to
+/// nobody. There is no total, since anybody who has many members can fill a room with valid events.
+pub const REJECTED_BYTES: Rate = Rate::each("rejected_bytes", 16 * MIB, Duration::from_hours(1));
+
+/// Events that wait on disk for a key, and likewise those whose content we are trying to recover.
+/// Each has a task that goes on asking. A stranger is given no place among them.
+pub const AWAITING_KEYS: Quota =
+    Quota { name: "awaiting_keys", each: 500, light: 50, total: 10_000 };
+pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING_KEYS };
+
 /// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
 pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);
 

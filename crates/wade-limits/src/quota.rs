@@ -22,13 +22,13 @@ pub struct Quota {
 
 impl Quota {
     /// Whether one holder may have `own` while all of them together have `all`.
+    pub fn allows(&self, own: usize, all: usize) -> bool {
+        own <= self.each && all <= if own <= self.light { self.total } else { self.total / 2 }
+    }
+
+    /// [`Self::allows`], with a refusal counted in the metrics.
     pub fn check(&self, own: usize, all: usize) -> Result<(), Exceeded> {
-        let total = if own <= self.light { self.total } else { self.total / 2 };
-        if own <= self.each && all <= total {
-            Ok(())
-        } else {
-            Err(Exceeded::counted(self.name, RETRY_SOON))
-        }
+        if self.allows(own, all) { Ok(()) } else { Err(Exceeded::counted(self.name, RETRY_SOON)) }
     }
 }
 
@@ -44,14 +44,25 @@ impl<K: Ord> Usage<K> {
         Self { quota, meter: Meter::new(quota.name, quota.total), by_holder: BTreeMap::new() }
     }
 
-    /// Whether `holder` may have `amount` more.
-    pub fn check<Q>(&self, holder: &Q, amount: usize) -> Result<(), Exceeded>
+    /// What `holder` has.
+    pub fn of<Q: Ord + ?Sized>(&self, holder: &Q) -> usize
     where
         K: Borrow<Q>,
-        Q: Ord + ?Sized,
     {
-        let own = self.by_holder.get(holder).copied().unwrap_or(0);
-        self.quota.check(own + amount, self.meter.used() + amount)
+        self.by_holder.get(holder).copied().unwrap_or(0)
+    }
+
+    /// What all holders have together.
+    pub fn in_all(&self) -> usize {
+        self.meter.used()
+    }
+
+    /// Whether `holder` may have `amount` more.
+    pub fn check<Q: Ord + ?Sized>(&self, holder: &Q, amount: usize) -> Result<(), Exceeded>
+    where
+        K: Borrow<Q>,
+    {
+        self.quota.check(self.of(holder) + amount, self.in_all() + amount)
     }
 
     /// Charges without checking, since what was accepted before a restart must be counted too.

@@ -22,6 +22,27 @@ pub const REQUEST_BYTES: Quota =
 /// Bytes of answers that their callers have not read yet.
 pub const UNREAD_BYTES: Budget = Budget::shared("stranger_unread_bytes", 24 * MIB);
 
+/// Bytes of events that are pushed into a room by servers that are not in it. An honest one is a
+/// newcomer whose join has not reached us yet, or has just been put out, and sends only a few.
+pub const PUSHED_BYTES: Rate = Rate {
+    quota: Quota { name: "stranger_pushed_bytes", each: 8 * MIB, light: 64 * KIB, total: 32 * MIB },
+    period: Duration::from_hours(1),
+};
+
+/// Bytes of one room's events that we fetch from strangers, to complete what they have pushed.
+pub const FETCHED_BYTES: Rate =
+    Rate::each("stranger_fetched_bytes", 8 * MIB, Duration::from_hours(1));
+
+/// Each room's events from strangers that wait for others, weighed as for
+/// [members](crate::members::PENDING). All strangers count as one holder. Pushes may fill the
+/// share, which has room for a storm of newcomers, and what we fetch for them may fill the total.
+pub const PENDING: Quota = Quota { name: "stranger_pending", each: 1024, light: 1024, total: 4096 };
+
+/// When strangers have used up their share, a short transaction waits this long for its sender's
+/// join to reach us, and is then taken as a member's.
+pub const WAIT_FOR_JOIN: Duration = Duration::from_secs(2);
+pub const WAITING_TRANSACTION_BYTES: usize = 16 * KIB;
+
 /// Profiles and aliases that we are looking up on other servers for anonymous clients.
 pub const REMOTE_LOOKUPS: Budget = Budget::shared("stranger_remote_lookups", 16);
 

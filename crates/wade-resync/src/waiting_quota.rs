@@ -1,40 +1,46 @@
-//! A bound on the events that wait for something, in which no server can take all the room.
+//! Keeps the events that wait on disk for something within a quota.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use ruma::OwnedServerName;
 use wade_graph::EventHash;
+use wade_limits::{Quota, Usage};
+use wade_rooms::Room;
 use wade_store::parked::Ticket;
 
-const MAX_PER_ORIGIN: usize = 500;
-const MAX_IN_ALL: usize = 10_000;
-
-#[derive(Default)]
+/// Counts events by the server that gave them to us.
 pub struct WaitingQuota {
-    by_origin: HashMap<OwnedServerName, HashSet<EventHash>>,
-    taken: usize,
+    usage: Usage<OwnedServerName>,
+    waiting: HashSet<(OwnedServerName, EventHash)>,
 }
 
 impl WaitingQuota {
-    pub fn has_room_for(&self, origin: &OwnedServerName) -> bool {
-        self.taken < MAX_IN_ALL
-            && self.by_origin.get(origin).map_or(0, HashSet::len) < MAX_PER_ORIGIN
+    pub fn new(quota: Quota) -> Self {
+        Self { usage: Usage::new(quota), waiting: HashSet::new() }
     }
 
-    /// False if the ticket has a place already.
+    /// Only a server that is in `room` has a share, since names are free.
+    pub fn has_room_for(
+        &self,
+        room: &Room,
+        origin: &OwnedServerName,
+        events: impl IntoIterator<Item = EventHash>,
+    ) -> bool {
+        let new =
+            events.into_iter().filter(|&it| !self.waiting.contains(&(origin.clone(), it))).count();
+        let is_member = room.watch().borrow().destinations.contains(origin);
+        new == 0 || is_member && self.usage.check(origin, new).is_ok()
+    }
+
+    /// False if the ticket is counted already.
     pub fn take(&mut self, ticket: &Ticket) -> bool {
-        let is_new = self.by_origin.entry(ticket.origin.clone()).or_default().insert(ticket.event);
-        self.taken += usize::from(is_new);
+        let is_new = self.waiting.insert((ticket.origin.clone(), ticket.event));
+        self.usage.add(ticket.origin.clone(), is_new.into());
         is_new
     }
 
     pub fn give_up(&mut self, ticket: &Ticket) {
-        self.taken -= 1;
-        if let Some(events) = self.by_origin.get_mut(&ticket.origin)
-            && events.remove(&ticket.event)
-            && events.is_empty()
-        {
-            self.by_origin.remove(&ticket.origin);
-        }
+        let was_counted = self.waiting.remove(&(ticket.origin.clone(), ticket.event));
+        self.usage.remove(&ticket.origin, was_counted.into());
     }
 }

@@ -159,8 +159,7 @@ impl Worker {
         for why in refused {
             match why {
                 Refused::KeyUnavailable { event, .. } => {
-                    let parked = self.parts.inbox.queue_for_key(&event, neighbour).await?;
-                    parked.map_err(|full| Failure::bad_answer(neighbour, full))?;
+                    self.parts.inbox.queue_for_key(&self.room, &event, neighbour).await?;
                 }
                 _ => return Err(Failure::bad_answer(neighbour, why)),
             }

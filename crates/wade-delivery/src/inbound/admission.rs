@@ -7,13 +7,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-
-/// A sender has one transaction in flight. The rest are for its retries, and for repair.
-const MAX_PER_ORIGIN: usize = 4;
-/// About half a second of the writer's work, if the events are of the usual size.
-const MAX_BYTES: usize = 4 << 20;
-/// However full the room, a server that has nothing else waiting may bring a message or two.
-const ALWAYS_BYTES: usize = 4 << 10;
+use wade_limits::members::{ALWAYS_WELCOME_BYTES, ARRIVING_IN_ROOM_BYTES, ARRIVING_TRANSACTIONS};
 
 /// Clones share their counts.
 #[derive(Clone, Default)]
@@ -45,8 +39,8 @@ impl Admission {
         let waiting = load.by_origin.get(origin).copied().unwrap_or(0);
         // A server's first may fill the room, but its further ones leave half to the others.
         let is_welcome = match waiting {
-            0 => load.bytes < MAX_BYTES || bytes <= ALWAYS_BYTES,
-            1..MAX_PER_ORIGIN => load.bytes + bytes <= MAX_BYTES / 2,
+            0 => load.bytes < ARRIVING_IN_ROOM_BYTES || bytes <= ALWAYS_WELCOME_BYTES,
+            1..ARRIVING_TRANSACTIONS => load.bytes + bytes <= ARRIVING_IN_ROOM_BYTES / 2,
             _ => false,
         };
         is_welcome.then(|| {
@@ -86,7 +80,7 @@ mod tests {
         for bytes in [100, 100_000, FULL_TRANSACTION] {
             let flood = (0..100).map(|_| admission.admit(room, server_name!("flood"), bytes));
             let flood = Vec::from_iter(flood.flatten());
-            assert!((1..=MAX_PER_ORIGIN).contains(&flood.len()));
+            assert!((1..=ARRIVING_TRANSACTIONS).contains(&flood.len()));
             assert!(admission.admit(room, server_name!("other"), FULL_TRANSACTION).is_some());
         }
         assert!(admission.0.lock().is_empty());
@@ -97,7 +91,7 @@ mod tests {
         let (admission, room) = (Admission::default(), room_id!("!busy:hub"));
         let names = Vec::from_iter((0..100).map(|n| ServerName::parse(format!("s{n}")).unwrap()));
         let flood = Vec::from_iter(names.iter().flat_map(|n| admission.admit(room, n, 1 << 20)));
-        assert_eq!(flood.len(), MAX_BYTES >> 20);
+        assert_eq!(flood.len(), ARRIVING_IN_ROOM_BYTES >> 20);
 
         assert!(admission.admit(room, server_name!("modest"), 1000).is_some());
         assert!(admission.admit(room_id!("!calm:hub"), &names[0], FULL_TRANSACTION).is_some());

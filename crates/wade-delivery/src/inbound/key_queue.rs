@@ -8,8 +8,9 @@ use ruma::OwnedServerName;
 use tokio::time;
 use wade_graph::Unverified;
 use wade_keys::{Refused, Route, WayIn, verify::usable};
+use wade_limits::members;
 use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
-use wade_rooms::{Arrival, Result, Rooms};
+use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
@@ -17,10 +18,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
-
-#[derive(Debug, thiserror::Error)]
-#[error("a key that signed it is unavailable, and too many events are waiting for keys")]
-pub(crate) struct Full;
 
 #[derive(Clone)]
 pub(super) struct KeyQueue {
@@ -37,26 +34,38 @@ impl KeyQueue {
         peer_clients: PeerClients,
     ) -> wade_store::Result<Self> {
         let tickets = store.read(Store::parked).await?;
-        let key_queue = Self { store, rooms, peer_clients, places: Arc::default() };
+        let places = Arc::new(WaitingQuota::new(members::AWAITING_KEYS).into());
+        let key_queue = Self { store, rooms, peer_clients, places };
         tickets.into_iter().for_each(|ticket| key_queue.attend(ticket));
         Ok(key_queue)
     }
 
-    /// Returns once the event is on disk.
-    pub(super) async fn queue_for_key(
+    /// Returns once the events are on disk. Takes none of them, and fails with [`Error::Busy`], if
+    /// there is no room for them all.
+    pub(super) async fn queue_for_keys(
         &self,
-        event: &Unverified,
+        room: &Room,
+        events: &[Unverified],
         origin: &OwnedServerName,
-    ) -> Result<Result<(), Full>> {
-        if !self.places.lock().has_room_for(origin) {
-            return Ok(Err(Full));
+    ) -> Result<()> {
+        if events.is_empty() {
+            return Ok(());
+        } else if !self.places.lock().has_room_for(
+            room,
+            origin,
+            events.iter().map(Unverified::hash),
+        ) {
+            return Err(Error::Busy);
         }
-        let ticket = Ticket::new(event.hash(), origin, event.room_id());
-        let mut batch = Batch::default();
-        batch.queue_for_key(&ticket, event.json());
+        let (mut batch, mut tickets) = (Batch::default(), Vec::new());
+        for event in events {
+            let ticket = Ticket::new(event.hash(), origin, event.room_id());
+            batch.queue_for_key(&ticket, event.json());
+            tickets.push(ticket);
+        }
         self.store.commit(batch).await?;
-        self.attend(ticket);
-        Ok(Ok(()))
+        tickets.into_iter().for_each(|ticket| self.attend(ticket));
+        Ok(())
     }
 
     fn attend(&self, ticket: Ticket) {
@@ -69,9 +78,11 @@ impl KeyQueue {
             loop {
                 time::sleep(pause).await;
                 match key_queue.retry(&ticket).await {
-                    Ok(Stay::Over) => break,
-                    Ok(Stay::GoesOn) => {}
-                    Err(error) => tracing::warn!(event = ?ticket.event, "it stays parked: {error}"),
+                    Ok(Wait::Over) => break,
+                    Ok(Wait::GoesOn) => {}
+                    Err(error) => {
+                        tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}")
+                    }
                 }
                 pause = LONGEST_PAUSE.min(pause * 2);
             }
@@ -79,24 +90,24 @@ impl KeyQueue {
         });
     }
 
-    async fn retry(&self, ticket: &Ticket) -> Result<Stay> {
-        if ticket.age() < KEPT_FOR && self.offer_to_room(ticket).await? == Stay::GoesOn {
-            return Ok(Stay::GoesOn);
+    async fn retry(&self, ticket: &Ticket) -> Result<Wait> {
+        if ticket.age() < KEPT_FOR && self.offer_to_room(ticket).await? == Wait::GoesOn {
+            return Ok(Wait::GoesOn);
         }
         let mut batch = Batch::default();
         batch.dequeue(ticket);
         self.store.commit(batch).await?;
-        Ok(Stay::Over)
+        Ok(Wait::Over)
     }
 
-    async fn offer_to_room(&self, ticket: &Ticket) -> Result<Stay> {
+    async fn offer_to_room(&self, ticket: &Ticket) -> Result<Wait> {
         let Some(room) = self.rooms.get(&ticket.room) else {
-            return Ok(Stay::Over);
+            return Ok(Wait::Over);
         };
         let (version, copy) = (room.version(), ticket.clone());
         let json = self.store.read(move |store| store.parked_event(&copy)).await?;
         let Some(event) = json.and_then(|json| usable(Unverified::parse(version, &json))) else {
-            return Ok(Stay::Over);
+            return Ok(Wait::Over);
         };
 
         let way = WayIn::new(Route::KeyQueue, &room, &ticket.origin);
@@ -106,15 +117,15 @@ impl KeyQueue {
                     self.peer_clients.source(&room, ticket.origin.clone()).best_copy(copy).await;
                 room.receive(vec![copy], ticket.origin.clone(), Arrival::Pushed).await?;
             }
-            Err(Refused::KeyUnavailable { .. }) => return Ok(Stay::GoesOn),
+            Err(Refused::KeyUnavailable { .. }) => return Ok(Wait::GoesOn),
             Err(_) => {}
         }
-        Ok(Stay::Over)
+        Ok(Wait::Over)
     }
 }
 
 #[derive(PartialEq, Eq)]
-enum Stay {
+enum Wait {
     GoesOn,
     Over,
 }

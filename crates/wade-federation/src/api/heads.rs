@@ -26,8 +26,9 @@ pub(crate) async fn heads(
 ) -> wade_http::Result<heads::Response> {
     theirs.truncate(MAX_HEADS);
     let read = move |view: &View, _: &_, removal: Option<Removal>| {
+        // To follow up a claim is to name our own heads, which are not for a removed server.
         let mut has_news = false;
-        for head in &theirs {
+        for head in theirs.iter().filter(|_| removal.is_none()) {
             has_news |= !matches!(view.head_status(head)?, HeadStatus::Known);
         }
         let status = view.status();

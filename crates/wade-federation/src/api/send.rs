@@ -7,6 +7,7 @@ use serde_json::json;
 use wade_delivery::inbound::Inbox;
 use wade_edus::{EduHandlers, MAX_EDUS};
 use wade_http::{Json, MatrixError};
+use wade_limits::Address;
 use wade_protocol::digest::Landmark;
 use wade_resync::cross_check::digests::{Digests, Receipt};
 use wade_rooms::Error;
@@ -19,18 +20,19 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Takes the transaction, and then compares state digests if its sender asks for that.
 pub(crate) async fn send(
     (inbox, edu_handlers, digests): (Inbox, EduHandlers, Digests),
-    PeerAt(peer, landmark): PeerAt,
+    (PeerAt(peer, landmark), address): (PeerAt, Address),
     request: send::Request,
 ) -> wade_http::Result<Json<Receipt>> {
     if request.pdus.len() > MAX_PDUS || request.edus.len() > MAX_EDUS {
         let limits = format!("A transaction has at most {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
         return Err(MatrixError::bad_json(limits));
     }
-    let report = inbox.take_all(request.pdus, &peer.0).await.map_err(|error| match error {
-        Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
-        Error::Store(error) => error.into(),
-        error => MatrixError::internal(error),
-    })?;
+    let report =
+        inbox.take_all(request.pdus, &peer.0, address).await.map_err(|error| match error {
+            Error::Busy => MatrixError::limit_exceeded(RETRY_AFTER),
+            Error::Store(error) => error.into(),
+            error => MatrixError::internal(error),
+        })?;
     // After the events, since an EDU may be about a user whose join is among them.
     edu_handlers.dispatch(&peer.0, request.edus.into_iter().map(Raw::into_json).collect()).await?;
     let was_taken = |landmark: &Landmark| report.get(&landmark.event).is_some_and(Result::is_ok);

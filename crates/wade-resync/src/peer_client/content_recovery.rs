@@ -13,6 +13,7 @@ use ruma::{OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
 use wade_keys::{Route, verify::usable};
+use wade_limits::members;
 use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 
@@ -44,7 +45,8 @@ pub(super) struct Recoveries {
 
 impl Recoveries {
     pub(super) fn new(store: Store) -> Self {
-        Self { store, places: Arc::default(), silent: Cache::new(SILENT_AUTHORS).into() }
+        let places = Arc::new(WaitingQuota::new(members::AWAITING_CONTENT).into());
+        Self { store, places, silent: Cache::new(SILENT_AUTHORS).into() }
     }
 }
 
@@ -122,7 +124,7 @@ impl PeerClient {
 
     async fn note_stripped(&self, event: EventHash) {
         let Recoveries { store, places, .. } = &self.clients.recoveries;
-        if !places.lock().has_room_for(&self.server) {
+        if !places.lock().has_room_for(&self.room, &self.server, [event]) {
             return tracing::debug!(giver = %self.server, "it has stripped too many events to mend");
         }
         let (ticket, mut batch) =

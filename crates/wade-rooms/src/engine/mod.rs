@@ -103,10 +103,13 @@ impl Engine {
     pub(crate) fn load(cache: ReadCache, identity: Arc<Identity>) -> Result<Self> {
         let (join, current) = (Join::load(&cache)?, CurrentState::load(&cache)?);
         let state = join.mode().knowing(current.state());
-        let log = Log::load(&cache, state)?;
+        let (log, outbox) = (Log::load(&cache, state)?, Outbox::load(&cache)?);
         let mut engine = Self {
             version: cache.version,
-            pending: cache.store.pending(cache.number)?.into_iter().collect(),
+            pending: Pending::load(
+                cache.store.pending(cache.number)?,
+                outbox.destinations().clone(),
+            ),
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,
             current,
@@ -123,7 +126,7 @@ impl Engine {
             forgeries: Saved::load(&cache, "forgeries")?,
             gaps: Gaps::load(&cache, log.participation())?,
             announced: Announced::load(&cache, state, &identity.server_name)?,
-            outbox: Outbox::load(&cache)?,
+            outbox,
             transactions: Transactions::default(),
             last_sent: Saved::load(&cache, "last sent")?,
             departures: Departures::load(&cache)?,

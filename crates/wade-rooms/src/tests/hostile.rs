@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::RoomVersion;
+use wade_limits::members;
 use wade_store::Store;
 
 use super::{
@@ -78,7 +79,7 @@ fn a_demoted_moderator_cannot_redact_by_harking_back_to_the_old_power_levels() {
 fn large_events_use_up_a_servers_share_of_the_waiting_room_sooner() {
     let (mut server, mut model, _folder) = room();
     let start = model.heads().remove(0);
-    let flood = chain(&mut model, &start, 20, &"x".repeat(60_000));
+    let flood = chain(&mut model, &start, members::PENDING.each / 50, &"x".repeat(60_000));
 
     let mut outcomes =
         flood[1..].iter().map(|id| server.offer(model[id].event.clone(), Arrival::Pushed));
@@ -92,7 +93,7 @@ fn an_endless_chain_of_parents_does_not_keep_other_gaps_open() {
     let start = model.heads().remove(0);
     let missed = model.add(message(FOUNDER, "lost on the way"));
     let next = model.add(message(FOUNDER, "and then"));
-    let mut flood = chain(&mut model, &start, 1100, "and before that");
+    let mut flood = chain(&mut model, &start, members::PENDING.total / 100, &"x".repeat(60_000));
     server.push(&model, &flood.pop().unwrap());
     let mut outcomes =
         flood.iter().rev().map(|id| server.offer(model[id].event.clone(), Arrival::Fetched));

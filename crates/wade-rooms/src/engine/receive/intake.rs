@@ -9,9 +9,10 @@ use super::{
     authorize::{AuthMode, Basis},
     merge_queue::{Payer, Waiter},
     pending::Waiting,
+    quotas::{MISSING_WEIGHT, weight},
 };
 use crate::{
-    Error, MissingEvent, NeededAs, Result,
+    MissingEvent, NeededAs, Result,
     engine::{Demand, Engine, backfill::history::MOST_UNASKED},
 };
 
@@ -37,64 +38,94 @@ impl Engine {
         if arrival == Arrival::Pushed && !events.is_empty() {
             self.record_push_from(origin);
         }
+        self.pending.quotas.begin(self.outbox.destinations(), origin)?;
         match arrival {
-            Arrival::Pushed
-                if !self.pending.has_room_for(origin) && !self.follow_on(&events)? =>
-            {
-                Err(Error::Busy)
+            Arrival::Pushed => self.take_all_pushed(events, origin),
+            Arrival::Fetched => {
+                let bytes = events.iter().map(|event| event.size()).sum();
+                self.pending.quotas.check_fetched(origin, bytes)?;
+                self.take_fetched(events, origin)
             }
-            Arrival::Pushed => events.into_iter().try_for_each(|e| self.take_pushed(e, origin)),
-            Arrival::Fetched if !self.pending.may_fetch_from(origin) => Err(Error::Busy),
-            Arrival::Fetched => self.take_fetched(events, origin),
         }
+    }
+
+    /// Takes all of `events`, or none if they do not fit in the quota of `origin`.
+    fn take_all_pushed(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        let own: usize = events.iter().map(|event| weight(event)).sum();
+        let fits = |engine: &Self, missing| {
+            engine.pending.quotas.has_room_for(origin, own + MISSING_WEIGHT * missing)
+        };
+        // Finding out what is really missing takes look-ups, so first assume that everything is.
+        let cited = events.iter().map(|it| it.prev_events().len() + it.auth_events().len()).sum();
+        let missing = if fits(self, cited) { cited } else { self.count_missing(&events)? };
+        // Events that need nothing more are welcome beyond the quota, since the others may be
+        // waiting for just these.
+        let is_overdraft = missing == 0 && !fits(self, 0);
+        match is_overdraft {
+            true => self.pending.quotas.check_overdraft(origin, own)?,
+            false => self.pending.quotas.check_pushed(origin, own + MISSING_WEIGHT * missing)?,
+        }
+        for event in events {
+            let new = is_overdraft.then(|| event.id().to_owned());
+            let new = new.filter(|id| self.pending.get(id).is_none());
+            if self.is_to_be_added(&event)? {
+                self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
+            }
+            new.inspect(|id| self.pending.overdraw(id));
+        }
+        Ok(())
     }
 
     /// See [`crate::Room::receive_tips`].
     pub(crate) fn receive_tips(&mut self, tips: Vec<Verified>, origin: &ServerName) -> Result<()> {
-        let (old, new): (Vec<_>, _) = tips.into_iter().partition(|tip| self.is_boundary_event(tip));
-        self.receive(new, origin, Arrival::Pushed)?;
-        for tip in old {
-            if self.pending.has_room_for(origin) && self.is_known(tip.sender().server_name())? {
-                self.pending.add(tip, origin, NeededAs::Auth, Arrival::Pushed);
+        self.pending.quotas.begin(self.outbox.destinations(), origin)?;
+        for tip in tips {
+            if tip.room_id() != self.cache().id {
+                continue;
+            } else if !self.is_boundary_event(&tip) {
+                if self.is_to_be_added(&tip)? {
+                    self.pending.add_tip(tip, origin, NeededAs::Parent);
+                }
+            } else if self.is_known(tip.sender().server_name())? {
+                self.pending.add_tip(tip, origin, NeededAs::Auth);
             }
         }
         Ok(())
     }
 
-    /// Whether none of `events` will have to wait. Those are welcome however many others do wait,
-    /// since they may be what the others wait for.
-    fn follow_on(&mut self, events: &[Verified]) -> Result<bool> {
-        let mut earlier = HashSet::new();
+    /// How many of the events that `events` cite they will have to wait for.
+    fn count_missing(&mut self, events: &[Verified]) -> Result<usize> {
+        let (mut earlier, mut missing) = (HashSet::new(), HashSet::new());
         for event in events {
             for parent in event.prev_events().iter().filter(|&id| !earlier.contains(&**id)) {
                 let found = self.buffer.find_meta(parent)?;
                 if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
-                    return Ok(false);
+                    missing.insert(parent);
                 }
             }
             for cited in event.auth_events().iter().filter(|&id| !earlier.contains(&**id)) {
                 if self.buffer.find(cited)?.is_none() {
-                    return Ok(false);
+                    missing.insert(cited);
                 }
             }
             earlier.insert(event.id());
         }
-        Ok(true)
+        Ok(missing.len())
     }
 
-    fn take_pushed(&mut self, event: Verified, origin: &ServerName) -> Result<()> {
-        if let Some(index) = self.stored_copy(&event)? {
+    /// Whether an event that comes as news is one that the graph still needs.
+    fn is_to_be_added(&mut self, event: &Verified) -> Result<bool> {
+        if let Some(index) = self.stored_copy(event)? {
             let is_in_graph = self.mode().auth_result(&self.buffer.meta(index)?).is_some();
             // It is in the state that we joined with, or in history. Adding it to the graph would
             // cost a request for the state before it.
-            let is_past = self.log.join_boundary().is_after(&event);
+            let is_past = self.log.join_boundary().is_after(event);
             if is_in_graph || is_past && self.pending.get(event.id()).is_none() {
-                return Ok(());
+                return Ok(false);
             }
         }
-        self.check_for_lost_event(&event)?;
-        self.pending.add(event, origin, NeededAs::Parent, Arrival::Pushed);
-        Ok(())
+        self.check_for_lost_event(event)?;
+        Ok(true)
     }
 
     fn take_fetched(&mut self, mut events: Vec<Verified>, origin: &ServerName) -> Result<()> {
@@ -138,6 +169,7 @@ impl Engine {
         let arrival = self.arrival_of(id).unwrap_or(waiting.arrival);
 
         let stored = self.store_or_request_auth(&copy, &origin)?;
+        let index = stored.as_ref().map(|event| event.index);
         match stored {
             Some(event) if needed_as == NeededAs::Auth => {
                 self.pending.remove(id);
@@ -154,6 +186,11 @@ impl Engine {
                 self.request_parents(&copy, &origin)?
             }
             None => {}
+        }
+        if let Some(index) = index.filter(|_| self.pending.get(id).is_none())
+            && self.buffer.meta(index)?.is_rejected()
+        {
+            self.pending.quotas.charge_rejected(&origin, &copy);
         }
         if is_news {
             self.add_tip_if_waiting(&copy)?;

@@ -6,22 +6,18 @@ use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, EventHash, Pdu, Verified};
 use wade_store::{Batch, rooms::PendingRecord};
 
-use super::intake::Arrival;
-use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part, fair_list::FairList};
+use super::{
+    intake::Arrival,
+    quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
+};
+use crate::{
+    Destinations, MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part,
+    fair_list::FairList,
+};
 
-/// With this much [`weight`] of its own pending, a server's events are refused for now.
-const PER_ORIGIN: usize = if cfg!(test) { 500 } else { 20_000 };
-/// With this much pending in all, so is every server that has more than a transaction's worth.
-const IN_ALL: usize = if cfg!(test) { 1000 } else { 60_000 };
-/// Servers can be made up, so with this much everyone is. It takes about 250 MiB.
-const AT_MOST: usize = IN_ALL + 2 * PER_ORIGIN;
-const TRANSACTION: usize = 50;
-
-#[derive(Default)]
 pub(crate) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
-    weight: usize,
-    by_origin: HashMap<OwnedServerName, usize>,
+    pub(super) quotas: Quotas,
     /// Who is to be looked at again when an event is stored or added to the graph.
     waiters: HashMap<OwnedEventId, BTreeSet<OwnedEventId>>,
     ready: VecDeque<OwnedEventId>,
@@ -45,6 +41,7 @@ pub(crate) struct Waiting {
     pub(crate) origin: OwnedServerName,
     pub(crate) needed_as: NeededAs,
     pub(crate) arrival: Arrival,
+    charge: Charge,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -55,37 +52,42 @@ pub(crate) struct Waiting {
 }
 
 impl Pending {
+    /// With the events that were pending at the last commit. `in_room` are the room's servers.
+    pub(crate) fn load(mut records: Vec<PendingRecord>, in_room: Destinations) -> Self {
+        let (events, waiters, ready, deferred, unsaved, obsolete) = Default::default();
+        let (holes, hole_quota, missing, boundary_events) = Default::default();
+        let quotas = Quotas::new(in_room);
+        let mut pending = Self {
+            events,
+            quotas,
+            waiters,
+            ready,
+            deferred,
+            unsaved,
+            obsolete,
+            holes,
+            hole_quota,
+            missing,
+            boundary_events,
+        };
+        records.sort_by_key(|record| record.event.depth());
+        for PendingRecord { event, origin } in records {
+            pending.add(event, &origin, NeededAs::Parent, Arrival::Pushed);
+        }
+        pending.unsaved.clear();
+        pending.events.values_mut().for_each(|waiting| waiting.is_saved = true);
+        pending
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.events.len()
     }
 
-    pub(crate) fn has_room_for(&self, origin: &ServerName) -> bool {
-        let share = match self.weight {
-            ..IN_ALL => PER_ORIGIN,
-            IN_ALL..AT_MOST => TRANSACTION,
-            AT_MOST.. => 0,
-        };
-        self.weight_of(origin) < share
-    }
-
-    /// One gap may take far more than a server's share. But it may be endless, so a reserve is
-    /// kept for closing the others.
-    pub(crate) fn may_fetch_from(&self, origin: &ServerName) -> bool {
-        let reserve = if self.weight_of(origin) < PER_ORIGIN { PER_ORIGIN } else { 0 };
-        self.weight < IN_ALL + reserve
-    }
-
-    fn weight_of(&self, origin: &ServerName) -> usize {
-        self.by_origin.get(origin).copied().unwrap_or(0)
-    }
-
-    /// Records that one of `origin`'s events weighed `old`, and now weighs `new`.
-    fn reweigh(&mut self, origin: OwnedServerName, old: usize, new: usize) {
-        self.weight = self.weight + new - old;
-        match self.weight_of(&origin) + new - old {
-            0 => self.by_origin.remove(&origin),
-            weight => self.by_origin.insert(origin, weight),
-        };
+    /// Charges `id` to the overdraft.
+    pub(super) fn overdraw(&mut self, id: &EventId) {
+        if let Some(waiting) = self.events.get_mut(id) {
+            self.quotas.move_to_overdraft(&mut waiting.charge);
+        }
     }
 
     pub(crate) fn get(&self, id: &EventId) -> Option<&Waiting> {
@@ -128,6 +130,31 @@ impl Pending {
         needed_as: NeededAs,
         arrival: Arrival,
     ) {
+        let payer = match arrival {
+            Arrival::Pushed => origin,
+            Arrival::Fetched => self.quotas.payer_for_fetched(&event, origin),
+        };
+        let charge = self.quotas.open(payer);
+        self.add_at_cost_of(charge, event, origin, needed_as, arrival);
+    }
+
+    /// Adds a tip that we fetched from `source`, if whoever pays for it has room.
+    pub(super) fn add_tip(&mut self, tip: Verified, source: &ServerName, needed_as: NeededAs) {
+        let payer = self.quotas.payer_for_fetched(&tip, source);
+        if self.quotas.check_pushed(payer, weight(&tip)).is_ok() {
+            let charge = self.quotas.open(payer);
+            self.add_at_cost_of(charge, tip, source, needed_as, Arrival::Pushed);
+        }
+    }
+
+    fn add_at_cost_of(
+        &mut self,
+        charge: Charge,
+        event: Verified,
+        origin: &ServerName,
+        needed_as: NeededAs,
+        arrival: Arrival,
+    ) {
         let id = event.id().to_owned();
         let event = std::sync::Arc::new(event);
         let old = self.get(&id).map_or(0, |waiting| weight(&waiting.event));
@@ -138,6 +165,7 @@ impl Pending {
                 origin,
                 needed_as,
                 arrival,
+                charge,
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
@@ -154,15 +182,15 @@ impl Pending {
             waiting.arrival = arrival;
             self.unsaved.push(id.clone());
         }
-        let (origin, new) = (waiting.origin.clone(), weight(&waiting.event));
-        self.reweigh(origin, old, new);
+        let growth = weight(&waiting.event).saturating_sub(old);
+        self.quotas.add(&mut waiting.charge, growth);
         self.stop_seeking(&id);
         self.look_again(&id);
     }
 
     pub(crate) fn remove(&mut self, id: &EventId) {
-        let Some(waiting) = self.events.remove(id) else { return };
-        self.reweigh(waiting.origin, weight(&waiting.event), 0);
+        let Some(mut waiting) = self.events.remove(id) else { return };
+        self.quotas.release(&mut waiting.charge);
         self.obsolete.extend(waiting.is_saved.then(|| waiting.event.hash()));
         self.deferred.remove(id);
         self.stop_waiting(&waiting.event);
@@ -197,6 +225,10 @@ impl Pending {
             }
         } else if self.missing.get(awaited).is_none_or(|known| known.needed_as < request.needed_as)
         {
+            let citer = self.events.get_mut(&request.cited_by);
+            if let Some(citer) = citer.filter(|_| !self.missing.contains_key(awaited)) {
+                self.quotas.add(&mut citer.charge, MISSING_WEIGHT);
+            }
             self.missing.insert(awaited.to_owned(), request);
         }
     }
@@ -365,24 +397,5 @@ impl Part for Pending {
                 batch.set_pending(room, &waiting.event, &waiting.origin);
             }
         }
-    }
-}
-
-/// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
-pub(crate) fn weight(event: &Pdu) -> usize {
-    event.json().get().len().div_ceil(1024)
-}
-
-impl FromIterator<PendingRecord> for Pending {
-    fn from_iter<I: IntoIterator<Item = PendingRecord>>(records: I) -> Self {
-        let mut records = Vec::from_iter(records);
-        records.sort_by_key(|record| record.event.depth());
-        let mut pending = Self::default();
-        for PendingRecord { event, origin } in records {
-            pending.add(event, &origin, NeededAs::Parent, Arrival::Pushed);
-        }
-        pending.unsaved.clear();
-        pending.events.values_mut().for_each(|waiting| waiting.is_saved = true);
-        pending
     }
 }

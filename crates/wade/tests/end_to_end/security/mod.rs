@@ -3,6 +3,7 @@
 pub(crate) mod attacker;
 mod credentials;
 mod hostile_members;
+mod floods;
 mod invites;
 mod key_queries;
 mod lookups;

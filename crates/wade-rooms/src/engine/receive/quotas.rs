@@ -1,0 +1,147 @@
+//! Whom a room's pending and rejected events are charged to, and when a server must wait.
+//!
+//! Each member has a quota, and all strangers share one small one, so nothing that outsiders send
+//! can keep a member's events out (ruling 11). What has been acknowledged is never dropped: the
+//! quotas only ever refuse what comes next.
+
+use ruma::{OwnedServerName, ServerName};
+use wade_graph::Pdu;
+use wade_limits::{RateLimiter, RateLimits, Usage, members, strangers};
+
+use crate::{Destinations, Error, Result};
+
+/// What each missing event adds to the weight of the event that cites it. It takes a search of its
+/// own, and requests to other servers.
+pub(super) const MISSING_WEIGHT: usize = 2;
+
+/// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
+pub(super) fn weight(event: &Pdu) -> usize {
+    event.size().div_ceil(1024)
+}
+
+/// What one pending event has been charged, and to which quota.
+pub(super) struct Charge {
+    payer: OwnedServerName,
+    account: Account,
+    weight: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Account {
+    Member,
+    Strangers,
+    Overdraft,
+}
+
+pub(crate) struct Quotas {
+    /// The servers in the room, as of the last time that we were given events.
+    in_room: Destinations,
+    members: Usage<OwnedServerName>,
+    strangers: Usage<()>,
+    overdraft: Usage<OwnedServerName>,
+    rejected_bytes: RateLimiter<OwnedServerName>,
+    fetched_from_strangers: RateLimiter<()>,
+}
+
+impl Quotas {
+    pub(super) fn new(in_room: Destinations) -> Self {
+        Self {
+            in_room,
+            members: Usage::new(members::PENDING),
+            strangers: Usage::new(strangers::PENDING),
+            overdraft: Usage::new(members::PENDING_OVERDRAFT),
+            rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
+            fetched_from_strangers: RateLimiter::new(
+                strangers::FETCHED_BYTES,
+                RateLimits::Enforced,
+            ),
+        }
+    }
+
+    /// Refuses a server that has given us too many rejected events lately.
+    pub(super) fn begin(&mut self, in_room: &Destinations, origin: &ServerName) -> Result<()> {
+        self.in_room = in_room.clone();
+        self.rejected_bytes.check(&origin.to_owned(), 0).or(Err(Error::Busy))
+    }
+
+    pub(super) fn has_room_for(&self, origin: &ServerName, weight: usize) -> bool {
+        let (quota, own, all) = match self.in_room.contains(origin) {
+            true => (members::PENDING, self.members.of(origin), self.members.in_all()),
+            false => (strangers::PENDING, self.strangers.in_all(), self.strangers.in_all()),
+        };
+        quota.allows(own + weight, all + weight)
+    }
+
+    pub(super) fn check_pushed(&self, origin: &ServerName, weight: usize) -> Result<()> {
+        match self.in_room.contains(origin) {
+            true => self.members.check(origin, weight),
+            false => self.strangers.check(&(), weight),
+        }
+        .or(Err(Error::Busy))
+    }
+
+    pub(super) fn check_overdraft(&self, origin: &ServerName, weight: usize) -> Result<()> {
+        self.overdraft.check(origin, weight).or(Err(Error::Busy))
+    }
+
+    /// One gap may take far more than a server's share. But it may be endless, so a reserve is
+    /// kept for closing the others.
+    pub(super) fn check_fetched(&self, origin: &ServerName, bytes: usize) -> Result<()> {
+        let has_room = if self.in_room.contains(origin) {
+            let (quota, own) = (members::PENDING, self.members.of(origin));
+            let reserve = if own < quota.each { quota.each } else { 0 };
+            self.members.in_all() < quota.total / 2 + reserve
+        } else {
+            self.strangers.in_all() + bytes / 1024 < strangers::PENDING.total
+                && self.fetched_from_strangers.spend(&(), bytes).is_ok()
+        };
+        has_room.then_some(()).ok_or(Error::Busy)
+    }
+
+    pub(super) fn charge_rejected(&self, origin: &OwnedServerName, event: &Pdu) {
+        self.rejected_bytes.charge(origin, event.size());
+    }
+
+    /// Who pays for an event that we asked `source` for. If its author is a member then that one
+    /// does, so that passing on a flood costs an honest server nothing.
+    pub(super) fn payer_for_fetched<'a>(
+        &self,
+        event: &'a Pdu,
+        source: &'a ServerName,
+    ) -> &'a ServerName {
+        Some(event.sender().server_name()).filter(|it| self.in_room.contains(it)).unwrap_or(source)
+    }
+
+    /// A charge of nothing yet.
+    pub(super) fn open(&self, payer: &ServerName) -> Charge {
+        let account =
+            if self.in_room.contains(payer) { Account::Member } else { Account::Strangers };
+        Charge { payer: payer.to_owned(), account, weight: 0 }
+    }
+
+    pub(super) fn add(&mut self, charge: &mut Charge, weight: usize) {
+        charge.weight += weight;
+        match charge.account {
+            Account::Member => self.members.add(charge.payer.clone(), weight),
+            Account::Strangers => self.strangers.add((), weight),
+            Account::Overdraft => self.overdraft.add(charge.payer.clone(), weight),
+        }
+    }
+
+    /// Gives back all of `charge`, and says how much that was.
+    pub(super) fn release(&mut self, charge: &mut Charge) -> usize {
+        let weight = std::mem::take(&mut charge.weight);
+        match charge.account {
+            Account::Member => self.members.remove(&charge.payer, weight),
+            Account::Strangers => self.strangers.remove(&(), weight),
+            Account::Overdraft => self.overdraft.remove(&charge.payer, weight),
+        }
+        weight
+    }
+
+    pub(super) fn move_to_overdraft(&mut self, charge: &mut Charge) {
+        let weight = self.release(charge);
+        charge.account = Account::Overdraft;
+        self.add(charge, weight);
+    }
+}

@@ -1,0 +1,184 @@
+//! Events that are pushed only to be kept waiting, sought or stored.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use wade_limits::{members, strangers};
+use wade_protocol::heads;
+
+use super::attacker::{Member, Signed, event, invented_id, names, push};
+use crate::harness::{Puppet, Victim};
+
+/// Pushes transactions of `batch` events until one is refused, and says how many events were taken.
+/// It gives up once `at_most` have been.
+async fn until_refused(
+    by: &Puppet,
+    victim: &Victim,
+    (batch, at_most): (usize, usize),
+    make: impl Fn() -> Signed,
+) -> usize {
+    let mut taken = 0;
+    while taken < at_most {
+        let answer = push(by, victim.server.name(), (0..batch).map(|_| make())).await;
+        if answer.status != 200 {
+            answer.refused(429, "M_LIMIT_EXCEEDED");
+            break;
+        }
+        taken += batch;
+    }
+    taken
+}
+
+fn large(parents: &[String]) -> Value {
+    json!({ "content": { "body": "x".repeat(63_000) }, "prev_events": parents })
+}
+
+fn invented_ids(count: usize) -> Vec<String> {
+    (0..count).map(|_| invented_id()).collect()
+}
+
+/// An honest member's message overtakes its parent, and both must be shown.
+async fn an_early_message_is_taken(victim: &Victim, honest: &Member) {
+    let Victim { server, ada, room, .. } = victim;
+    let parent = honest.message(room, &[ada.say(room, "Go on").await], "First");
+    let child = honest.message(room, std::slice::from_ref(&parent.0), "Second");
+    push(&honest.server, server.name(), [child.clone()]).await.ok();
+    push(&honest.server, server.name(), [parent]).await.ok();
+    ada.sees(room, &child.0).await;
+}
+
+#[tokio::test]
+async fn outsiders_cannot_fill_the_room_that_members_events_wait_in() {
+    let mut victim = Victim::new().await;
+    let (honest, outsiders) = (Member::join(&victim).await, names(&victim.world, 16).await);
+    let flood = async |by| {
+        until_refused(by, &victim, (4, 400), || event(by, &victim.room, large(&invented_ids(1))))
+            .await
+    };
+    victim.withstands(join_all(outsiders.iter().map(flood))).await;
+    an_early_message_is_taken(&victim, &honest).await;
+    victim.server.crash_and_restart().await;
+    an_early_message_is_taken(&victim, &honest).await;
+}
+
+#[tokio::test]
+async fn members_with_many_names_leave_room_for_the_others_events_to_wait() {
+    let victim = Victim::new().await;
+    let honest = Member::join(&victim).await;
+    let hostile = join_all((0..24).map(|_| Member::join(&victim))).await;
+    let body = "x".repeat(63_000);
+    let flood = async |by: &Member| {
+        let make = || by.message(&victim.room, &invented_ids(1), &body);
+        until_refused(&by.server, &victim, (10, 400), make).await
+    };
+    victim.withstands(join_all(hostile.iter().map(flood))).await;
+    an_early_message_is_taken(&victim, &honest).await;
+}
+
+#[tokio::test]
+async fn a_newcomers_first_message_waits_for_its_join_while_strangers_have_used_up_their_share() {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, ada, .. } = &victim;
+    let (outsider, newcomer) = tokio::join!(Puppet::new(world), Puppet::new(world));
+    let junk = || event(&outsider, room, json!({ "auth_events": invented_ids(1) }));
+    for batch in [50, 1] {
+        assert!(until_refused(&outsider, &victim, (batch, 5000), junk).await < 5000);
+    }
+
+    let template = newcomer.make_join(room, server.name()).await.ok();
+    let send_join = newcomer.send_join(room, &template);
+    let levels = &ada.state(room).await[&("m.room.power_levels".into(), String::new())];
+    let join = send_join.event_id.as_str();
+    let words =
+        event(&newcomer, room, json!({ "auth_events": [join, levels], "prev_events": [join] }));
+    let joining = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        newcomer.ask(server.name(), send_join).await.ok();
+    };
+    tokio::join!(push(&newcomer, server.name(), [words.clone()]), joining).0.ok();
+    ada.sees(room, &words.0).await;
+}
+
+#[tokio::test]
+async fn invented_ids_are_not_sought_from_honest_members_by_the_thousand() {
+    let victim = Victim::new().await;
+    let (honest, member) = tokio::join!(Member::join(&victim), Member::join(&victim));
+    let outsider = Puppet::new(&victim.world).await;
+    let flood = async |by| {
+        let cites = || json!({ "prev_events": invented_ids(20), "auth_events": invented_ids(10) });
+        until_refused(by, &victim, (10, 20_000), || event(by, &victim.room, cites())).await
+    };
+    let started = std::time::Instant::now();
+    let attack = async {
+        tokio::join!(flood(&outsider), flood(&member.server));
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    };
+    victim.withstands(attack).await;
+    let (asked, seconds) = (honest.server.requests().len(), started.elapsed().as_secs() as usize);
+    println!("an honest member was asked {asked} times in {seconds} s");
+    assert!(asked <= members::SEARCHES_ELSEWHERE.quota.total * (seconds + 2));
+    an_early_message_is_taken(&victim, &honest).await;
+}
+
+#[tokio::test]
+async fn rejected_events_do_not_fill_the_disk() {
+    let victim = Victim::new().await;
+    let (member, outsiders) = tokio::join!(Member::join(&victim), names(&victim.world, 4));
+    let parent = [victim.ada.say(&victim.room, "Go on").await];
+    let flood = async |by| {
+        63_000
+            * until_refused(by, &victim, (10, 1000), || event(by, &victim.room, large(&parent)))
+                .await
+    };
+    let attack =
+        async { tokio::join!(join_all(outsiders.iter().map(flood)), flood(&member.server)) };
+    let (by_outsiders, by_member) = victim.withstands(attack).await;
+    let by_outsiders: usize = by_outsiders.into_iter().sum();
+    println!("taken: {by_outsiders} bytes from outsiders, and {by_member} from a member");
+    assert!(by_outsiders < 2 * strangers::PUSHED_BYTES.quota.each);
+    assert!(by_member < 2 * members::REJECTED_BYTES.quota.each);
+}
+
+#[tokio::test]
+async fn an_event_for_which_the_key_queue_has_no_room_is_not_acknowledged() {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, .. } = &victim;
+    let (honest, hostile) = tokio::join!(Member::join(&victim), Member::join(&victim));
+    let (outsider, keyless) = (Puppet::new(world).await, Puppet::unreachable(world));
+    let unverifiable = || event(&keyless, room, json!({}));
+
+    let attack = async {
+        let flood = |by| until_refused(by, &victim, (50, 1000), unverifiable);
+        tokio::join!(flood(&outsider), flood(&hostile.server))
+    };
+    assert_eq!(victim.withstands(attack).await, (0, members::AWAITING_KEYS.each));
+    let (id, pdu) = unverifiable();
+    let answer = push(&honest.server, server.name(), [(id.clone(), pdu)]).await.ok();
+    assert_eq!(answer["pdus"][id], json!({}));
+}
+
+#[tokio::test]
+async fn a_server_outside_the_room_cannot_make_us_tell_it_our_heads() {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, ada, .. } = &victim;
+    let (outsider, banned) = tokio::join!(Puppet::new(world), Member::join(&victim));
+    let ban = json!({ "user_id": banned.server.user() });
+    ada.post(&format!("/rooms/{room}/ban"), ban).await.ok();
+    ada.say(room, "Now that they are gone").await;
+    let head = ada.say(room, "And once more").await;
+
+    for stranger in [&outsider, &banned.server] {
+        let claim =
+            heads::Request::new(room.parse().unwrap(), vec![invented_id().parse().unwrap()]);
+        drop(stranger.ask(server.name(), claim).await);
+        let cites = json!({ "prev_events": invented_ids(1), "auth_events": invented_ids(1) });
+        push(stranger, server.name(), [event(stranger, room, cites)]).await.ok();
+    }
+    // A claim is followed up after one second.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for requests in [outsider.requests(), banned.server.requests()] {
+        assert!(requests.iter().any(|request| request.contains("/get_missing_events/")));
+        assert_eq!(requests.iter().find(|it| it.contains(&head) || it.contains(".missed/")), None);
+    }
+}
