@@ -1,0 +1,96 @@
+# One set of budgets
+
+## The problem
+
+Wade had limits, and nearly all of them were counted by server name. A name costs nothing, and a server that was in no room
+got the same share as a member. Some costs had no limit at all, because they arose before the caller was known. We knew by
+attacking our own servers: one anonymous request took 812 MiB, and sixteen names could stop any room from taking an event that
+had overtaken its parent, even after a restart.
+
+Mending each attack would have left the next variation open, so we looked for a few kinds of limit that every cost could be put under.
+
+## Options
+
+Only the chosen one of each group was built. The others fell on paper, for the reasons given.
+
+**How strangers share something that is held,** such as connections or half-read bodies.
+
+1. *A fixed share for each address.* Honest callers share addresses: behind a proxy, and in the lab, where 2,400 servers have one.
+   A share that is large enough for them is the whole budget.
+2. *Each holder may take half of what is free.* That suits a crowd on one address. But holders who come one after another take a half,
+   a quarter, an eighth, and twenty addresses leave a millionth.
+3. *Refuse nobody, and take back from whoever has most.* One address may have everything until another wants some. Within one
+   address the largest lease goes first, so a short honest transaction survives an attack from its own address.
+
+**Things that cannot be taken back,** such as an acknowledged event. A share and a total are not enough, since a few holders at their
+full share use up the total. So half of each total is reserved for holders that ask for little. Filling that half takes hundreds
+of names, and for most quotas each name must first join the room, which is limited by address.
+
+**A stranger's event that must wait for others.**
+
+1. *Refuse it.* An honest newcomer's first message often overtakes its join, and a plain server that is refused may back off for minutes.
+2. *Hold the request open while we fetch, and acknowledge only what ends up in the graph.* Nothing of a stranger's would then outlast
+   its request. But an honest event whose parent is lost would block its server's whole queue for ever.
+3. *A small pool for all strangers.* When it is full, a short transaction waits two seconds for its sender's join.
+
+**Anonymous look-ups of remote profiles** could simply need a token. The specification lets anybody ask, so they got a budget of 16 instead.
+
+## The choice
+
+`crates/wade-limits` names and explains the limits, and has three kinds: a `Budget` of revocable leases, a `Quota`, and a `Rate`. Each
+cost has a `Payer`: a stranger's address (a /48 for IPv6, and through trusted proxies), a member's name, or a user.
+
+- A request is a stranger's until it is authenticated. A user's token is checked before the body is read. A server's signature covers
+  the body, so that is read on a lease, put in canonical form in one pass, and checked one large body at a time.
+- A route that names no limit takes 64 KiB, or 1 MiB from a user, and a request of ours that names none takes an answer of 64 KiB.
+  Forgetting makes a feature fail, and not the server.
+- An answer is charged until its last byte is written. A streamed one whose reader is slow is cut off only while others wait for its turn.
+- A pending event weighs its size, and more for each missing event that it makes us look for. What we fetch is charged to its author
+  if that is a member, so that passing on a flood costs an honest server nothing.
+- What is over a limit gets `M_LIMIT_EXCEEDED` or `M_TOO_LARGE`. Only a connection that is idle, or whose answer is not being read, is just closed.
+
+With `metrics.listen` set, each limit reports `wade_limit_used`, `wade_limit_capacity` and `wade_limit_refusals_total`.
+
+Each attack is a test in `crates/wade/tests/end_to_end/security`, during which two honest users on two servers keep talking. These are
+single runs of debug builds, on four cores of a heavily loaded machine. "Before" is the same test against a server without budgets.
+Memory is the growth of the peak resident set.
+
+| attack | before | after |
+|---|---|---|
+| three look-ups, each answered with 8 MiB of tiny objects | 1,344 MiB | 9 MiB |
+| 100 unfinished bodies of 13 MB, from one address | 1,299 MiB | 40 MiB |
+| the same from 100 addresses | 1,301 MiB | 52 MiB |
+| 400 unfinished bodies of 1 MiB with a false token | 427 MiB | 23 MiB |
+| 30 badly signed, nested bodies of 6 MB | 604 MiB, and a message heard after 35 s | 51 MiB, and 38 ms |
+| 5,120 connections that never finish their head | 221 MiB | 91 MiB |
+| 50 invites full of tiny objects, and then a first sync | 2,096 MiB | 23 MiB |
+| 32 members never read their auth chains | a join took 60 s | 15 ms in another room, 46 ms in theirs |
+| 32 members never read their pages of history | 813 MiB | 107 MiB |
+| a flood of joins from one address | all 1,000 were taken | refused after a burst of 100 and the refill |
+@@MORE@@
+
+The commits are "limits: charge connections, bodies and look-ups to budgets that strangers share by address", "federation: bound invites,
+joins and slow readers; keep /members within history visibility", "limits: bound answers in flight, dense lists, and searches on a
+peer's word" and "rooms: charge pending, rejected and keyless events to a member's quota or to the strangers' budget".
+
+## What failed
+
+- **Auth chains first shared their turns with joins.** A join in the attacked room then took 12 s, since the sockets swallow megabytes
+  of each unread answer and that earned it time. They now have turns of their own.
+- **A limit in bytes does not bound a parser.** `{"pdus":[0,0,...]}` takes many times its size before the events can be counted. Large
+  bodies, in both directions, are now scanned first for lists with too many items.
+- **The exception for events that need nothing more was a way round every quota.** Such an event can still be left waiting, for a merge or
+  for fewer heads. They now have a quota of their own.
+- **Lowering the default size of an answer broke nothing that a test could see,** though three new features expected megabytes. We found them by reading.
+
+## Whether it still stands
+
+Yes, with these gaps.
+
+- Nothing acknowledged is dropped, so junk that was acknowledged stays. Outsiders can keep a room's pool for strangers full for good. Then
+  a server that is not in the room, and whose event lacks a parent that nobody else has, is refused for as long as that lasts, and with
+  it the rest of that transaction. Likewise three members can keep half of a room's total, even after a ban, which leaves the
+  others 128 units each.
+- The quotas of pending events are for each room, and have no total over all rooms. Members' can take over 100 MiB in each.
+- An attacker on an honest server's own address can use up that address's rates of joins and invites.
+- Each of our own users has a share, and together they have no total. A server with open registration trusts whoever registers.
