@@ -45,7 +45,7 @@ pub const PENDING_OVERDRAFT: Quota =
 pub const REJECTED_BYTES: Rate = Rate::each("rejected_bytes", 16 * MIB, Duration::from_hours(1));
 
 /// Events that wait on disk for a key, and likewise those whose content we are trying to recover.
-/// Each has a task that goes on asking. A stranger is given no place among them.
+/// Each has a task that goes on asking.
 pub const AWAITING_KEYS: Quota =
     Quota { name: "awaiting_keys", each: 500, light: 50, total: 10_000 };
 pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING_KEYS };

@@ -38,6 +38,12 @@ pub const FETCHED_BYTES: Rate =
 /// share, which has room for a storm of newcomers, and what we fetch for them may fill the total.
 pub const PENDING: Quota = Quota { name: "stranger_pending", each: 1024, light: 1024, total: 4096 };
 
+/// Events from strangers that wait on disk for a key, and likewise for their content. All strangers
+/// count as one holder, with room for two transactions.
+pub const AWAITING_KEYS: Quota =
+    Quota { name: "stranger_awaiting_keys", each: 100, light: 100, total: 100 };
+pub const AWAITING_CONTENT: Quota = Quota { name: "stranger_awaiting_content", ..AWAITING_KEYS };
+
 /// When strangers have used up their share, a short transaction waits this long for its sender's
 /// join to reach us, and is then taken as a member's.
 pub const WAIT_FOR_JOIN: Duration = Duration::from_secs(2);

@@ -1,46 +1,57 @@
-//! Keeps the events that wait on disk for something within a quota.
+//! Keeps the events that wait on disk for something within their quotas.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName};
 use wade_graph::EventHash;
-use wade_limits::{Quota, Usage};
+use wade_limits::{Claim, Claims, Quota};
 use wade_rooms::Room;
 use wade_store::parked::Ticket;
 
-/// Counts events by the server that gave them to us.
+/// Counts events by the server that gave them to us. Those that are not in the room count as one.
 pub struct WaitingQuota {
-    usage: Usage<OwnedServerName>,
-    waiting: HashSet<(OwnedServerName, EventHash)>,
+    members: Claims<Holder>,
+    strangers: Claims<Holder>,
+    waiting: HashMap<(OwnedServerName, EventHash), Claim<Holder>>,
 }
 
+/// A member's name, or `None` for all strangers.
+type Holder = Option<OwnedServerName>;
+
 impl WaitingQuota {
-    pub fn new(quota: Quota) -> Self {
-        Self { usage: Usage::new(quota), waiting: HashSet::new() }
+    pub fn new(members: Quota, strangers: Quota) -> Self {
+        let (members, strangers) = (Claims::new(members), Claims::new(strangers));
+        Self { members, strangers, waiting: HashMap::new() }
     }
 
-    /// Only a server that is in `room` has a share, since names are free.
     pub fn has_room_for(
         &self,
         room: &Room,
         origin: &OwnedServerName,
         events: impl IntoIterator<Item = EventHash>,
     ) -> bool {
-        let new =
-            events.into_iter().filter(|&it| !self.waiting.contains(&(origin.clone(), it))).count();
-        let is_member = room.watch().borrow().destinations.contains(origin);
-        new == 0 || is_member && self.usage.check(origin, new).is_ok()
+        let is_new = |&event: &_| !self.waiting.contains_key(&(origin.clone(), event));
+        let new = events.into_iter().filter(is_new).count();
+        let (quota, holder) = self.account(Some(room), origin);
+        new == 0 || quota.take(holder, new).is_ok()
     }
 
-    /// False if the ticket is counted already.
-    pub fn take(&mut self, ticket: &Ticket) -> bool {
-        let is_new = self.waiting.insert((ticket.origin.clone(), ticket.event));
-        self.usage.add(ticket.origin.clone(), is_new.into());
-        is_new
+    /// Counts a ticket for `room` that is on disk. False if it is counted already.
+    pub fn take(&mut self, room: Option<&Room>, ticket: &Ticket) -> bool {
+        let (quota, holder) = self.account(room, &ticket.origin);
+        let claim = quota.restore(holder, 1);
+        self.waiting.insert((ticket.origin.clone(), ticket.event), claim).is_none()
     }
 
     pub fn give_up(&mut self, ticket: &Ticket) {
-        let was_counted = self.waiting.remove(&(ticket.origin.clone(), ticket.event));
-        self.usage.remove(&ticket.origin, was_counted.into());
+        self.waiting.remove(&(ticket.origin.clone(), ticket.event));
+    }
+
+    fn account(&self, room: Option<&Room>, origin: &ServerName) -> (&Claims<Holder>, Holder) {
+        if room.is_some_and(|room| room.watch().borrow().destinations.contains(origin)) {
+            (&self.members, Some(origin.to_owned()))
+        } else {
+            (&self.strangers, None)
+        }
     }
 }

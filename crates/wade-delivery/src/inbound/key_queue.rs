@@ -8,7 +8,7 @@ use ruma::OwnedServerName;
 use tokio::time;
 use wade_graph::Unverified;
 use wade_keys::{Refused, Route, WayIn, verify::usable};
-use wade_limits::members;
+use wade_limits::{members, strangers};
 use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
 use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
@@ -34,7 +34,8 @@ impl KeyQueue {
         peer_clients: PeerClients,
     ) -> wade_store::Result<Self> {
         let tickets = store.read(Store::parked).await?;
-        let places = Arc::new(WaitingQuota::new(members::AWAITING_KEYS).into());
+        let places =
+            Arc::new(WaitingQuota::new(members::AWAITING_KEYS, strangers::AWAITING_KEYS).into());
         let key_queue = Self { store, rooms, peer_clients, places };
         tickets.into_iter().for_each(|ticket| key_queue.attend(ticket));
         Ok(key_queue)
@@ -69,7 +70,7 @@ impl KeyQueue {
     }
 
     fn attend(&self, ticket: Ticket) {
-        if !self.places.lock().take(&ticket) {
+        if !self.places.lock().take(self.rooms.get(&ticket.room).as_ref(), &ticket) {
             return;
         }
         let key_queue = self.clone();

@@ -13,7 +13,7 @@ use ruma::{OwnedServerName, ServerName};
 use tokio::time::{self, Instant};
 use wade_graph::{Body, EventHash, Graph, Prefix, Verified};
 use wade_keys::{Route, verify::usable};
-use wade_limits::members;
+use wade_limits::{members, strangers};
 use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
 
@@ -45,7 +45,9 @@ pub(super) struct Recoveries {
 
 impl Recoveries {
     pub(super) fn new(store: Store) -> Self {
-        let places = Arc::new(WaitingQuota::new(members::AWAITING_CONTENT).into());
+        let places = Arc::new(
+            WaitingQuota::new(members::AWAITING_CONTENT, strangers::AWAITING_CONTENT).into(),
+        );
         Self { store, places, silent: Cache::new(SILENT_AUTHORS).into() }
     }
 }
@@ -137,7 +139,7 @@ impl PeerClient {
     }
 
     fn attend(self, ticket: Ticket) {
-        if !self.clients.recoveries.places.lock().take(&ticket) {
+        if !self.clients.recoveries.places.lock().take(Some(&self.room), &ticket) {
             return;
         }
         tokio::spawn(async move {

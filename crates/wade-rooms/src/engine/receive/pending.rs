@@ -55,7 +55,7 @@ impl Pending {
     /// With the events that were pending at the last commit. `in_room` are the room's servers.
     pub(crate) fn load(mut records: Vec<PendingRecord>, in_room: Destinations) -> Self {
         let (events, waiters, ready, deferred, unsaved, obsolete) = Default::default();
-        let (holes, hole_quota, missing, boundary_events) = Default::default();
+        let (holes, hole_quota, keyless, missing, boundary_events) = Default::default();
         let quotas = Quotas::new(in_room);
         let mut pending = Self {
             events,
@@ -67,6 +67,7 @@ impl Pending {
             obsolete,
             holes,
             hole_quota,
+            keyless,
             missing,
             boundary_events,
         };

@@ -152,7 +152,10 @@ async fn an_event_for_which_the_key_queue_has_no_room_is_not_acknowledged() {
         let flood = |by| until_refused(by, &victim, (50, 1000), unverifiable);
         tokio::join!(flood(&outsider), flood(&hostile.server))
     };
-    assert_eq!(victim.withstands(attack).await, (0, members::AWAITING_KEYS.each));
+    assert_eq!(
+        victim.withstands(attack).await,
+        (strangers::AWAITING_KEYS.each, members::AWAITING_KEYS.each)
+    );
     let (id, pdu) = unverifiable();
     let answer = push(&honest.server, server.name(), [(id.clone(), pdu)]).await.ok();
     assert_eq!(answer["pdus"][id], json!({}));
