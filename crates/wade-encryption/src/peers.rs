@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
 use wade_net::{FederationRequest, Limits, Transport};
-use wade_rooms::{Room, Rooms};
+use wade_rooms::Rooms;
 
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that did not answer, in the form that clients are told.
@@ -39,7 +39,7 @@ impl Peers {
 
     /// Whether `server` shares no room with us.
     pub(crate) fn is_stranger(&self, server: &ServerName) -> bool {
-        self.rooms.shared_with(server).next().is_none()
+        self.rooms.is_stranger(server)
     }
 
     /// Charges `user` for those servers of `others` that share no room with us, and gives the ones
@@ -50,12 +50,7 @@ impl Peers {
         others: &ByUser<T>,
     ) -> BTreeMap<OwnedServerName, Exceeded> {
         let mut strangers = BTreeSet::from_iter(others.keys().map(|other| other.server_name()));
-        if !strangers.is_empty() {
-            for status in self.rooms.all().iter().map(Room::watch) {
-                let destinations = status.borrow().destinations.clone();
-                strangers.retain(|server| !destinations.contains(server));
-            }
-        }
+        strangers.retain(|server| self.is_stranger(server));
         let user = user.to_owned();
         let refusal = |server: &ServerName| {
             Some((server.to_owned(), self.strangers_contacted.admit(&user).err()?))

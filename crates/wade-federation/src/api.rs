@@ -47,7 +47,7 @@ use wade_media::Media;
 use wade_protocol::ExtensionMode;
 use wade_resync::{cross_check::digests::Digests, snapshot::Snapshots};
 
-use self::{about::Delegation, membership::Resident, peer::Callers};
+use self::{about::Delegation, membership::Resident, peer::RequestChecker};
 pub(crate) use self::{
     entry_rates::EntryRates, key_hints::KeyHintCache, large_answer::Streams,
     read_limiter::ReadLimiter,
@@ -90,7 +90,7 @@ parts! {
     media: Media,
     one_time_keys: OneTimeKeys,
     openid_tokens: OpenIdTokens,
-    callers: Callers,
+    request_checker: RequestChecker,
     entry_rates: EntryRates,
     snapshots: Snapshots,
     delegation: Delegation,

@@ -40,7 +40,7 @@ use wade_store::Store;
 use wade_tasks::spawn_service;
 
 use self::api::{
-    Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::Callers,
+    Api, EntryRates, KeyHintCache, ReadLimiter, Streams, about::Delegation, peer::RequestChecker,
 };
 pub use self::{
     features::Features,
@@ -200,7 +200,7 @@ impl Federation {
                 identity_keys: features.encryption.identity_keys,
                 one_time_keys: features.encryption.one_time_keys,
                 entry_rates: EntryRates::new(settings.rate_limits),
-                callers: Callers::new(rooms.clone()),
+                request_checker: RequestChecker::new(),
                 snapshots,
                 delegation,
                 delivery,

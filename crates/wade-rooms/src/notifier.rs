@@ -6,10 +6,11 @@ use parking_lot::Mutex;
 use ruma::{OwnedRoomId, RoomId};
 use tokio::sync::Notify;
 
-use crate::Status;
+use crate::{Destinations, Status, by_server::RoomsByServer};
 
 #[derive(Default)]
 pub(crate) struct Notifier {
+    pub(crate) by_server: RoomsByServer,
     pub(crate) deliveries: DirtyRooms,
     pub(crate) fetches: DirtyRooms,
     pub(crate) repairs: DirtyRooms,
@@ -24,6 +25,8 @@ pub(crate) struct Notifier {
 impl Notifier {
     /// Wakes those who wait for a room's status to be other than `before`.
     pub(crate) fn report(&self, room: &RoomId, before: Option<&Status>, now: &Status) {
+        let nobody = Destinations::default();
+        self.by_server.follow(room, before.map_or(&nobody, |b| &b.destinations), &now.destinations);
         // A change of state may have changed the destinations or the ACL.
         if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
             self.deliveries.mark(room);

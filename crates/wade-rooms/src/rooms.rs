@@ -78,13 +78,15 @@ impl Rooms {
         self.0.by_number.read().values().filter(|room| is_established(room)).cloned().collect()
     }
 
-    /// The rooms in which both we and `server` have members, as far as we know.
+    /// The rooms that both we and `server` are in, as far as we know.
     pub fn shared_with(&self, server: &ServerName) -> impl Iterator<Item = Room> {
-        self.all().into_iter().filter(move |room| {
-            let status = room.watch();
-            let status = status.borrow();
-            status.local_members > 0 && status.destinations.contains(server)
-        })
+        let rooms = self.0.news.by_server.of(server).into_iter().filter_map(|id| self.get(&id));
+        rooms.filter(|room| room.watch().borrow().is_live())
+    }
+
+    /// Whether `server` shares no room with us.
+    pub fn is_stranger(&self, server: &ServerName) -> bool {
+        self.shared_with(server).next().is_none()
     }
 
     /// The rooms that may have `event`: nearly always one or none.

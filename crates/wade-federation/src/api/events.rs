@@ -15,7 +15,7 @@ use wade_graph::{Event, Identity};
 use wade_http::MatrixError;
 use wade_keys::KeyRing;
 use wade_protocol::{Extension, backfill};
-use wade_rooms::{Removal, Rooms, Status, View};
+use wade_rooms::{Removal, Rooms, View};
 
 use super::{
     gate::{Result, check_covered, read_as_member, read_event, read_until_removal},
@@ -36,9 +36,7 @@ pub(crate) async fn event(
     let mut candidates = rooms.with_event(&event_id).await.map_err(MatrixError::internal)?;
     if candidates.is_empty() {
         // No index has the events that still wait for their auth events.
-        let has_some =
-            |status: &Status| status.pending > 0 && status.destinations.contains(&origin);
-        candidates.extend(rooms.all().into_iter().filter(|room| has_some(&room.watch().borrow())));
+        candidates.extend(rooms.shared_with(&origin).filter(|it| it.watch().borrow().pending > 0));
     }
     for room in candidates {
         let read = |view: &View, server: &_, id: &_| Ok(view.find_copy_for(server, id)?);

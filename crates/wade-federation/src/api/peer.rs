@@ -1,28 +1,19 @@
 //! The authenticated server behind a request.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use quick_cache::unsync::Cache;
-use ruma::{OwnedServerName, ServerName, api::federation::authentication::ServerSignatures};
-use tokio::{sync::Semaphore, task, time::Instant};
+use ruma::{OwnedServerName, api::federation::authentication::ServerSignatures};
+use tokio::{sync::Semaphore, task};
 use wade_graph::VerifyKey;
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies};
 use wade_limits::Payer;
 use wade_net::XMatrix;
 use wade_protocol::{ExtensionMode, digest::Landmark, manifest};
-use wade_rooms::{Room, Rooms};
 
 use super::Api;
 
 /// Hashing and re-encoding more than this would hold up the other tasks on an async thread.
 const MAX_INLINE_BYTES: usize = 128 * 1024;
-
-/// More than the servers of the largest rooms.
-const MEMBERS_REMEMBERED: usize = 8192;
-
-/// For this long a server that has just joined may still be charged as a stranger.
-const STRANGER_FOR: Duration = Duration::from_secs(1);
 
 /// A server that signed the request, with a key that we have from it or from a notary.
 #[derive(Clone, Debug)]
@@ -43,13 +34,17 @@ impl Caller<Api> for Peer {
         }
 
         let held = api.keys.request_key(&claim.origin, &claim.key_id);
-        if !api.callers.signed(&claim, request, us, held).await? {
+        if !api.request_checker.signed(&claim, request, us, held).await? {
             // Asked even if we hold the key: a reinstalled server may have reused its ID.
             let fresh = api
                 .keys
                 .refresh_request_key(&claim.origin, &claim.key_id, Some(request.address()))
                 .await;
-            if !api.callers.signed(&claim, request, us, fresh.filter(|_| fresh != held)).await? {
+            if !api
+                .request_checker
+                .signed(&claim, request, us, fresh.filter(|_| fresh != held))
+                .await?
+            {
                 return Err(MatrixError::unauthorized(match fresh {
                     Some(_) => "The signature is wrong".to_owned(),
                     None => format!("The key {} of {} is unavailable", claim.key_id, claim.origin),
@@ -61,50 +56,22 @@ impl Caller<Api> for Peer {
     }
 
     fn payer(&self, api: &Api) -> Option<Payer> {
-        api.callers.is_member(&self.0).then(|| Payer::Member(self.0.clone()))
+        (!api.rooms.is_stranger(&self.0)).then(|| Payer::Member(self.0.clone()))
     }
 }
 
-/// What it takes to tell who is calling, and whether it is a stranger. Clones share it.
+/// Checks the signatures of requests. Clones share their turns.
 #[derive(Clone)]
-pub(crate) struct Callers {
-    rooms: Rooms,
-    last_searches: Arc<Mutex<Cache<OwnedServerName, Search>>>,
+pub(crate) struct RequestChecker {
     /// Large bodies are checked one at a time, so that strangers cannot take more than one core.
     /// The queue is short and fair, since all who wait hold leases on
     /// [`wade_limits::strangers::UNAUTHENTICATED_BYTES`], which takes under a second to check.
     checking: Arc<Semaphore>,
 }
 
-/// What came of looking through all rooms for a server, which is too slow for every request.
-enum Search {
-    FoundIn(Room),
-    NotFoundAt(Instant),
-}
-
-impl Callers {
-    pub(crate) fn new(rooms: Rooms) -> Self {
-        let last_searches = Arc::new(Cache::new(MEMBERS_REMEMBERED).into());
-        Self { rooms, last_searches, checking: Semaphore::new(1).into() }
-    }
-
-    /// Whether `server` is in any room that we are in.
-    pub(crate) fn is_member(&self, server: &ServerName) -> bool {
-        let is_shared = |room: &Room| {
-            let status = room.watch();
-            let status = status.borrow();
-            status.is_live() && status.destinations.contains(server)
-        };
-        match self.last_searches.lock().get(server) {
-            Some(Search::FoundIn(room)) if is_shared(room) => return true,
-            Some(Search::NotFoundAt(then)) if then.elapsed() < STRANGER_FOR => return false,
-            _ => {}
-        }
-        let found = self.rooms.all().into_iter().find(is_shared);
-        let is_found = found.is_some();
-        let search = found.map_or_else(|| Search::NotFoundAt(Instant::now()), Search::FoundIn);
-        self.last_searches.lock().insert(server.to_owned(), search);
-        is_found
+impl RequestChecker {
+    pub(crate) fn new() -> Self {
+        Self { checking: Semaphore::new(1).into() }
     }
 
     /// Whether `key` signed the request.
