@@ -224,7 +224,9 @@ impl Verifier {
         }
         #[expect(clippy::disallowed_methods, reason = "ruling 4")]
         let last_resort = |outcome| match outcome {
-            Err(Refused::KeyUnavailable { event, .. }) if way.route.brings_state_at_join() => {
+            Err(Refused::KeyUnavailable { event, .. })
+                if way.route.brings_state_at_join() && event.claimed().state_key().is_some() =>
+            {
                 Ok(event.take_without_proof())
             }
             decided => decided,

@@ -1,6 +1,6 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
@@ -17,7 +17,7 @@ use wade_resync::{
     fetch::Sources,
     peer_client::Precedent,
 };
-use wade_rooms::{History, Room, Stop};
+use wade_rooms::{History, Room, Stop, View};
 use wade_tasks::{joined, spawn};
 
 use super::Remote;
@@ -125,10 +125,14 @@ impl Remote {
         let (version, id) = (room.version(), room.id().to_owned());
         let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
         let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
-        let mut history = History { events: ids, disowned };
         let way = WayIn::new(Route::Backfill, room, server);
+        let verified = verifier.sift(&way, room, events).await?;
+        let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
+        let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
+        disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
+        let mut history = History { events: ids, disowned };
         let source = self.peer_clients.source(room, server.clone());
-        source.by(Route::Backfill).hold(verifier.sift(&way, room, events).await?).await?;
+        source.by(Route::Backfill).hold(verified).await?;
 
         let (mut added, mut asked) = (0, None);
         loop {
@@ -149,4 +153,19 @@ impl Remote {
             }
         }
     }
+}
+
+/// Those of `events` that are held without proof, and that the state at our join does not rest on.
+/// A resident can slip in anything that way, in anybody's name, and no witness is asked about it.
+fn held_on_nobodys_word(
+    view: &View,
+    events: Vec<OwnedEventId>,
+) -> wade_rooms::Result<Vec<OwnedEventId>> {
+    let (unlisted, mut found) = (view.status().unproven.unlisted(), Vec::new());
+    for id in events {
+        if !unlisted.is_empty() && view.find(&id)?.is_some_and(|it| unlisted.contains(&it.index)) {
+            found.push(id);
+        }
+    }
+    Ok(found)
 }

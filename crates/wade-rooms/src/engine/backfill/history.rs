@@ -52,7 +52,8 @@ pub struct Gap {
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub events: Vec<OwnedEventId>,
-    /// Those that the peer rejects or will not answer for. Its word only keeps them from being shown.
+    /// Those that the peer rejects or will not answer for, and those that nothing proves. That only
+    /// keeps them from being shown.
     pub disowned: Vec<OwnedEventId>,
 }
 

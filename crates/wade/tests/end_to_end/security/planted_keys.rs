@@ -11,7 +11,7 @@ use crate::{
     harness::{
         Gate, Puppet, Server, Speaks, User, Victim, World, escape, eventually, key_document,
     },
-    joining::{Pen, converge, pdu, promote, push},
+    joining::{Pen, converge, pdu, promote, push, scroll_back},
 };
 
 /// A key that `server` has never had.
@@ -163,6 +163,61 @@ async fn what_came_without_proof_in_a_failed_join_can_be_cited_to_no_effect() {
     eventually("nothing rests on the forgery", settled).await;
     assert_eq!(bob.content(room, "m.room.power_levels").await.ok(), honest);
     bob.event(room, &escape(levels.id().as_str())).await.refused(404, "M_NOT_FOUND");
+}
+
+/// How a request's query names `event`.
+fn in_query(parameter: &str, event: &Verified) -> String {
+    format!("{parameter}={}", event.id().as_str().replace('$', "%24"))
+}
+
+/// The forgeries are in no state, so no witness is ever asked about them. The resident gets them
+/// held along with the auth chain, cites them in an old event of its own, and serves them as history.
+#[tokio::test]
+async fn what_a_resident_slips_in_without_proof_is_never_shown_as_history() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, room, hub, ada, liar, lies, mallory, levels, .. } = &scene;
+    let (key, welcome) = (invented_for(hub), levels.prev_events()[0].as_str());
+    let pen = Pen::forging(&key, &ada.id, ada, room).await.at_depth(9);
+    let message = pen.message("Forged", welcome);
+    let note = pen.event("org.example.note", Some(""), json!({ "body": "Forged" }), welcome);
+    let forged = [pdu(&message), pdu(&note)];
+    let as_history = in_query("v", &message);
+    lies.invent(
+        &as_history,
+        json!({ "origin": liar.name(), "origin_server_ts": 0, "pdus": forged }),
+    );
+    lies.falsify("/send_join/", move |answer| {
+        answer["auth_chain"].as_array_mut().unwrap().extend(forged.clone());
+    });
+    // The join must be deeper than the event that leads to the forgeries.
+    for _ in 0..20 {
+        mallory.sees(room, &ada.say(room, "Time passes").await).await;
+    }
+    let newcomer = world.wade().await;
+    let bob = newcomer.user("bob").await;
+    bob.join(room, liar.name()).await;
+    converge(&bob, ada, room).await;
+
+    let (identity, ids) = (liar.identity(), [message.id().as_str(), note.id().as_str()]);
+    let pen = Pen::forging(&identity, &mallory.id, ada, room).await.at_depth(10);
+    let lead = pen.merge("m.room.message", None, json!({ "body": "Look" }), &ids);
+    let state = Vec::from_iter(
+        mallory.state(room).await.into_iter().filter(|it| it.0.1 != bob.id).map(|it| it.1),
+    );
+    lies.invent(&in_query("event_id", &lead), json!({ "pdu_ids": state, "auth_chain_ids": [] }));
+    push(&Puppet::in_place_of(world, liar), &newcomer, &[pdu(&lead)]).await.ok();
+    newcomer.logs(&format!("added an event to the graph id={}", lead.id())).await;
+
+    scroll_back(&bob, room).await;
+    lies.is_asked(&as_history).await;
+    let history = scroll_back(&bob, room).await;
+    assert!(
+        history.contains(&"Welcome".into()) && !history.contains(&"Forged".into()),
+        "{history:?}"
+    );
+    for id in ids {
+        bob.event(room, &escape(id)).await.refused(404, "M_NOT_FOUND");
+    }
 }
 
 /// Puts `forged` into every state that the server behind `gate` supplies, in place of any topic.
