@@ -40,8 +40,9 @@ pub const PENDING: Quota =
 pub const PENDING_OVERDRAFT: Quota =
     Quota { name: "pending_overdraft", each: 4096, light: 64, total: 16_384 };
 
-/// Bytes of one room's rejected events from one server. They are stored for good and shown to
-/// nobody. There is no total, since anybody who has many members can fill a room with valid events.
+/// Bytes of one room's rejected events from one server, which has this once for its own and once
+/// for those that it passes on. They are stored for good and shown to nobody.
+/// There is no total, since anybody who has many members can fill a room with valid events.
 pub const REJECTED_BYTES: Rate = Rate::each("rejected_bytes", 16 * MIB, Duration::from_hours(1));
 
 /// Events that wait on disk for a key, and likewise those whose content we are trying to recover.

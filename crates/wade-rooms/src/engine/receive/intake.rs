@@ -38,7 +38,7 @@ impl Engine {
         if arrival == Arrival::Pushed && !events.is_empty() {
             self.record_push_from(origin);
         }
-        self.pending.quotas.begin(self.outbox.destinations(), origin)?;
+        self.pending.quotas.set_members(self.outbox.destinations());
         match arrival {
             Arrival::Pushed => self.take_all_pushed(events, origin),
             Arrival::Fetched => {
@@ -51,6 +51,7 @@ impl Engine {
 
     /// Takes all of `events`, or none if they do not fit in the quota of `origin`.
     fn take_all_pushed(&mut self, events: Vec<Verified>, origin: &ServerName) -> Result<()> {
+        events.iter().try_for_each(|event| self.pending.quotas.check_rejected(origin, event))?;
         let own: usize = events.iter().map(|event| weight(event)).sum();
         let fits = |engine: &Self, missing| {
             engine.pending.quotas.has_room_for(origin, own + MISSING_WEIGHT * missing)
@@ -78,7 +79,7 @@ impl Engine {
 
     /// See [`crate::Room::receive_tips`].
     pub(crate) fn receive_tips(&mut self, tips: Vec<Verified>, origin: &ServerName) -> Result<()> {
-        self.pending.quotas.begin(self.outbox.destinations(), origin)?;
+        self.pending.quotas.set_members(self.outbox.destinations());
         for tip in tips {
             if tip.room_id() != self.cache().id {
                 continue;
@@ -165,6 +166,7 @@ impl Engine {
     fn advance(&mut self, id: &EventId) -> Result<()> {
         let Some(waiting) = self.pending.get(id) else { return Ok(()) };
         let (copy, origin) = (waiting.event.clone(), waiting.origin.clone());
+        let payer = waiting.charge.payer().clone();
         let (needed_as, is_news) = (waiting.needed_as, waiting.arrival == Arrival::Pushed);
         let arrival = self.arrival_of(id).unwrap_or(waiting.arrival);
 
@@ -190,7 +192,7 @@ impl Engine {
         if let Some(index) = index.filter(|_| self.pending.get(id).is_none())
             && self.buffer.meta(index)?.is_rejected()
         {
-            self.pending.quotas.charge_rejected(&origin, &copy);
+            self.pending.quotas.charge_rejected(&payer, &copy);
         }
         if is_news {
             self.add_tip_if_waiting(&copy)?;
@@ -375,6 +377,7 @@ impl Engine {
             }
             // An outlier needs only to be added to the graph.
             if let Some(stored) = self.stored_as_received(index)? {
+                self.pending.wait(child.id(), parent);
                 self.pending.add(stored, origin, NeededAs::Parent, Arrival::Fetched);
             }
         }

@@ -41,7 +41,7 @@ pub(crate) struct Waiting {
     pub(crate) origin: OwnedServerName,
     pub(crate) needed_as: NeededAs,
     pub(crate) arrival: Arrival,
-    charge: Charge,
+    pub(super) charge: Charge,
     is_needed: bool,
     /// An event that passes its own auth events descends from it.
     is_cited: bool,
@@ -133,16 +133,21 @@ impl Pending {
     ) {
         let payer = match arrival {
             Arrival::Pushed => origin,
-            Arrival::Fetched => self.quotas.payer_for_fetched(&event, origin),
+            Arrival::Fetched => {
+                let citer = self.waiters.get(event.id()).and_then(|all| self.get(all.first()?));
+                self.quotas.payer_for_fetched(&event, citer.map(|it| &it.charge), origin)
+            }
         };
         let charge = self.quotas.open(payer);
         self.add_at_cost_of(charge, event, origin, needed_as, arrival);
     }
 
-    /// Adds a tip that we fetched from `source`, if whoever pays for it has room.
+    /// Adds a tip that we fetched from `source`, if its author has room. Nothing else vouches for it.
     pub(super) fn add_tip(&mut self, tip: Verified, source: &ServerName, needed_as: NeededAs) {
-        let payer = self.quotas.payer_for_fetched(&tip, source);
-        if self.quotas.check_pushed(payer, weight(&tip)).is_ok() {
+        let payer = tip.sender().server_name();
+        if self.quotas.check_rejected(payer, &tip).is_ok()
+            && self.quotas.check_pushed(payer, weight(&tip)).is_ok()
+        {
             let charge = self.quotas.open(payer);
             self.add_at_cost_of(charge, tip, source, needed_as, Arrival::Pushed);
         }

@@ -26,6 +26,20 @@ pub(super) struct Charge {
     weight: usize,
 }
 
+impl Charge {
+    pub(super) fn payer(&self) -> &OwnedServerName {
+        &self.payer
+    }
+}
+
+/// A server, and whether the events are its own. Others can get an honest server to pass on rejected
+/// events, and that must not stop its own.
+type Bearer = (OwnedServerName, bool);
+
+fn bearer(payer: &ServerName, event: &Pdu) -> Bearer {
+    (payer.to_owned(), event.sender().server_name() == payer)
+}
+
 #[derive(Clone, Copy)]
 enum Account {
     Member,
@@ -39,7 +53,7 @@ pub(crate) struct Quotas {
     members: Usage<OwnedServerName>,
     strangers: Usage<()>,
     overdraft: Usage<OwnedServerName>,
-    rejected_bytes: RateLimiter<OwnedServerName>,
+    rejected_bytes: RateLimiter<Bearer>,
     fetched_from_strangers: RateLimiter<()>,
 }
 
@@ -58,10 +72,13 @@ impl Quotas {
         }
     }
 
-    /// Refuses a server that has given us too many rejected events lately.
-    pub(super) fn begin(&mut self, in_room: &Destinations, origin: &ServerName) -> Result<()> {
+    pub(super) fn set_members(&mut self, in_room: &Destinations) {
         self.in_room = in_room.clone();
-        self.rejected_bytes.check(&origin.to_owned(), 0).or(Err(Error::Busy))
+    }
+
+    /// Refuses `event` if `payer` has given us too many rejected ones of its kind lately.
+    pub(super) fn check_rejected(&self, payer: &ServerName, event: &Pdu) -> Result<()> {
+        self.rejected_bytes.check(&bearer(payer, event), 0).or(Err(Error::Busy))
     }
 
     pub(super) fn has_room_for(&self, origin: &ServerName, weight: usize) -> bool {
@@ -98,18 +115,20 @@ impl Quotas {
         has_room.then_some(()).ok_or(Error::Busy)
     }
 
-    pub(super) fn charge_rejected(&self, origin: &OwnedServerName, event: &Pdu) {
-        self.rejected_bytes.charge(origin, event.size());
+    pub(super) fn charge_rejected(&self, payer: &ServerName, event: &Pdu) {
+        self.rejected_bytes.charge(&bearer(payer, event), event.size());
     }
 
-    /// Who pays for an event that we asked `source` for. If its author is a member then that one
-    /// does, so that passing on a flood costs an honest server nothing.
+    /// Who pays for an event that we asked `source` for: its author, or else whoever pays for the
+    /// event that cites it, if either is a member. So passing on a flood costs an honest server nothing.
     pub(super) fn payer_for_fetched<'a>(
         &self,
         event: &'a Pdu,
+        citer: Option<&'a Charge>,
         source: &'a ServerName,
     ) -> &'a ServerName {
-        Some(event.sender().server_name()).filter(|it| self.in_room.contains(it)).unwrap_or(source)
+        let causes = [Some(event.sender().server_name()), citer.map(|charge| &*charge.payer)];
+        causes.into_iter().flatten().find(|it| self.in_room.contains(it)).unwrap_or(source)
     }
 
     /// A charge of nothing yet.
