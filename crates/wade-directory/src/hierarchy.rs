@@ -5,7 +5,7 @@ use ruma::{
     api::federation::space::get_hierarchy::v1 as get_hierarchy, room::RoomType,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use wade_graph::{Graph, Prefix};
 use wade_http::Result;
 use wade_limits::{
@@ -41,13 +41,19 @@ pub(crate) struct Child {
     pub(crate) room_id: OwnedRoomId,
     sender: OwnedUserId,
     origin_server_ts: MilliSecondsSinceUnixEpoch,
-    content: Value,
+    /// It stays text, since a tree of tiny objects takes a hundred times as much memory.
+    content: Box<RawValue>,
 }
 
 impl Child {
+    fn field(&self, name: &str) -> Value {
+        let mut content: Value = serde_json::from_str(self.content.get()).unwrap_or_default();
+        content.get_mut(name).map(Value::take).unwrap_or_default()
+    }
+
     pub(crate) fn via(&self) -> impl Iterator<Item = OwnedServerName> {
-        let listed = self.content["via"].as_array().into_iter().flatten();
-        listed.filter_map(|server| server.as_str()?.try_into().ok())
+        let listed = if let Value::Array(listed) = self.field("via") { listed } else { Vec::new() };
+        listed.into_iter().filter_map(|server| server.as_str()?.try_into().ok())
     }
 
     /// Client-Server API, "Ordering of children within a space".
@@ -55,7 +61,7 @@ impl Child {
         let is_valid = |order: &&str| {
             order.len() <= 50 && order.bytes().all(|byte| (b' '..=b'~').contains(&byte))
         };
-        let order = self.content["order"].as_str().filter(is_valid).map(str::to_owned);
+        let order = self.field("order").as_str().filter(is_valid).map(str::to_owned);
         (order.is_none(), order, self.origin_server_ts, self.room_id.clone())
     }
 }
@@ -66,19 +72,24 @@ impl Parent {
         children.retain(|child| {
             summary.room.room_type == Some(RoomType::Space)
                 && child.via().next().is_some()
-                && (!suggested_only || child.content["suggested"] == true)
+                && (!suggested_only || child.field("suggested") == true)
         });
         children.sort_by_cached_key(Child::rank);
         Self { summary, children_state: children }
     }
 
     pub(crate) async fn of(room: &Room, suggested_only: bool) -> Result<Self> {
-        let summary = room.read(Summary::of).await?;
-        let children = match summary.room.room_type {
-            Some(RoomType::Space) => room.read(children).await?,
-            _ => Vec::new(),
+        let read = move |view: &View| {
+            let summary = Summary::of(view)?;
+            let is_space = summary.room.room_type == Some(RoomType::Space);
+            let children = if is_space { children(view)? } else { Vec::new() };
+            Ok(Self::new(summary, children, suggested_only))
         };
-        Ok(Self::new(summary, children, suggested_only))
+        room.read(read).await
+    }
+
+    fn bytes(&self) -> usize {
+        self.children_state.iter().map(|child| child.content.get().len()).sum()
     }
 }
 
@@ -98,9 +109,14 @@ impl Directory {
         let (mut children, mut inaccessible_children) = (Vec::new(), Vec::new());
         let ids = room.children_state.iter().map(|child| child.room_id.clone());
         let is_known = |id: &OwnedRoomId| self.live_room(id).as_ref().is_some_and(knows_children);
+        let mut bytes = room.bytes();
         for id in Vec::from_iter(ids.filter(is_known).take(PAGE_ROOMS)) {
             match self.parent_for(server, &id, suggested_only).await? {
-                Some(child) => children.push(child),
+                Some(child) if bytes + child.bytes() > sizes::SPACE_CHILDREN => break,
+                Some(child) => {
+                    bytes += child.bytes();
+                    children.push(child);
+                }
                 None => inaccessible_children.push(id),
             }
         }
@@ -162,19 +178,24 @@ fn from_answer(answer: get_hierarchy::Response, suggested_only: bool) -> Hierarc
     }
 }
 
+/// As many as fit in [`sizes::SPACE_CHILDREN`].
 fn children(view: &View) -> wade_rooms::Result<Vec<Child>> {
-    let mut children = Vec::new();
+    let (mut children, mut bytes) = (Vec::new(), 0);
     for entry in view.status().state.known().entries(view, Prefix::NOT_MEMBERS) {
         let event = view.event(entry?.event)?;
         if event.type_name() == "m.space.child"
             && let Some(Ok(room_id)) = event.state_key().map(OwnedRoomId::try_from)
         {
             let event = view.shown(event)?.event;
+            bytes += event.size();
+            if bytes > sizes::SPACE_CHILDREN {
+                break;
+            }
             children.push(Child {
                 room_id,
                 sender: event.sender().to_owned(),
                 origin_server_ts: event.origin_server_ts(),
-                content: event.content_as().unwrap_or_default(),
+                content: event.content().to_owned(),
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{KIB, MIB, Rate, sizes};
+use crate::{KIB, MIB, Quota, Rate, sizes};
 
 /// A device key or a cross-signing key, with its signatures. Real ones have under 1 KiB, and each
 /// device that signs a master key adds about 120 bytes.
@@ -36,6 +36,21 @@ pub const TO_DEVICE_BYTES_PER_SOURCE: u64 = 4 * MIB as u64;
 pub const TO_DEVICE_RECIPIENTS: usize = 10_000;
 /// What one request or EDU may come to once it is copied for each of those devices.
 pub const TO_DEVICE_TOTAL_BYTES: usize = 8 * MIB;
+/// Bytes that a server has us write into inboxes. A short EDU for all devices is copied for each.
+/// A member may send a room key to 50,000 devices a minute. A stranger only sends invitations.
+pub const TO_DEVICE_FROM_MEMBERS: Rate = Rate {
+    quota: Quota { name: "member_to_device_bytes", each: 64 * MIB, light: MIB, total: 256 * MIB },
+    period: Duration::from_mins(1),
+};
+pub const TO_DEVICE_FROM_STRANGERS: Rate = Rate {
+    quota: Quota {
+        name: "stranger_to_device_bytes",
+        each: TO_DEVICE_TOTAL_BYTES,
+        light: 64 * KIB,
+        total: 32 * MIB,
+    },
+    period: Duration::from_mins(10),
+};
 /// The messages in one sync, as the specification recommends.
 pub const TO_DEVICE_PER_SYNC: u32 = 100;
 /// How many of a source's last message IDs are kept, to recognize a repeat. A server repeats only

@@ -40,11 +40,12 @@ pub const RESERVATION_LIFETIME: Duration = Duration::from_hours(24);
 /// The longest that a download waits for its upload.
 pub const UPLOAD_WAIT: Duration = Duration::from_secs(60);
 
-/// An image once it is decoded. It holds a photograph of 50 megapixels.
-pub const DECODED_IMAGE_BYTES: u64 = 160 * MIB as u64;
+/// An image once it is decoded, with its decoder's buffers. It holds a photograph of 50 megapixels.
+pub const DECODED_IMAGE_BYTES: u64 = 144 * MIB as u64;
 
 /// An image's width, and its height.
 pub const IMAGE_SIDE: u32 = 32_768;
 
-/// Images that are being decoded. Each user, and all other servers together, decode one at a time.
-pub const DECODERS: usize = 2;
+/// Images that are being decoded. A tiny file can take all of [`DECODED_IMAGE_BYTES`], so two at once
+/// would be too much for a small server. Users take turns, and all other servers count as one.
+pub const DECODERS: usize = 1;

@@ -46,6 +46,10 @@ pub const PAGE_ANSWER: usize = 8 * MIB;
 /// A page of a server's room directory, or a space with its children.
 pub const ROOM_LIST: usize = 2 * MIB;
 
+/// The `m.space.child` events of one space that we read: about 2,500 ordinary ones.
+/// The protocol has no pages there, so any more are left out.
+pub const SPACE_CHILDREN: usize = 3 * ROOM_LIST / 4;
+
 /// The devices and keys of some of a server's users, at about a kibibyte for each device.
 pub const DEVICE_KEYS: usize = 8 * MIB;
 

@@ -3,13 +3,14 @@
 use std::{
     fmt,
     fs::File,
-    io::{BufReader, Cursor},
+    io::{self, BufReader, Cursor, Read, Seek},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use image::{
     DynamicImage, ImageDecoder, ImageError, ImageFormat, ImageReader, ImageResult, Limits,
+    metadata::Orientation,
 };
 use ruma::{OwnedUserId, UInt, UserId, api::error::ErrorCode, media::Method};
 use tokio::{sync::Semaphore, task};
@@ -54,6 +55,18 @@ impl ThumbnailSize {
         }
     }
 
+    /// The size that becomes this one when `orientation` is applied.
+    fn before(self, orientation: Orientation) -> Self {
+        use Orientation::{Rotate90, Rotate90FlipH, Rotate270, Rotate270FlipH};
+        match (self, orientation) {
+            (
+                Self::Scaled { width, height },
+                Rotate90 | Rotate270 | Rotate90FlipH | Rotate270FlipH,
+            ) => Self::Scaled { width: height, height: width },
+            _ => self,
+        }
+    }
+
     /// An image is never enlarged.
     fn apply(self, image: &DynamicImage) -> DynamicImage {
         let (full_width, full_height) = (image.width(), image.height());
@@ -62,9 +75,13 @@ impl ThumbnailSize {
                 image.thumbnail(width.min(full_width), height.min(full_height))
             }
             Self::Cropped { side } => {
-                // Shrinking first spares a copy of the whole image.
                 let short = full_width.min(full_height);
                 let side = side.min(short);
+                // Either step makes a copy, so the one that makes the smaller goes first.
+                if full_width.max(full_height) > 8 * short {
+                    let (x, y) = ((full_width - short) / 2, (full_height - short) / 2);
+                    return image.crop_imm(x, y, short, short).thumbnail_exact(side, side);
+                }
                 let [width, height] = [full_width, full_height].map(|it| it * side / short);
                 let small = image.thumbnail_exact(width, height);
                 small.crop_imm((width - side) / 2, (height - side) / 2, side, side)
@@ -134,18 +151,44 @@ fn shrink(file: File, size: ThumbnailSize) -> ImageResult<(Vec<u8>, ImageFormat)
     let mut limits = Limits::no_limits();
     limits.max_alloc = Some(DECODED_IMAGE_BYTES);
     (limits.max_image_width, limits.max_image_height) = (Some(IMAGE_SIDE), Some(IMAGE_SIDE));
-    let mut reader = ImageReader::new(BufReader::new(file)).with_guessed_format()?;
+    let mut file = BufReader::new(file);
+    let is_baseline_jpeg = is_baseline_jpeg(&mut file).unwrap_or(false);
+    file.rewind()?;
+    let mut reader = ImageReader::new(file).with_guessed_format()?;
     reader.limits(limits.clone());
     // Any other format may be transparent.
     let format = reader.format().filter(|it| *it == ImageFormat::Jpeg).unwrap_or(ImageFormat::Png);
 
+    // The other decoders keep the whole image in a form of their own as well, of up to twice its size.
+    let copies = if is_baseline_jpeg || reader.format() == Some(ImageFormat::Png) { 1 } else { 3 };
+
     let mut decoder = reader.into_decoder()?;
-    limits.reserve(decoder.total_bytes())?;
+    limits.reserve(copies * decoder.total_bytes())?;
     let orientation = decoder.orientation()?;
-    let mut image = DynamicImage::from_decoder(decoder)?;
-    image.apply_orientation(orientation);
+    let mut small = size.before(orientation).apply(&DynamicImage::from_decoder(decoder)?);
+    small.apply_orientation(orientation);
 
     let mut encoded = Cursor::new(Vec::new());
-    size.apply(&image).write_to(&mut encoded, format)?;
+    small.write_to(&mut encoded, format)?;
     Ok((encoded.into_inner(), format))
+}
+
+/// Whether the first frame header among a JPEG's segments is the one for baseline coding.
+fn is_baseline_jpeg(file: &mut BufReader<File>) -> io::Result<bool> {
+    let (mut start, mut head) = ([0; 2], [0; 4]);
+    file.read_exact(&mut start)?;
+    if start != [0xff, 0xd8] {
+        return Ok(false);
+    }
+    loop {
+        file.read_exact(&mut head)?;
+        match head {
+            [0xff, 0xc0, ..] => return Ok(true),
+            // Tables, metadata and comments.
+            [0xff, 0xc4 | 0xdb | 0xdd | 0xe0..=0xef | 0xfe, high, low] => {
+                file.seek_relative(i64::from(u16::from_be_bytes([high, low])) - 2)?;
+            }
+            _ => return Ok(false),
+        }
+    }
 }

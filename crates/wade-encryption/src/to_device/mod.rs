@@ -6,7 +6,7 @@
 mod inbox;
 mod outgoing;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use ruma::{
     DeviceId, OwnedServerName, OwnedUserId, TransactionId, UserId, to_device::DeviceIdOrAllDevices,
@@ -16,7 +16,7 @@ use serde_json::{Value, json, value::RawValue};
 use sha2::{Digest, Sha256};
 use wade_edus::{Durable, EduHandlers, EduQueue};
 use wade_http::{MatrixError, Result};
-use wade_limits::{encryption as limits, sizes};
+use wade_limits::{RateLimiter, RateLimits, encryption as limits, sizes};
 use wade_store::{Batch, Store, StreamPosition, change_index::Kind};
 
 use crate::{
@@ -38,6 +38,8 @@ pub struct ToDevice {
     edus: EduQueue,
     /// The position of the oldest message that waits for each device.
     oldest: Memo<Option<StreamPosition>>,
+    from_members: Arc<RateLimiter<OwnedServerName>>,
+    from_strangers: Arc<RateLimiter<OwnedServerName>>,
 }
 
 /// The content of an `m.direct_to_device` EDU.
@@ -57,7 +59,11 @@ impl ToDevice {
         edus: EduQueue,
         handlers: &EduHandlers,
     ) -> Self {
-        let to_device = Self { store, peers, edus, oldest: Memo::new(Kind::ToDevice) };
+        let [from_members, from_strangers] =
+            [limits::TO_DEVICE_FROM_MEMBERS, limits::TO_DEVICE_FROM_STRANGERS]
+                .map(|rate| RateLimiter::new(rate, RateLimits::Enforced).into());
+        let oldest = Memo::new(Kind::ToDevice);
+        let to_device = Self { store, peers, edus, oldest, from_members, from_strangers };
         let receiver = to_device.clone();
         handlers.register("m.direct_to_device", move |origin, edu| {
             receiver.clone().receive(origin, edu)
@@ -79,7 +85,7 @@ impl ToDevice {
             return Err(exceeded.into());
         }
         let edus = outgoing::edus(sender, event_type, remote)?;
-        let batch = self.deposits(sender.as_str(), sender, event_type, local).await?;
+        let (batch, _) = self.deposits(sender.as_str(), sender, event_type, local).await?;
         let id = json!([device, event_type, transaction]);
         self.commit_once(batch, sender.as_str(), id, sender, edus).await
     }
@@ -91,23 +97,27 @@ impl ToDevice {
         }
         checks::name("user ID", sender.as_str())?;
         checks::name("event type", &event_type)?;
-        let source = if self.peers.is_stranger(&origin) { STRANGERS } else { origin.as_str() };
-        let batch =
+        let (source, rate) = match self.peers.is_stranger(&origin) {
+            true => (STRANGERS, &self.from_strangers),
+            false => (origin.as_str(), &self.from_members),
+        };
+        let (batch, bytes) =
             self.deposits(source, &sender, &event_type, self.peers.partition(messages).0).await?;
         if batch.is_empty() {
             return Ok(());
         }
+        rate.spend(&origin, bytes)?;
         self.commit_once(batch, source, json!([origin, message_id]), &sender, Vec::new()).await
     }
 
-    /// The batch that puts `messages` into local devices' inboxes, charged to `source`.
+    /// The batch that puts `messages` into local devices' inboxes, charged to `source`, and their size.
     async fn deposits(
         &self,
         source: &str,
         sender: &UserId,
         event_type: &str,
         messages: Messages,
-    ) -> Result<Batch> {
+    ) -> Result<(Batch, usize)> {
         let (source, sender, event_type) =
             (source.to_owned(), sender.to_owned(), json!(event_type));
         let deposit = move |store: &Store| {
@@ -136,7 +146,7 @@ impl ToDevice {
                     );
                 }
             }
-            Ok(batch)
+            Ok((batch, bytes))
         };
         self.store.read(deposit).await
     }

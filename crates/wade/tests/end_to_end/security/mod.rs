@@ -2,8 +2,8 @@
 
 pub(crate) mod attacker;
 mod credentials;
-mod hostile_members;
 mod floods;
+mod hostile_members;
 mod invites;
 mod key_queries;
 mod lookups;
