@@ -38,7 +38,7 @@ fn download_path(uri: &str) -> String {
     format!("/_matrix/client/v1/media/download/{uri}")
 }
 
-fn thumbnail_path(uri: &str, (width, height): (u32, u32), method: &str) -> String {
+pub(crate) fn thumbnail_path(uri: &str, (width, height): (u32, u32), method: &str) -> String {
     format!(
         "/_matrix/client/v1/media/thumbnail/{uri}?width={width}&height={height}&method={method}"
     )

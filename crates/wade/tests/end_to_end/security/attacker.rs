@@ -50,6 +50,26 @@ pub(crate) async fn push(
     by.ask(to, request).await
 }
 
+/// Pushes transactions of `batch` events until one is refused, and says how many events were taken.
+/// It gives up once `at_most` have been.
+pub(crate) async fn until_refused(
+    by: &Puppet,
+    victim: &Victim,
+    (batch, at_most): (usize, usize),
+    make: impl Fn() -> Signed,
+) -> usize {
+    let mut taken = 0;
+    while taken < at_most {
+        let answer = push(by, victim.server.name(), (0..batch).map(|_| make())).await;
+        if answer.status != 200 {
+            answer.refused(429, "M_LIMIT_EXCEEDED");
+            break;
+        }
+        taken += batch;
+    }
+    taken
+}
+
 /// A server that has joined a room, and knows what its events must cite.
 pub(crate) struct Member {
     pub(crate) server: Puppet,

@@ -7,28 +7,8 @@ use serde_json::{Value, json};
 use wade_limits::{members, strangers};
 use wade_protocol::heads;
 
-use super::attacker::{Member, Signed, event, invented_id, names, push};
+use super::attacker::{Member, event, invented_id, names, push, until_refused};
 use crate::harness::{Puppet, Victim};
-
-/// Pushes transactions of `batch` events until one is refused, and says how many events were taken.
-/// It gives up once `at_most` have been.
-async fn until_refused(
-    by: &Puppet,
-    victim: &Victim,
-    (batch, at_most): (usize, usize),
-    make: impl Fn() -> Signed,
-) -> usize {
-    let mut taken = 0;
-    while taken < at_most {
-        let answer = push(by, victim.server.name(), (0..batch).map(|_| make())).await;
-        if answer.status != 200 {
-            answer.refused(429, "M_LIMIT_EXCEEDED");
-            break;
-        }
-        taken += batch;
-    }
-    taken
-}
 
 fn large(parents: &[String]) -> Value {
     json!({ "content": { "body": "x".repeat(63_000) }, "prev_events": parents })
@@ -171,17 +151,43 @@ async fn a_server_outside_the_room_cannot_make_us_tell_it_our_heads() {
     ada.say(room, "Now that they are gone").await;
     let head = ada.say(room, "And once more").await;
 
-    for stranger in [&outsider, &banned.server] {
-        let claim =
-            heads::Request::new(room.parse().unwrap(), vec![invented_id().parse().unwrap()]);
-        drop(stranger.ask(server.name(), claim).await);
-        let cites = json!({ "prev_events": invented_ids(1), "auth_events": invented_ids(1) });
-        push(stranger, server.name(), [event(stranger, room, cites)]).await.ok();
-    }
-    // A claim is followed up after one second.
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    let attack = async {
+        for stranger in [&outsider, &banned.server] {
+            let claim =
+                heads::Request::new(room.parse().unwrap(), vec![invented_id().parse().unwrap()]);
+            drop(stranger.ask(server.name(), claim).await);
+            let cites = json!({ "prev_events": invented_ids(1), "auth_events": invented_ids(1) });
+            push(stranger, server.name(), [event(stranger, room, cites)]).await.ok();
+        }
+        // A claim is followed up after one second.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    };
+    victim.withstands(attack).await;
     for requests in [outsider.requests(), banned.server.requests()] {
         assert!(requests.iter().any(|request| request.contains("/get_missing_events/")));
         assert_eq!(requests.iter().find(|it| it.contains(&head) || it.contains(".missed/")), None);
     }
+}
+
+#[tokio::test]
+async fn what_a_member_pushed_to_us_alone_is_not_broadcast_when_it_joins_again() {
+    let victim = Victim::new().await;
+    let Victim { server, room, ada, .. } = &victim;
+    let (member, bystander) = tokio::join!(Member::join(&victim), Member::join(&victim));
+    let (mut last, junk) = (ada.say(room, "Go on").await, "x".repeat(60_000));
+    let chain = Vec::from_iter((0..190).map(|_| {
+        let link = member.message(room, std::slice::from_ref(&last), &junk);
+        last.clone_from(&link.0);
+        link
+    }));
+
+    let attack = async {
+        for links in chain.chunks(10) {
+            push(&member.server, server.name(), links.to_vec()).await.ok();
+        }
+        member.server.join(room, server.name()).await;
+        ada.say(room, "Welcome back").await;
+        bystander.server.is_pushed(|event| event["content"]["body"] == "Welcome back").await
+    };
+    assert!(!json!(victim.withstands(attack).await).to_string().contains(&junk));
 }

@@ -2,13 +2,19 @@
 
 use ruma::{
     RoomVersionId,
-    api::federation::membership::{RawStrippedState, create_invite::v2 as invite},
+    api::federation::{
+        event::get_event,
+        membership::{RawStrippedState, create_invite::v2 as invite},
+    },
 };
 use serde_json::{Value, json, value::to_raw_value};
 use wade_limits::strangers;
 
 use super::attacker::{event, invented_id, names};
-use crate::harness::{Answer, Puppet, Server, Victim, World};
+use crate::{
+    harness::{Answer, Puppet, Server, Victim, World},
+    joining::push,
+};
 
 /// `content` fills the invite itself, and each of `previews` events beside it.
 async fn invite(by: &Puppet, at: &Server, user: &str, content: &Value, previews: usize) -> Answer {
@@ -28,7 +34,7 @@ async fn invite(by: &Puppet, at: &Server, user: &str, content: &Value, previews:
         .await
 }
 
-fn tiny_objects() -> Value {
+pub(super) fn tiny_objects() -> Value {
     vec![json!({ "": 0 }); 9000].into()
 }
 
@@ -74,4 +80,30 @@ async fn an_invite_for_nobody_is_refused() {
     let (server, outsider) = tokio::join!(world.wade(), Puppet::new(&world));
     let nobody = format!("@nobody:{}", server.name());
     invite(&outsider, &server, &nobody, &json!(0), 0).await.refused(403, "M_FORBIDDEN");
+}
+
+/// The resident kept the join that it pretended to refuse, and plays it back after a second invite.
+#[tokio::test]
+async fn an_old_join_and_a_new_invite_do_not_put_in_a_user_who_has_declined() {
+    let victim = Victim::new().await;
+    let Victim { world, server, .. } = &victim;
+    let (hub, lies) = world.gated_wade().await;
+    let (mallory, carol) = tokio::join!(hub.user("mallory"), server.user("carol"));
+    let room = mallory.create_public_room().await;
+    mallory.act(&room, "invite", &carol).await.ok();
+    lies.falsify("/send_join/", |answer| *answer = json!({}));
+    assert_ne!(carol.try_join(&room, hub.name()).await.status, 200);
+    let join = mallory.state(&room).await[&("m.room.member".into(), carol.id.clone())].clone();
+    let request = get_event::v1::Request::new(join.parse().unwrap());
+    let copy = Puppet::in_place_of(world, server).ask(hub.name(), request).await.ok();
+    carol.leave(&room).await;
+
+    let attack = async {
+        mallory.act(&room, "invite", &carol).await.ok();
+        lies.falsify("/make_join/", move |offer| offer["event"]["auth_events"] = json!([join]));
+        push(&Puppet::in_place_of(world, &hub), server, &[copy["pdus"][0].clone()]).await.ok();
+        server.logs("the room counts in a user who has left it").await;
+    };
+    victim.withstands(attack).await;
+    assert_eq!(carol.get("/joined_rooms").await.ok()["joined_rooms"], json!([]));
 }

@@ -1,8 +1,11 @@
 //! Attacks on our own servers, none of which may succeed or disturb the honest users.
 
 pub(crate) mod attacker;
+mod client_features;
+mod costly_forks;
 mod credentials;
 mod floods;
+mod framing;
 mod hostile_members;
 mod invites;
 mod key_queries;

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use wade_graph::escaping::ESCAPED;
 
 use crate::{
-    harness::{Puppet, Speaks, World, escape},
+    harness::{Puppet, Speaks, Victim, World, escape},
     joining::{Pen, converge, pdu, push},
 };
 
@@ -73,4 +73,32 @@ async fn the_good_events_of_a_transaction_are_taken_whatever_lies_beside_them() 
     let mut history = ada.history(&room).await;
     history.sort();
     assert_eq!(history, ["First", "Odd unsigned", "Plain", "Reserved"]);
+}
+
+/// An invite through a third party needs no signature of its sender, so this one pretends to be one.
+#[tokio::test]
+async fn an_odd_content_excuses_no_signature_and_keeps_no_newcomer_partial() {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, ada, .. } = &victim;
+    let (puppet, newcomer) = tokio::join!(Puppet::new(world), world.wade());
+    let own = Pen::of(&puppet, server, ada, room).await.citing_join_rules(ada).await;
+    let adas = Pen::forging(&puppet.identity, &ada.id, ada, room).await;
+    let (adas, parent) = (adas.citing_join_rules(ada).await, ada.say(room, "Hello").await);
+    let (joined, guest) = (odd(json!({ "membership": "join" })), "@guest:elsewhere.test");
+    let renamed = own.event("m.room.member", Some(puppet.user().as_str()), joined, &parent);
+    let invites = [json!({}), json!(7), json!(null)].map(|pretence| {
+        let content = odd(json!({ "membership": "invite", "third_party_invite": pretence }));
+        pdu(&adas.event("m.room.member", Some(guest), content, &parent))
+    });
+
+    let attack = async {
+        push(&puppet, server, &invites).await.ok();
+        push(&puppet, server, &[pdu(&renamed)]).await.ok();
+        ada.sees(room, renamed.id().as_str()).await;
+        let cleo = newcomer.user("cleo").await;
+        cleo.join(room, server.name()).await;
+        converge(&cleo, ada, room).await;
+    };
+    victim.withstands(attack).await;
+    assert!(!ada.state(room).await.contains_key(&("m.room.member".into(), guest.into())));
 }

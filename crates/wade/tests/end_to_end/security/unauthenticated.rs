@@ -8,6 +8,7 @@ use serde_json::json;
 use tokio::time::timeout;
 use wade_limits::{sizes, strangers};
 
+use super::attacker::{Member, push};
 use crate::harness::{Dialler, Puppet, Victim, Wire, x_matrix};
 
 const SEND: &str = "/_matrix/federation/v1/send/1";
@@ -70,6 +71,35 @@ async fn badly_signed_nested_bodies_hold_up_nobody() {
     let statuses = victim.withstands(join_all((0..30).map(send))).await;
     assert!(statuses.contains(&Some(401)), "{statuses:?}");
     assert!(statuses.iter().flatten().all(|status| [401, 429].contains(status)), "{statuses:?}");
+}
+
+/// Large bodies are checked one at a time, and the member's has to queue with the stranger's.
+#[tokio::test]
+async fn a_stranger_that_keeps_sending_large_bodies_does_not_keep_out_a_members() {
+    let victim = Victim::new().await;
+    let Victim { world, server, room, ada, .. } = &victim;
+    let (outsider, member) = tokio::join!(Puppet::new(world), Member::join(&victim));
+    let for_another_body = x_matrix(&outsider.identity, server.name(), "PUT", SEND, None);
+    let body = format!(r#"{{"a":"{}"}}"#, "x".repeat(1 << 20));
+    let dialler = Dialler::new(world, server);
+    let keep_sending = async |_| {
+        loop {
+            let mut wire = dialler.dial(1).await.unwrap();
+            wire.request("PUT", SEND, &for_another_body, &body).await;
+            wire.answer().await;
+        }
+    };
+    let (parent, text) = ([ada.say(room, "Go on").await], "x".repeat(60_000));
+    let push_large_transactions = async {
+        for _ in 0..5 {
+            let messages = (0..4).map(|_| member.message(room, &parent, &text));
+            push(&member.server, server.name(), messages).await.ok();
+        }
+    };
+    let attack = async {
+        tokio::select! { _ = join_all((0..60).map(keep_sending)) => {}, () = push_large_transactions => {} }
+    };
+    victim.withstands(attack).await;
 }
 
 #[tokio::test]

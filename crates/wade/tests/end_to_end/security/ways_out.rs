@@ -11,7 +11,7 @@ use super::{
     attacker::{Member, event, push},
     credentials::Route,
 };
-use crate::harness::{Dialler, Puppet, Server, User, World, escape, patiently, x_matrix};
+use crate::harness::{Dialler, Puppet, Server, User, Victim, World, escape, patiently, x_matrix};
 
 /// Routes that give nothing of a room's events, or only what any server may have that its user is
 /// about to join or knock at. Paths are without `/_matrix/federation`.
@@ -316,11 +316,12 @@ async fn the_gossip_stream_keeps_to_the_same_rules() {
 
 #[tokio::test]
 async fn a_provisional_join_gives_no_right_to_read_a_private_room() {
-    let world = World::new();
-    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let victim = Victim::new().await;
+    let Victim { world, server: newcomer, .. } = &victim;
+    let (hub, gate) = world.gated_wade().await;
     let (ada, bob) = tokio::join!(hub.user("ada"), newcomer.user("bob"));
     let room = ada.create_room(json!({ "preset": "private_chat", "name": "Private" })).await;
-    let puppet = Puppet::new(&world).await;
+    let puppet = Puppet::new(world).await;
     let its_user = json!({ "user_id": puppet.user() });
     ada.set_state(&room, "m.room.join_rules", json!({ "join_rule": "public" })).await;
     let mut banned = Member::join_through(puppet, &hub, &ada, &room).await;
@@ -333,7 +334,7 @@ async fn a_provisional_join_gives_no_right_to_read_a_private_room() {
     bob.join(&room, hub.name()).await;
     let secret = bob.say(&room, AFTER_THE_BAN).await;
     let join = banned.join_again(&room, &secret);
-    push(&banned.server, newcomer.name(), [join.clone()]).await.ok();
+    victim.withstands(push(&banned.server, newcomer.name(), [join.clone()])).await.ok();
     bob.sees(&room, &join.0).await;
 
     let request = get_event::Request::new(secret.parse().unwrap());

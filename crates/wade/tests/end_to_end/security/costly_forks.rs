@@ -1,0 +1,59 @@
+//! Events whose parents are chosen to make state resolution costly.
+
+use serde_json::json;
+
+use super::attacker::{Member, Signed, event, push, until_refused};
+use crate::harness::{Puppet, Victim};
+
+/// The join of yet another user of the member's server.
+fn another_join(member: &Member, room: &str, parent: &str, depth: usize) -> Signed {
+    let user = format!("@{}:{}", rand::random::<u64>(), member.server.name());
+    let fields = json!({
+        "type": "m.room.member", "sender": user, "state_key": user, "depth": depth,
+        "content": { "membership": "join" }, "auth_events": member.rules, "prev_events": [parent],
+    });
+    event(&member.server, room, fields)
+}
+
+/// Each merge would set the whole state against an empty one, or against one from long ago.
+#[tokio::test]
+async fn merges_of_the_present_with_nothing_or_with_the_distant_past_hold_up_nobody() {
+    let victim = Victim::new().await;
+    let Victim { world, server, bobs_server, room, ada, bob, .. } = &victim;
+    let (outsider, member) = tokio::join!(Puppet::new(world), Member::join(&victim));
+    let mut head = ada.say(room, "Go on").await;
+    bob.sees(room, &head).await;
+    let crowd = Vec::from_iter((1000..3000).map(|depth| {
+        let join = another_join(&member, room, &head, depth);
+        head.clone_from(&join.0);
+        join
+    }));
+    for (joins, to) in crowd.chunks(50).flat_map(|it| [(it, server), (it, bobs_server)]) {
+        push(&member.server, to.name(), joins.to_vec()).await.ok();
+    }
+    bob.sees(room, &ada.say(room, "What a crowd").await).await;
+
+    let attack = async {
+        for _ in 0..20 {
+            let root = event(&outsider, room, json!({}));
+            let merge = event(&outsider, room, json!({ "prev_events": [root.0, head] }));
+            push(&outsider, server.name(), [root, merge]).await.ok();
+
+            let old = another_join(&member, room, &member.join, 3000);
+            let merge = member.message(room, &[old.0.clone(), head.clone()], "Remember?");
+            for to in [server, bobs_server] {
+                push(&member.server, to.name(), [old.clone(), merge.clone()]).await.ok();
+            }
+        }
+    };
+    victim.withstands(attack).await;
+}
+
+#[tokio::test]
+async fn twenty_thousand_joins_on_one_parent_hold_up_nobody() {
+    let victim = Victim::new().await;
+    let (member, room) = (Member::join(&victim).await, &victim.room);
+    let parent = victim.ada.say(room, "Go on").await;
+    let join = || another_join(&member, room, &parent, 1000);
+    victim.withstands(until_refused(&member.server, &victim, (50, 20_000), join)).await;
+}
