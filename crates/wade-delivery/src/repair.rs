@@ -29,6 +29,7 @@ use wade_resync::{
     room_locks::RoomLocks,
 };
 use wade_rooms::{Room, Rooms};
+use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
 use self::{catch_up::CatchUp, driver::Driver, round::Round};
@@ -63,6 +64,7 @@ impl Repair {
     /// With the work to run in the background, without which the handle does nothing.
     pub fn new(
         us: OwnedServerName,
+        store: Store,
         rooms: Rooms,
         peer_clients: PeerClients,
         inbox: Inbox,
@@ -76,7 +78,7 @@ impl Repair {
             asking: Semaphore::new(MAX_ASKING),
             pulling: RoomLocks::default(),
         });
-        let catch_up = CatchUp::new(shared.clone());
+        let catch_up = CatchUp::new(shared.clone(), store);
         if !catch_up_wait.is_zero() {
             rooms.all().into_iter().for_each(|room| catch_up.after_start(room, catch_up_wait));
         }

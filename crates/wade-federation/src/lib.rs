@@ -143,6 +143,7 @@ impl Federation {
         let rosters = Rosters::new(keys.clone(), extension_mode, relay_above);
         let (repair, repairing) = Repair::new(
             us.clone(),
+            store.clone(),
             rooms.clone(),
             peer_clients.clone(),
             inbox.clone(),

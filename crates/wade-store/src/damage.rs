@@ -2,7 +2,7 @@
 
 use tokio::sync::watch;
 
-use crate::{Database, Error, Result, Transaction, Value};
+use crate::{Database, Error, Result, Succession, Transaction, Value};
 
 pub(crate) struct Guarded<D> {
     pub(crate) database: D,
@@ -33,6 +33,10 @@ impl<D: Database> Database for Guarded<D> {
 
     fn is_remote(&self) -> bool {
         self.database.is_remote()
+    }
+
+    fn succession(&self) -> Option<Succession> {
+        self.database.succession()
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

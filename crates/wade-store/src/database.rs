@@ -11,6 +11,11 @@
 
 use crate::{Result, Value};
 
+/// Names a line of processes, each of which saw its predecessor at work and took over a database
+/// that had lost nothing since. Any other start begins a new line, since it may be on an old copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Succession(pub(crate) i64);
+
 pub trait Database: Send + Sync + 'static {
     /// Runs a query on what has been committed. It may block, and may be called from many threads.
     fn query(&self, sql: &'static str, params: &[Value]) -> Result<Vec<Vec<Value>>>;
@@ -24,6 +29,11 @@ pub trait Database: Send + Sync + 'static {
     /// Whether each query waits for a network, so that it pays to overlap them and to keep rows.
     fn is_remote(&self) -> bool {
         false
+    }
+
+    /// `None` where processes never take over from each other.
+    fn succession(&self) -> Option<Succession> {
+        None
     }
 
     /// Runs `work` atomically, and returns `Ok` only once it would survive a power cut.

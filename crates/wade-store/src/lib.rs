@@ -14,6 +14,7 @@ pub mod accounts;
 pub mod aliases;
 mod batch;
 pub mod change_index;
+mod checked_rooms;
 mod commit;
 mod damage;
 mod database;
@@ -48,7 +49,7 @@ mod value;
 
 pub use self::{
     batch::Batch,
-    database::{Database, Transaction},
+    database::{Database, Succession, Transaction},
     delivery::Cursors,
     error::{Error, Result},
     numbers::StreamPosition,

@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use wade_store::{Sqlite, SqliteFile, Store, postgres::Progress};
+use wade_store::{
+    Sqlite, SqliteFile, Store,
+    postgres::{Copied, Progress},
+};
 
 use crate::{
     data_dir::{DataDir, REGISTRATION_TOKEN_FILE, SIGNING_KEY_FILE},
@@ -48,11 +51,15 @@ pub(crate) fn migrate(settings: &Settings) -> Result<()> {
         bar.set_position(done);
     });
     bar.finish_and_clear();
-    let rows = copied.context("the server was not moved, and is still on SQLite")?;
+    let Copied { rows, left_behind } =
+        copied.context("the server was not moved, and is still on SQLite")?;
 
     drop(source);
     folder.rename(Sqlite::FILE, OLD_DATABASE)?;
     println!("Moved {} to {address}: {rows} rows copied and verified", settings.server_name);
+    for (table, rows) in left_behind {
+        println!("Left behind {rows} of the rows of `{table}`, whose keys are kilobytes long");
+    }
     println!("{} is no longer used", folder.path().join(OLD_DATABASE).display());
     Ok(())
 }

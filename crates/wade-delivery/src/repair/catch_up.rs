@@ -2,7 +2,8 @@
 //!
 //! After a start only peers can tell whether it is. So the first request for a room waits until a
 //! few of them have named their heads and we hold those, but only for a while: most starts lose
-//! nothing, and a partition must not silence our users.
+//! nothing, and a partition must not silence our users. A standby that takes over a database
+//! which cannot have gone back does not repeat that.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
 //! takes.
@@ -18,6 +19,7 @@ use tokio::{
 };
 use wade_resync::failure::Failure;
 use wade_rooms::{Error, Result, Room, Rooms};
+use wade_store::Store;
 use wade_tasks::spawn;
 
 use super::{Shared, driver::peers_of, machine::Peers, round::Round};
@@ -51,12 +53,13 @@ enum LevelWith {
 #[derive(Clone)]
 pub(super) struct CatchUp {
     shared: Arc<Shared>,
+    store: Store,
     turns: Arc<Semaphore>,
 }
 
 impl CatchUp {
-    pub(super) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)) }
+    pub(super) fn new(shared: Arc<Shared>, store: Store) -> Self {
+        Self { shared, store, turns: Arc::new(Semaphore::new(ROOMS_AT_ONCE)) }
     }
 
     /// Holds back the first request for `room`. Peers have `timeout` to name their heads.
@@ -64,6 +67,10 @@ impl CatchUp {
         let (this, block) = (self.clone(), room.block_sends());
         spawn(async move {
             block.matters().await;
+            let id = room.id().to_owned();
+            if let Ok(true) = this.store.read(move |store| store.is_checked(&id)).await {
+                return;
+            }
             let (began, level) = (Instant::now(), this.attempt(&room, timeout).await);
             let (room, took) = (room.id(), began.elapsed());
             match level {
@@ -73,6 +80,9 @@ impl CatchUp {
                 Ok(_) => tracing::info!(%room, ?took, "caught up"),
                 Err(error) => tracing::warn!(%room, "it could not catch up: {error}"),
             }
+            drop(block);
+            // If this fails, the next process asks the peers again.
+            this.store.mark_as_checked(room).await.ok();
         });
     }
 

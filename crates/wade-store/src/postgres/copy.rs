@@ -1,6 +1,6 @@
 //! Copying a whole SQLite database into PostgreSQL, and checking the copy.
 
-use std::{fmt::Write, mem};
+use std::{collections::BTreeMap, fmt::Write, mem};
 
 use bytes::Bytes;
 use futures_util::SinkExt;
@@ -13,6 +13,17 @@ use crate::{Error, Result, SqliteFile, Value, schema};
 const BYTES_AT_ONCE: usize = 1 << 20;
 const ROWS_AT_ONCE: usize = 512;
 
+/// What the columns of one index may hold. PostgreSQL allows 2,704 bytes with its own headers.
+const MAX_KEY_BYTES: usize = 2600;
+
+#[derive(Debug, Default)]
+pub struct Copied {
+    pub rows: u64,
+    /// By table, the number of rows whose keys no index of PostgreSQL can hold. A server on
+    /// PostgreSQL would have refused them, and whoever planted one must not prevent the move.
+    pub left_behind: BTreeMap<String, u64>,
+}
+
 /// How far a copy has come. Each row counts twice: when it is copied, and when it is checked.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress<'a> {
@@ -24,16 +35,15 @@ pub struct Progress<'a> {
 impl Postgres {
     /// Replaces the content of every table with that in `source`, whose schema must be up to date.
     /// It is one transaction, which commits only if every table reads back as it was written.
-    /// Returns the number of rows.
     pub fn copy_from(
         &self,
         source: &SqliteFile,
         mut report: impl FnMut(Progress<'_>),
-    ) -> Result<u64> {
+    ) -> Result<Copied> {
         schema::migrate(self)?;
         let tables = source.tables()?;
         let rows: u64 = tables.iter().map(|(_, rows)| rows).sum();
-        let mut done = 0;
+        let (mut done, mut copied) = (0, Copied { rows, ..Copied::default() });
         self.0.writer.lock().transaction(|to| {
             for (table, _) in &tables {
                 let mut count_row = || {
@@ -41,7 +51,10 @@ impl Postgres {
                     report(Progress { table, done, total: 2 * rows });
                 };
                 let in_table = |error| Error::Failed(format!("table `{table}`: {error}"));
-                let written = write(source, table, to, &mut count_row).map_err(in_table)?;
+                let (written, left_behind) =
+                    write(source, table, to, &mut count_row).map_err(in_table)?;
+                copied.rows -= left_behind;
+                copied.left_behind.extend((left_behind > 0).then(|| (table.clone(), left_behind)));
                 if read_back(table, to, &mut count_row).map_err(in_table)? != written {
                     return Err(Error::Failed(format!(
                         "the copy of `{table}` differs from the original"
@@ -50,7 +63,7 @@ impl Postgres {
             }
             Ok(())
         })?;
-        Ok(rows)
+        Ok(copied)
     }
 }
 
@@ -66,12 +79,13 @@ impl Checksum {
     }
 }
 
+/// Also returns how many rows it left behind.
 fn write(
     source: &SqliteFile,
     table: &str,
     to: &mut Open<'_>,
     count_row: &mut impl FnMut(),
-) -> Result<Checksum> {
+) -> Result<(Checksum, u64)> {
     let (lease, client) = (to.lease, &to.connection.client);
     let mut sink = lease.run(async {
         // The schema's own scripts have put rows into some tables.
@@ -79,7 +93,13 @@ fn write(
         Ok(Box::pin(client.copy_in(&format!("COPY \"{table}\" FROM STDIN")).await?))
     })?;
     let (mut checksum, mut lines) = (Checksum::default(), String::new());
+    let (indexes, mut left_behind) = (source.indexes(table)?, 0);
     source.each_row(table, |row| {
+        let key_bytes = |index: &Vec<usize>| index.iter().map(|&at| size(&row[at])).sum::<usize>();
+        if indexes.iter().any(|index| key_bytes(index) > MAX_KEY_BYTES) {
+            left_behind += 1;
+            return Ok(());
+        }
         checksum.add(&row);
         add_line(&mut lines, &row);
         count_row();
@@ -92,7 +112,15 @@ fn write(
         sink.send(Bytes::from(lines)).await?;
         Ok(sink.as_mut().finish().await?)
     })?;
-    Ok(checksum)
+    Ok((checksum, left_behind))
+}
+
+fn size(value: &Value) -> usize {
+    match value {
+        Value::Null | Value::Integer(_) => size_of::<i64>(),
+        Value::Text(text) => escape(text).len(),
+        Value::Blob(bytes) => bytes.len(),
+    }
 }
 
 /// Appends a row in the text format of `COPY`.

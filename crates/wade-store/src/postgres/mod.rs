@@ -4,27 +4,27 @@
 //! the others are [`Candidate`]s. `journal/right-to-write.md` gives the reasoning.
 
 mod address;
+mod candidate;
 mod connection;
 mod copy;
 mod dialect;
 mod lease;
+mod link;
 mod readers;
 mod writer;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicI64, Ordering},
-};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 pub use self::{
     address::Address,
-    copy::Progress,
-    lease::{Candidate, Lease},
+    candidate::Candidate,
+    copy::{Copied, Progress},
+    lease::Lease,
 };
 use self::{connection::Rows, readers::Readers, writer::Writer};
-use crate::{Database, Error, Result, Transaction, Value, value::Row};
+use crate::{Database, Error, Result, Succession, Transaction, Value, value::Row};
 
 /// The database, as the process that has the right to write sees it. Dropping the last clone gives
 /// that right up.
@@ -35,8 +35,6 @@ struct Connections {
     lease: Lease,
     writer: Mutex<Writer>,
     readers: Readers,
-    /// The number of the last commit, which the writer keeps up to date.
-    last_commit: Arc<AtomicI64>,
 }
 
 impl Postgres {
@@ -47,11 +45,9 @@ impl Postgres {
 
     /// Once this returns, no earlier holder of the lease can commit anything more.
     pub fn new(lease: Lease) -> Result<Self> {
-        let last_commit = Arc::new(AtomicI64::new(0));
         let connections = Connections {
-            writer: Mutex::new(Writer::new(lease.clone(), last_commit.clone())),
+            writer: Mutex::new(Writer::new(lease.clone())),
             readers: Readers::new(lease.clone()),
-            last_commit,
             lease,
         };
         connections.writer.lock().claim()?;
@@ -83,26 +79,24 @@ impl Postgres {
     }
 }
 
-impl Connections {
-    fn read(&self, statements: &[(&str, &[Value])]) -> Result<Rows> {
-        self.readers.read(statements, self.last_commit.load(Ordering::Acquire))
-    }
-}
-
 impl Database for Postgres {
     fn query(&self, sql: &'static str, params: &[Value]) -> Result<Rows> {
-        self.0.read(&[(sql, params)])
+        self.0.readers.read(&[(sql, params)])
     }
 
     fn query_each(&self, sql: &'static str, each: &[Vec<Value>]) -> Result<Rows> {
         if each.is_empty() {
             return Ok(Vec::new());
         }
-        self.0.read(&Vec::from_iter(each.iter().map(|params| (sql, params.as_slice()))))
+        self.0.readers.read(&Vec::from_iter(each.iter().map(|params| (sql, params.as_slice()))))
     }
 
     fn is_remote(&self) -> bool {
         true
+    }
+
+    fn succession(&self) -> Option<Succession> {
+        Some(self.0.lease.succession())
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

@@ -30,8 +30,9 @@ impl Readers {
         Self { lease, idle, returned: Condvar::new() }
     }
 
-    /// The rows come from a server that has the commit with the number `last_commit`.
-    pub(super) fn read(&self, statements: &[(&str, &[Value])], last_commit: i64) -> Result<Rows> {
+    /// The rows come from a server that has every commit that was acknowledged before this call.
+    pub(super) fn read(&self, statements: &[(&str, &[Value])]) -> Result<Rows> {
+        let last_commit = self.lease.last_commit();
         let mut idle = self.idle.lock();
         self.returned.wait_while(&mut idle, |idle| idle.is_empty());
         let mut slot = idle.pop().flatten();

@@ -5,15 +5,7 @@
 //! that row next, a successor or this process on a new connection, knows that all earlier
 //! transactions have ended, and reads which was the last to commit.
 
-use std::{
-    mem,
-    sync::{
-        Arc,
-        atomic::{AtomicI64, Ordering},
-    },
-    thread,
-    time::Duration,
-};
+use std::{mem, thread, time::Duration};
 
 use super::{
     connection::{Connection, Rows},
@@ -42,19 +34,17 @@ const END_OPEN_TRANSACTIONS: &str = "
 pub(super) struct Writer {
     lease: Lease,
     connection: Option<Connection>,
-    /// The number of the last transaction known to have been committed.
-    last_commit: Arc<AtomicI64>,
 }
 
 impl Writer {
-    pub(super) fn new(lease: Lease, last_commit: Arc<AtomicI64>) -> Self {
-        Self { lease, connection: None, last_commit }
+    pub(super) fn new(lease: Lease) -> Self {
+        Self { lease, connection: None }
     }
 
     /// Takes up where the previous holder of the lease left off.
     pub(super) fn claim(&mut self) -> Result<()> {
         let found = self.connect()?;
-        self.last_commit.store(found, Ordering::Release);
+        self.lease.set_last_commit(found);
         Ok(())
     }
 
@@ -73,7 +63,7 @@ impl Writer {
             Ok((connection, rows))
         })?;
         let (found,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
-        if found < self.last_commit.load(Ordering::Acquire) {
+        if found < self.lease.last_commit() {
             tracing::error!("the database has lost commits; is its replication synchronous?");
             return Err(self.step_down());
         }
@@ -105,7 +95,7 @@ impl Writer {
                 }
             }
         }
-        self.last_commit.store(number, Ordering::Release);
+        self.lease.set_last_commit(number);
         Ok(())
     }
 
@@ -116,7 +106,7 @@ impl Writer {
         let mut connection = self.connection.take().expect("it has just been opened");
         let check = "UPDATE wade_writer SET last_commit = last_commit + 1
                      WHERE term = ?1 AND last_commit = ?2 RETURNING last_commit";
-        let params = params![self.lease.term(), self.last_commit.load(Ordering::Acquire)];
+        let params = params![self.lease.term(), self.lease.last_commit()];
         let mut rows = self.lease.run(connection.run(&[("BEGIN", &[]), (check, &params)]))?;
         let (number,) = Row::read(rows.pop().ok_or_else(|| self.step_down())?)?;
         Ok((connection, number))

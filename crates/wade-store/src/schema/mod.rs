@@ -28,6 +28,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("log_index.sql"),
     include_str!("reports.sql"),
     include_str!("admin_tokens.sql"),
+    include_str!("checked_rooms.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

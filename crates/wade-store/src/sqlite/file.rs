@@ -40,6 +40,17 @@ impl SqliteFile {
         names.query_map((), |row| row.get(0))?.map(with_count).collect()
     }
 
+    /// For each of the table's indexes, the places of its columns in a row.
+    pub(crate) fn indexes(&self, table: &str) -> Result<Vec<Vec<usize>>> {
+        let sql = "SELECT list.name, info.cid FROM pragma_index_list(?1) list, pragma_index_info(list.name) info
+                   WHERE info.cid >= 0 ORDER BY list.name";
+        let mut columns = self.0.prepare(sql)?;
+        let columns = columns.query_map([table], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let columns: Vec<(String, u32)> = columns.collect::<Result<_, _>>()?;
+        let indexes = columns.chunk_by(|one, other| one.0 == other.0);
+        Ok(indexes.map(|index| index.iter().map(|&(_, place)| place as usize).collect()).collect())
+    }
+
     pub(crate) fn each_row(
         &self,
         table: &str,

@@ -1,11 +1,13 @@
 //! The right to write is checked in the database, whatever a process believes about its lease.
 
+use std::iter;
+
 use wade_lab_postgres::Cluster;
 
 use super::new_schema;
 use crate::{
-    Database, Error, Result, Transaction,
-    postgres::{Address, Postgres},
+    Database, Error, Result, Store, Transaction,
+    postgres::{Address, Candidate, Postgres},
 };
 
 fn write(transaction: &mut dyn Transaction) -> Result<()> {
@@ -72,4 +74,21 @@ fn nothing_is_read_from_a_server_that_lacks_the_last_commit() {
     let undo = "UPDATE wade_writer SET last_commit = last_commit - 1; DELETE FROM wade_secrets";
     Cluster::shared().sql(&url, undo).unwrap();
     assert!(matches!(postgres.secret("new"), Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn only_a_process_that_saw_its_predecessor_at_work_inherits_its_checks() {
+    let (address, room) = (new_schema(), ruma::room_id!("!room:hub"));
+    let first = Postgres::open(&address).unwrap();
+    Store::new(first.clone()).unwrap().mark_as_checked(room).await.unwrap();
+
+    let mut standby = Candidate::new(&address);
+    assert!(standby.try_acquire().unwrap().is_none());
+    first.lease().release();
+    let lease = iter::repeat_with(|| standby.try_acquire().unwrap()).flatten().next().unwrap();
+    assert!(Store::new(Postgres::new(lease.clone()).unwrap()).unwrap().is_checked(room).unwrap());
+
+    // While nobody was watching, the database may have been put back.
+    lease.release();
+    assert!(!Store::new(Postgres::open(&address).unwrap()).unwrap().is_checked(room).unwrap());
 }

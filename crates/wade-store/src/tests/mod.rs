@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test, in helpers too")]
 
 mod commits;
+mod copy;
 mod lease;
 mod statements;
 

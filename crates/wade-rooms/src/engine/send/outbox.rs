@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruma::{OwnedServerName, ServerName};
+use ruma::{ID_MAX_BYTES, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{
     AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, RoomState, State,
@@ -185,8 +185,10 @@ impl Engine {
         Ok(matches!(previous, Some(Membership::Invite | Membership::Knock)))
     }
 
+    /// A peer's list may name a server too long to have a member. PostgreSQL could not index it,
+    /// and would refuse the whole room's commit.
     fn entitle(&mut self, server: &ServerName, span: Span) {
-        if server != self.identity.server_name {
+        if server != self.identity.server_name && server.as_str().len() <= ID_MAX_BYTES {
             if span.end.is_none() {
                 self.removals.end(server);
             }

@@ -12,7 +12,10 @@ use super::{
     proxy::{Fault, Proxy},
     traffic::Traffic,
 };
-use crate::harness::{Server, User, World, eventually, patiently};
+use crate::{
+    harness::{Server, User, World, eventually, patiently},
+    media::{download, upload},
+};
 
 /// From losing the active process to the next acknowledged message.
 const FAILOVER_LIMIT: Duration = Duration::from_secs(5);
@@ -141,4 +144,21 @@ async fn a_standby_delivers_what_the_killed_process_still_owed_to_a_peer() {
     let is_ready = async || pair.standby.client().is_ready().await.then_some(());
     eventually("the standby has taken over", is_ready).await;
     bob.sees(&pair.room, &owed).await;
+}
+
+#[tokio::test]
+async fn a_standby_serves_the_media_that_the_killed_process_accepted() {
+    let world = World::on_postgres();
+    let mut active = Server::new(&world);
+    let mut standby = active.second_process();
+    let shared = world.folder("media");
+    active.set("media.dir", &shared).start().await;
+    standby.set("media.dir", &shared).start_as_standby().await;
+    let ada = active.user("ada").await;
+    let uri = upload(&ada, "notes.txt", "text/plain", b"Soldering").await;
+
+    active.kill();
+    let client = standby.client().with_token(&ada.token);
+    eventually("the standby has taken over", async || client.is_ready().await.then_some(())).await;
+    assert_eq!(download(&client, &uri).await.body(), "Soldering");
 }

@@ -103,3 +103,16 @@ async fn a_process_that_starts_while_the_database_is_away_waits_for_it() {
     server.logs("is ready").await;
     server.user("ada").await;
 }
+
+#[tokio::test]
+async fn a_server_name_that_no_index_can_hold_does_not_fail_a_rooms_commit() {
+    let world = World::on_postgres();
+    let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = (hub.user("ada").await, newcomer.user("bob").await);
+    let room = ada.create_public_room().await;
+    let servers = json!([hub.name(), Alphanumeric.sample_string(&mut rand::rng(), 8192)]);
+    gate.falsify("/send_join/", move |answer| answer["servers_in_room"] = servers.clone());
+
+    bob.join(&room, hub.name()).await;
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+}
