@@ -30,6 +30,13 @@ pub struct ClaimAnswer {
     failures: Failures,
 }
 
+/// Another server's answer to a claim.
+#[derive(serde::Deserialize)]
+struct PeersClaims {
+    #[serde(default, deserialize_with = "crate::peers::or_empty")]
+    one_time_keys: claim::OneTimeKeys,
+}
+
 /// What a device needs to know in order to upload more keys in time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyStock {
@@ -106,9 +113,8 @@ impl OneTimeKeys {
             self.peers.ask(claimer, remote, wait, claim::Request::new)
         );
         let mut one_time_keys = local?;
-        for (server, answer) in answers {
-            let keys = answer.one_time_keys.into_iter();
-            one_time_keys.extend(keys.filter(|(user, _)| user.server_name() == server));
+        for (server, PeersClaims { one_time_keys: keys }) in answers {
+            one_time_keys.extend(keys.into_iter().filter(|(user, _)| user.server_name() == server));
         }
         Ok(ClaimAnswer { one_time_keys, failures })
     }

@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::future::join_all;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
+use serde::{Deserialize, Deserializer, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use wade_limits::{Exceeded, RateLimiter, RateLimits, encryption as limits, sizes};
@@ -17,6 +18,13 @@ use wade_rooms::Rooms;
 pub(crate) type ByUser<T> = BTreeMap<OwnedUserId, T>;
 /// The servers that did not answer, in the form that clients are told.
 pub(crate) type Failures = BTreeMap<OwnedServerName, Value>;
+
+/// Reads a map in a peer's answer. Servers that are written in Go send `null` for an empty one.
+pub(crate) fn or_empty<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
 
 #[derive(Clone)]
 pub(crate) struct Peers {
@@ -65,13 +73,13 @@ impl Peers {
 
     /// Sends each server the request that `request` makes of its own users. The caller must take
     /// a server's word only for those.
-    pub(crate) async fn ask<T, R: FederationRequest>(
+    pub(crate) async fn ask<T, R: FederationRequest, A: DeserializeOwned>(
         &self,
         asker: &UserId,
         users: ByUser<T>,
         wait: Option<Duration>,
         request: fn(ByUser<T>) -> R,
-    ) -> (Vec<(OwnedServerName, R::IncomingResponse)>, Failures) {
+    ) -> (Vec<(OwnedServerName, A)>, Failures) {
         let wait = wait.unwrap_or(limits::DEFAULT_WAIT).min(limits::LONGEST_WAIT);
         let failure = |status: u16| json!({ "status": status, "message": "No usable answer" });
         let refused = self.charge_for_strangers(asker, &users).into_keys();
@@ -89,9 +97,11 @@ impl Peers {
                 if turn > 0 {
                     sleep(limits::ASKING_INTERVAL * turn).await;
                 }
-                let answer =
-                    timeout(wait, self.transport.send_within(&server, request, size)).await;
-                (server, answer.unwrap_or(Err(wade_net::Error::TimedOut)))
+                let answer = timeout(wait, self.transport.send_raw(&server, request, size)).await;
+                let answer = answer.unwrap_or(Err(wade_net::Error::TimedOut)).and_then(|answer| {
+                    serde_json::from_slice(answer.body()).map_err(wade_net::Error::bad_answer)
+                });
+                (server, answer)
             });
         }
         let mut answers = Vec::new();

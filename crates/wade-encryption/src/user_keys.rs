@@ -2,12 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{OwnedDeviceId, UserId, api::federation::keys::get_keys::v1 as query, serde::Raw};
+use ruma::{OwnedDeviceId, UserId};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use wade_http::Result;
 use wade_limits::encryption as limits;
 use wade_store::{Store, encryption::CrossSigningKeys};
 
-use crate::signed::Signed;
+use crate::{
+    peers::{ByUser, or_empty},
+    signed::Signed,
+};
+
+/// Another server's answer to a query for keys.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct PeersKeys {
+    #[serde(deserialize_with = "or_empty")]
+    device_keys: ByUser<Option<BTreeMap<OwnedDeviceId, Box<RawValue>>>>,
+    #[serde(deserialize_with = "or_empty")]
+    master_keys: ByUser<Box<RawValue>>,
+    #[serde(deserialize_with = "or_empty")]
+    self_signing_keys: ByUser<Box<RawValue>>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct UserKeys {
@@ -53,13 +70,12 @@ impl UserKeys {
     }
 
     /// What a server's answer says of `user`, without keys that are malformed or another user's.
-    pub(crate) fn in_answer(answer: &query::Response, user: &UserId) -> Self {
-        fn usable<T>(key: &Raw<T>, user: &UserId) -> Option<Signed> {
-            let json =
-                Some(key.json().get()).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES);
+    pub(crate) fn in_answer(answer: &PeersKeys, user: &UserId) -> Self {
+        fn usable(key: &RawValue, user: &UserId) -> Option<Signed> {
+            let json = Some(key.get()).filter(|json| json.len() <= limits::IDENTITY_KEY_BYTES);
             Signed::parse(json?).ok().filter(|key| key.text("user_id") == Some(user.as_str()))
         }
-        let devices = answer.device_keys.get(user).into_iter().flatten();
+        let devices = answer.device_keys.get(user).into_iter().flatten().flatten();
         Self {
             devices: devices
                 .filter_map(|(id, key)| Some((id.clone(), usable(key, user)?)))

@@ -150,3 +150,13 @@ async fn a_user_cannot_have_us_contact_any_number_of_unknown_servers() {
     let messages = json!({ "messages": users(json!({ "*": {} })) });
     ada.put("/sendToDevice/test/1", messages).await.refused(429, "M_LIMIT_EXCEEDED");
 }
+
+#[tokio::test]
+async fn a_peer_may_write_null_for_the_keys_that_it_does_not_have() {
+    let world = World::new();
+    let ((far, gate), home) = tokio::join!(world.gated_wade(), world.wade());
+    let (ada, bob) = (home.user("ada").await, far.user("bob").await);
+    upload_device_keys(&bob, "first").await;
+    gate.falsify("/user/keys/query", |answer| answer["master_keys"] = json!(null));
+    assert_eq!(key_of(&ada, &bob).await.as_deref(), Some("first"));
+}
