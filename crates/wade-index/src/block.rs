@@ -45,6 +45,16 @@ impl Block {
     }
 }
 
+/// Whether the index is further behind a log than it is between two of its commits.
+pub(crate) fn lacks_a_whole_block(view: &View) -> Result<bool> {
+    let indexed = view.store().indexed_stretches(view.number())?;
+    Ok(stretches(view)?.into_iter().any(|stretch| {
+        let participation = stretch.start.participation();
+        let done = indexed.get(&participation).cloned().unwrap_or(nothing_of(participation));
+        done.start.0 >= stretch.start.0 + ROWS || stretch.end.0 >= done.end.0 + ROWS
+    }))
+}
+
 /// The empty stretch from which a participation's index grows in both directions, as its log does.
 pub(crate) fn nothing_of(participation: u32) -> Range<LogIndex> {
     LogIndex::start_of(participation)..LogIndex::start_of(participation)

@@ -54,7 +54,7 @@ impl Indexer {
     /// One that follows every room in the background.
     pub fn start(store: Store, rooms: Rooms) -> Self {
         let indexer = Self::new(store);
-        tokio::spawn(indexer.clone().follow(rooms));
+        wade_tasks::spawn_service("indexing", indexer.clone().follow(rooms));
         indexer
     }
 
@@ -72,8 +72,14 @@ impl Indexer {
 
     async fn follow(self, rooms: Rooms) {
         let all = || rooms.all().into_iter().map(|room| room.id().to_owned());
-        let (changes, mut due) = (self.store.changes(), BTreeSet::from_iter(all()));
+        let (changes, mut due) = (self.store.changes(), BTreeSet::new());
         let mut cursor = changes.head();
+        // A start must not read the last block of every room. That waits for an event or a reader.
+        for room in rooms.all() {
+            if room.read(block::lacks_a_whole_block).await.unwrap_or(true) {
+                due.insert(room.id().to_owned());
+            }
+        }
         loop {
             for room in std::mem::take(&mut due).iter().filter_map(|id| rooms.get(id)) {
                 match self.step(&room).await {
