@@ -1,11 +1,12 @@
 //! `converge` and `order` across a partial join, on random graphs.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, slice};
 
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use ruma::OwnedEventId;
 use serde_json::json;
-use wade_store::StreamPosition;
+use wade_graph::RoomVersion;
+use wade_store::{Sqlite, Store, StreamPosition};
 
 use super::{
     cases::{Case, for_seeds},
@@ -125,4 +126,29 @@ pub(super) fn ragged_join(model: &mut Model, rng: &mut StdRng) -> Option<OwnedEv
         parents = vec![model.add_after(open, &parents, &[])];
     }
     Some(model.add_after(member(ADA, ADA, "join"), &parents, &[])).filter(|id| model[id].accepted)
+}
+
+#[test]
+fn a_leave_is_shown_after_a_kick_by_somebody_who_may_not_be_a_member() {
+    const MOD: &str = "@mod:hub";
+    const EVE: &str = "@eve:east";
+    let mut model = Model::new(RoomVersion::V11, 1);
+    let old_join = model.add(member(MOD, MOD, "join"));
+    model.add(model.levels(FOUNDER, json!({ MOD: 50 })));
+    model.add(member(MOD, MOD, "leave"));
+    let join = model.add(member(ADA, ADA, "join"));
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", &model);
+    server.join(&model, &join);
+
+    let entry = model.add(member(EVE, EVE, "join"));
+    let kick = model.add_after(member(MOD, EVE, "leave"), slice::from_ref(&entry), &[old_join]);
+    let leave = model.add_after(member(EVE, EVE, "leave"), slice::from_ref(&kick), &[]);
+    for event in [&entry, &kick, &leave] {
+        server.push(&model, event);
+        server.fetch_all(&model);
+    }
+    assert!(server.shown(Display::Live).ends_with(&[kick, leave]));
+    server.resync(&model);
+    server.assert_agrees(&model);
 }

@@ -139,6 +139,7 @@ impl Engine {
         if !self.confirmation.is_refuted()
             && (self.announced.local_members() > 0 || self.resumes_participation(&join)?)
         {
+            self.outbox.note_taken(join.hash(), resident.clone());
             return self.receive(vec![join], &resident, Arrival::Pushed);
         }
         let auth = self.stored_authorizers(&join)?;

@@ -2,7 +2,8 @@
 
 use ruma::OwnedEventId;
 use wade_graph::{
-    AuthEvents, Event, EventIndex, PartialState, Pdu, RoomState, State, Unauthorized,
+    AuthEvents, Event, EventIndex, Lookup, Membership, PartialState, Pdu, RoomState, Slot, State,
+    Unauthorized,
 };
 use wade_store::rooms::{AuthResult, EventMeta, LogIndex, Provenance, Provisional, Verdict};
 
@@ -161,8 +162,28 @@ impl Engine {
         let actual = AuthEvents::select(&self.buffer, mode.knowing(state), &slots, &cited)?;
         Ok(match actual.same_as(&cited) {
             true => Ok(Cites::ThatState),
+            false if self.leaves_after_doubtful_kick(pdu, &actual, mode.knowing(state))? => {
+                Ok(Cites::Others)
+            }
             false => actual.check(self.version, pdu).map(|()| Cites::Others),
         })
+    }
+
+    /// Whether a user leaves who, in a partial `state`, was kicked by somebody not known to be a member.
+    /// Their server evidently rejects the kick. They are out either way, so we need not take sides.
+    fn leaves_after_doubtful_kick(
+        &self,
+        pdu: &Pdu,
+        actual: &AuthEvents,
+        state: RoomState,
+    ) -> Result<bool> {
+        let is_leave = |event: &Pdu| event.membership() == Some(Membership::Leave);
+        if !is_leave(pdu) || pdu.target() != Some(pdu.sender()) {
+            return Ok(false);
+        }
+        let kick = actual.in_slot(Slot::member(pdu.sender())).filter(|event| is_leave(event));
+        let kicker = kick.map(|kick| state.lookup(&self.buffer, Slot::member(kick.sender())));
+        Ok(kicker.transpose()? == Some(Lookup::Unknown))
     }
 
     /// `None` unless all of them have been authorized in `mode`.

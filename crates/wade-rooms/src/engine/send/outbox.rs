@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ruma::{ID_MAX_BYTES, OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
 use wade_graph::{
-    AuthEvents, Change, Event, Graph, HistoryVisibility, Membership, RoomState, State,
+    AuthEvents, Change, Event, EventHash, Graph, HistoryVisibility, Membership, RoomState, State,
 };
 use wade_store::{
     Batch,
@@ -26,6 +26,8 @@ pub(crate) struct Outbox {
     extent: Saved<Extent>,
     /// Each server's entry is written when it changes.
     destinations: Destinations,
+    /// The last join that we made through another server while in the room, and that server.
+    taken: Option<(EventHash, OwnedServerName)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -37,7 +39,7 @@ struct Extent {
 impl Outbox {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         let destinations = cache.store.destinations(cache.number)?.into_iter().collect();
-        Ok(Self { extent: Saved::load(cache, "outbox")?, destinations })
+        Ok(Self { extent: Saved::load(cache, "outbox")?, destinations, taken: None })
     }
 
     pub(crate) fn end(&self) -> OutboxIndex {
@@ -51,6 +53,11 @@ impl Outbox {
 
     pub(crate) fn destinations(&self) -> &Destinations {
         &self.destinations
+    }
+
+    /// Notes that `resident` has taken our `join`, and so need not be pushed it.
+    pub(crate) fn note_taken(&mut self, join: EventHash, resident: OwnedServerName) {
+        self.taken = Some((join, resident));
     }
 
     pub(crate) fn begin_participation(&mut self) {
@@ -160,7 +167,7 @@ impl Engine {
 
     /// One of our own events that a peer had to give us was lost with a disk, and so was the record
     /// of who has had it. Everyone gets it again (journal/lost-disks.md). A join that went by way of a
-    /// resident looks the same, and does no harm twice.
+    /// resident looks the same, and goes to everyone else, in case the resident fails to pass it on.
     pub(crate) fn push_out_if_lost(
         &mut self,
         event: &Event,
@@ -173,10 +180,18 @@ impl Engine {
         let then = self.buffer.meta(event.index)?.state_before().unwrap_or(self.state());
         let then = HistoryVisibility::in_state(&self.buffer, then)?;
         let is_unchanged = [auth_result.before, auth_result.after].contains(&self.state().known());
-        if then >= HistoryVisibility::Shared || is_unchanged {
-            self.push_out(event)?;
+        if then < HistoryVisibility::Shared && !is_unchanged {
+            return Ok(());
         }
-        Ok(())
+        match self.outbox.taken.take_if(|(join, _)| *join == event.hash()) {
+            Some((_, resident)) if self.outbox.destinations.contains(&resident) => {
+                self.strike_off(&resident);
+                self.push_out(event)?;
+                self.entitle(&resident, Span { start: self.outbox.end(), end: None });
+                Ok(())
+            }
+            _ => self.push_out(event),
+        }
     }
 
     fn was_expected(&self, removal: &Event) -> Result<bool> {

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{has_membership, public_room};
-use crate::harness::{Port, User, World, escape, eventually};
+use crate::harness::{Port, Puppet, Speaks, User, World, escape, eventually};
 
 /// Waits until a sync lists the room under `section`, and returns its entry.
 async fn is_listed(user: &User, section: &str, room: &str) -> Value {
@@ -144,4 +144,26 @@ async fn an_invite_ends_when_it_is_rejected_or_taken_back_even_if_the_inviter_is
     hub.kill();
     reject().await;
     assert!(!is_invited(&bob, &room).await);
+}
+
+#[tokio::test]
+async fn a_second_join_goes_to_everyone_but_the_resident_that_took_it() {
+    let world = World::new();
+    let ((hub, gate), newcomer, peer) =
+        tokio::join!(world.gated(Speaks::PlainMatrix), world.wade(), Puppet::new(&world));
+    let (ada, room) = public_room(&hub).await;
+    peer.join(&room, hub.name()).await;
+    gate.hold("/state");
+    let (bob, cat) = (newcomer.user("bob").await, newcomer.user("cat").await);
+    bob.join(&room, hub.name()).await;
+    let transactions = || gate.requests().iter().filter(|it| it.contains("/v1/send/")).count();
+    let before = transactions();
+
+    cat.join(&room, hub.name()).await;
+    let is_join = |pdu: &Value| pdu["state_key"] == cat.id;
+    let is_pushed =
+        async || peer.bearers_of(is_join).contains(&newcomer.name().into()).then_some(());
+    eventually("the join is pushed to the others", is_pushed).await;
+    assert_eq!(transactions(), before);
+    ada.sees(&room, &cat.say(&room, "Hello").await).await;
 }
