@@ -118,7 +118,7 @@ impl Remote {
             Vec::from_iter(servers.iter().filter(|server| join.via.contains(server)).cloned());
         tracing::debug!(room = %join.room, user = %join.user, "joining");
         self.greet(&via);
-        let make = async |server: OwnedServerName| self.make_join(&wish, &server).await;
+        let make = |server| self.make_join(&wish, server);
         let conclude = |sent| self.enter(sent, &via);
         let send = |join| {
             on_sending();

@@ -1,7 +1,9 @@
 //! The joiner's side of a [fast](wade_protocol::fast_join) `make_join`.
 
+use std::{pin::pin, time::Duration};
+
 use ruma::{OwnedServerName, ServerName, api::federation::membership::prepare_join_event};
-use tokio::task::JoinHandle;
+use tokio::{task::JoinHandle, time::timeout};
 use wade_graph::RoomVersion;
 use wade_keys::{KeyNeed, Route, WayIn};
 use wade_limits::sizes;
@@ -21,6 +23,10 @@ use crate::membership::{
 /// The resident, and those that are first asked for keys or may have to take its place.
 const GREETED: usize = 3;
 
+/// How long a request for a resident's keys waits for its `make_join`. At 80 ms a round trip the
+/// keys are still here before the offer, for which the resident must fetch ours.
+const PROMPT_ANSWER: Duration = Duration::from_millis(60);
+
 /// What has been started on a Wade resident's word, before it has taken the join.
 pub(super) struct Prefetch {
     /// Ends when the keys for the answer are here, or their owners have had their time.
@@ -29,12 +35,28 @@ pub(super) struct Prefetch {
 }
 
 impl Remote {
-    /// Their keys are needed anyway. Asking now opens connections, and shows who is up.
+    /// Their keys are needed anyway. Asking now opens connections, and shows who is up. The first
+    /// is left to [`Self::make_join`].
     pub(super) fn greet(&self, via: &[OwnedServerName]) {
-        self.peer_clients.keys.meet(via.iter().take(GREETED));
+        self.peer_clients.keys.meet(via.iter().take(GREETED).skip(1));
     }
 
+    /// Asks `server` for its keys too, unless it refuses at once and they would be of no use.
     pub(super) async fn make_join(
+        &self,
+        wish: &MembershipRequest,
+        server: OwnedServerName,
+    ) -> Result<Offer, wade_net::Error> {
+        let mut offer = pin!(self.ask_for_offer(wish, &server));
+        let prompt = timeout(PROMPT_ANSWER, &mut offer).await.ok().transpose()?;
+        self.peer_clients.keys.meet([&server].into_iter());
+        match prompt {
+            Some(offer) => Ok(offer),
+            None => offer.await,
+        }
+    }
+
+    async fn ask_for_offer(
         &self,
         wish: &MembershipRequest,
         server: &ServerName,
