@@ -135,7 +135,7 @@ fn text(headers: &HeaderMap, name: header::HeaderName) -> Option<&str> {
 
 /// Servers from before Matrix 1.11, and the proxies in front of them, say this in several ways.
 fn is_unknown_endpoint(refusal: &Refusal) -> bool {
-    let is_bare = refusal.errcode.is_none() && matches!(refusal.status.as_u16(), 404 | 405);
+    let is_bare = refusal.errcode.is_none() && matches!(refusal.status.as_u16(), 400 | 404 | 405);
     is_bare || refusal.is("M_UNRECOGNIZED")
 }
 

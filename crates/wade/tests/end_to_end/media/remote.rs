@@ -61,6 +61,17 @@ async fn an_old_server_is_asked_in_the_old_way() {
 }
 
 #[tokio::test]
+async fn so_is_one_that_takes_the_new_way_for_a_bad_request() {
+    let world = World::new();
+    let routes = Router::new()
+        .route(DOWNLOAD, get(async || http::StatusCode::BAD_REQUEST))
+        .route("/_matrix/media/v3/download/{server}/{id}", get(async || "Old"));
+    let (old, server) = tokio::join!(world.site(routes), world.wade());
+    let ada = server.user("ada").await;
+    assert_eq!(download(&ada, &format!("{old}/file")).await.body(), "Old");
+}
+
+#[tokio::test]
 async fn a_link_to_a_file_is_followed_but_never_to_a_private_address() {
     let world = World::new();
     let private = TcpListener::bind("127.0.0.2:0").await.unwrap();
