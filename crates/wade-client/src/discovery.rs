@@ -4,19 +4,20 @@ use std::sync::Arc;
 
 use ruma::api::client::discovery::{
     discover_homeserver::{self, HomeserverInfo},
-    get_capabilities::v3::{
-        self as get_capabilities, Capabilities, RoomVersionStability, RoomVersionsCapability,
-    },
-    get_supported_versions,
+    get_capabilities, get_supported_versions,
 };
+use serde_json::{Value, json};
 use wade_graph::RoomVersion;
-use wade_http::{Anyone, MatrixError, Result};
+use wade_http::{Anyone, Json, MatrixError, Result};
 
 use crate::{session::Session, settings::Settings};
 
-/// The least that lets clients use the `r0` and `v3` paths. They take later versions as a promise
-/// of what is not served here: spaces (v1.2), relations (v1.3), threads (v1.4) and so on.
-const VERSIONS: [&str; 2] = ["r0.6.1", "v1.1"];
+/// v1.16 would promise custom profile fields. Of the optional modules, Wade has no single sign-on,
+/// guests, application services or third-party identifiers, and says so where clients ask.
+const VERSIONS: [&str; 16] = [
+    "r0.6.1", "v1.1", "v1.2", "v1.3", "v1.4", "v1.5", "v1.6", "v1.7", "v1.8", "v1.9", "v1.10",
+    "v1.11", "v1.12", "v1.13", "v1.14", "v1.15",
+];
 
 /// What works beyond those versions, and what clients look for under its earlier name.
 const FEATURES: &[&str] = &[
@@ -26,6 +27,10 @@ const FEATURES: &[&str] = &[
     "org.matrix.e2e_cross_signing",
     // Private read receipts.
     "org.matrix.msc2285.stable",
+    // Threads.
+    "org.matrix.msc3440.stable",
+    // Jumping to a date.
+    "org.matrix.msc3030",
     // Filtering the public directory by the type of room.
     "org.matrix.msc3827.stable",
     // Authenticated media.
@@ -56,15 +61,22 @@ pub(crate) async fn versions(
     Ok(response)
 }
 
+/// Each is stated even if it is the default, which ruma's type would leave out.
 pub(crate) async fn capabilities(
     settings: Arc<Settings>,
     _: Session,
-    _: get_capabilities::Request,
-) -> Result<get_capabilities::Response> {
-    let available = RoomVersion::ALL.map(|version| (version.id(), RoomVersionStability::Stable));
-    let mut capabilities = Capabilities::new();
-    capabilities.room_versions =
-        RoomVersionsCapability::new(settings.default_room_version.id(), available.into());
-    capabilities.thirdparty_id_changes.enabled = false;
-    Ok(capabilities.into())
+    _: get_capabilities::v3::Request,
+) -> Result<Json<Value>> {
+    let available = RoomVersion::ALL.map(|version| (version.id().to_string(), "stable"));
+    Ok(Json(json!({ "capabilities": {
+        "m.3pid_changes": { "enabled": false },
+        "m.change_password": { "enabled": true },
+        "m.get_login_token": { "enabled": false },
+        "m.room_versions": {
+            "default": settings.default_room_version.id(),
+            "available": Value::from_iter(available),
+        },
+        "m.set_avatar_url": { "enabled": true },
+        "m.set_displayname": { "enabled": true },
+    }})))
 }

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use ruma::{
     EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName,
     OwnedUserId, RoomId, UserId,
-    api::federation::transactions::edu::ReceiptData,
-    events::receipt::{ReceiptThread, ReceiptType},
+    events::receipt::{self, ReceiptThread, ReceiptType},
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -39,6 +38,13 @@ struct RoomReceipts {
     read: BTreeMap<OwnedUserId, ReceiptData>,
 }
 
+/// Unlike ruma's, it takes any string for an event ID, as Synapse does.
+#[derive(Deserialize)]
+struct ReceiptData {
+    data: receipt::Receipt,
+    event_ids: Vec<String>,
+}
+
 impl Receipts {
     pub(crate) fn start(store: Store, sharing: Sharing, handlers: &EduHandlers) -> Self {
         let receipts = Self { store, sharing };
@@ -67,7 +73,7 @@ impl Receipts {
             user_id: user.to_owned(),
             is_private: receipt_type != ReceiptType::Read,
             thread: thread_name(thread)?,
-            event_id: event.to_owned(),
+            event_id: event.to_string(),
             log_index: Some(own_log_index(&room, event).await?),
             time: MilliSecondsSinceUnixEpoch::now().get().into(),
         };
@@ -112,17 +118,20 @@ impl Receipts {
         origin: &OwnedServerName,
         room_id: OwnedRoomId,
         user_id: OwnedUserId,
-        ReceiptData { data, mut event_ids, .. }: ReceiptData,
+        ReceiptData { data, mut event_ids }: ReceiptData,
     ) -> Result<Receipt> {
         let room = self.sharing.remote_room(origin, &room_id, &user_id).await?;
-        let event_id = event_ids.pop().filter(|id| id.as_str().len() <= ID_MAX_BYTES);
+        let event_id = event_ids.pop().filter(|id| id.len() <= ID_MAX_BYTES && !id.contains('\0'));
         let event_id = event_id.ok_or_else(|| MatrixError::invalid_param("It names no event"))?;
         Ok(Receipt {
             room_id,
             user_id,
             is_private: false,
             thread: thread_name(&data.thread)?,
-            log_index: log_index(&room, event_id.clone()).await?.flatten(),
+            log_index: match event_id.parse() {
+                Ok(id) => log_index(&room, id).await?.flatten(),
+                Err(_) => None,
+            },
             event_id,
             time: data.ts.unwrap_or_else(MilliSecondsSinceUnixEpoch::now).get().into(),
         })

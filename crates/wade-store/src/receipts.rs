@@ -1,6 +1,6 @@
 //! How far each user has read in each room.
 
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::{
     Batch, Result, Store, StreamPosition,
@@ -16,14 +16,15 @@ pub struct Receipt {
     pub is_private: bool,
     /// `main` or the ID of a thread's root. `None` if the receipt is for all threads.
     pub thread: Option<String>,
-    pub event_id: OwnedEventId,
+    /// As it was given. Another server's may not even have the form of an event ID.
+    pub event_id: String,
     /// `None` if the event was not in the room's log when the receipt came.
     pub log_index: Option<LogIndex>,
     /// In milliseconds since the Unix epoch.
     pub time: u64,
 }
 
-type Columns = (OwnedRoomId, OwnedUserId, bool, String, OwnedEventId, Option<LogIndex>, u64);
+type Columns = (OwnedRoomId, OwnedUserId, bool, String, String, Option<LogIndex>, u64);
 
 fn receipt(columns: Columns) -> Receipt {
     let (room_id, user_id, is_private, thread, event_id, log_index, time) = columns;

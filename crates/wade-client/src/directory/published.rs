@@ -13,6 +13,7 @@ use ruma::{
     },
     events::TimelineEventType,
 };
+use wade_accounts::{Accounts, Role};
 use wade_directory::{Directory, Page, Query};
 use wade_graph::Draft;
 use wade_http::{Anyone, Json, MatrixError, Result};
@@ -53,9 +54,9 @@ pub(crate) async fn get_visibility(
     Ok(get_visibility::Response::new(visibility))
 }
 
-/// As in Synapse, it is for those who may set the room's canonical alias.
+/// As in Synapse, it is for those who may set the room's canonical alias, and for the server's admins.
 pub(crate) async fn set_visibility(
-    (directory, rooms): (Directory, Rooms),
+    (directory, rooms, accounts): (Directory, Rooms, Accounts),
     session: Session,
     request: set_visibility::Request,
 ) -> Result<set_visibility::Response> {
@@ -66,7 +67,9 @@ pub(crate) async fn set_visibility(
         state_key: Some(String::new()),
         content: [].into(),
     };
-    room.build(alias).await?;
+    if accounts.role(&session.user_id).await? != Role::Admin {
+        room.build(alias).await?;
+    }
     match request.visibility {
         Visibility::Public => directory.publish(room.id(), &session.user_id).await?,
         Visibility::Private => directory.unpublish(room.id()).await?,

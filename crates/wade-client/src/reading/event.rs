@@ -28,6 +28,8 @@ pub(crate) struct ClientEvent {
     /// The state event that it replaced, with redactions applied.
     pub(super) replaced: Option<Arc<Event>>,
     pub(super) transaction_id: Option<OwnedTransactionId>,
+    /// The viewer's, just after the event.
+    pub(super) membership: Option<Membership>,
     pub(super) relations: Option<Box<Relations>>,
     format: Format,
 }
@@ -68,6 +70,7 @@ impl ClientEvent {
             context,
             replaced: None,
             transaction_id: None,
+            membership: None,
             relations: None,
             format: Format::default(),
         }
@@ -124,6 +127,7 @@ impl Serialize for ClientEvent {
         wire.unsigned.prev_sender = self.replaced.as_deref().map(|event| event.sender());
         wire.unsigned.replaces_state = self.replaced.as_deref().map(|event| event.id());
         wire.unsigned.transaction_id = self.transaction_id.as_ref();
+        wire.unsigned.membership = self.membership.map(Membership::as_str);
         wire.unsigned.relations = self.relations.as_deref();
         if self.format.is_default() {
             return wire.serialize(serializer);
@@ -167,6 +171,8 @@ enum Content<'e> {
 #[derive(Default, Serialize)]
 struct Unsigned<'e> {
     age: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    membership: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     transaction_id: Option<&'e OwnedTransactionId>,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use ruma::UserId;
 use wade_account_data::IgnoredUsers;
-use wade_graph::{AuthEvents, Event, EventIndex, HistoryVisibility, Slot};
+use wade_graph::{AuthEvents, Event, EventIndex, HistoryVisibility, Lookup, Membership, Slot};
 use wade_index::Reader;
 use wade_rooms::{LogEntry, LogIndex, Mark, Result, View};
 use wade_store::StreamPosition;
@@ -15,6 +15,8 @@ use crate::session::Session;
 pub(crate) struct Viewer {
     pub view: View,
     pub session: Session,
+    /// Where the user's member event is in a state.
+    slot: Slot,
     joined_until: LogIndex,
     ignored: IgnoredUsers,
 }
@@ -23,12 +25,13 @@ impl Viewer {
     pub(crate) fn new(view: &View, session: Session) -> Result<Self> {
         let joined_until = view.joined_until(&session.user_id)?;
         let ignored = IgnoredUsers::read(view.store(), &session.user_id)?;
-        Ok(Self { joined_until, view: view.clone(), session, ignored })
+        Ok(Self { joined_until, ..Self::joined(view, session, ignored) })
     }
 
     /// For a user who is known to be joined.
     pub(crate) fn joined(view: &View, session: Session, ignored: IgnoredUsers) -> Self {
-        Self { joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
+        let slot = Slot::member(&session.user_id);
+        Self { slot, joined_until: LogIndex::MAX, view: view.clone(), session, ignored }
     }
 
     pub(crate) fn ignoring_nobody(self) -> Self {
@@ -68,8 +71,10 @@ impl Viewer {
         let replaced = self.replaced_by(&event)?.map(|event| self.view.shown(event)).transpose()?;
         let is_own = event.sender() == self.session.user_id;
         let transaction = if is_own { self.view.transaction_of(event.index)? } else { None };
+        let membership = self.membership_after(&event)?;
 
         let mut presented = ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
+        presented.membership = membership;
         presented.replaced = replaced.map(|shown| shown.event);
         presented.transaction_id =
             transaction.filter(|made| made.device == self.session.device_id).map(|made| made.id);
@@ -95,6 +100,19 @@ impl Viewer {
             }
         }
         Ok(members)
+    }
+
+    /// `None` if we do not know. Clients use it to explain why a message cannot be decrypted.
+    fn membership_after(&self, event: &Event) -> Result<Option<Membership>> {
+        if event.target() == Some(&self.session.user_id) {
+            return Ok(event.membership());
+        }
+        let Some(before) = self.view.meta(event.index)?.state_before() else { return Ok(None) };
+        Ok(match before.lookup(&self.view, self.slot)? {
+            Lookup::Found(entry) => entry.membership,
+            Lookup::Absent => Some(Membership::Leave),
+            Lookup::Unknown => None,
+        })
     }
 
     fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {

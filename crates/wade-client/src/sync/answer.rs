@@ -113,7 +113,8 @@ impl<'a> Answer<'a> {
         let has_new_counts = receipts.iter().any(|receipt| receipt.user_id == *user);
         let changed = self.snapshot.changed.in_room(id);
         let typing = typing::event(&self.sources.typing, id, changed, is_new, &self.ignored);
-        let ephemeral = typing.into_iter().chain(receipts::event(receipts)).collect();
+        let ephemeral =
+            typing.into_iter().chain(receipts::events(receipts).into_iter().flatten()).collect();
         Ok(Extras {
             account_data: filtered_in(id, account_data, &filter.account_data),
             ephemeral: filtered_in(id, ephemeral, &filter.ephemeral),

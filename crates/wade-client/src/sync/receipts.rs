@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ruma::{OwnedRoomId, RoomId, UserId};
+use ruma::{EventId, OwnedRoomId, RoomId, UserId};
 use serde_json::{Value, json};
 use wade_poll::Changed;
 use wade_store::{Result, Store, StreamPosition, change_index::Kind, receipts::Receipt};
@@ -77,8 +77,14 @@ impl ReceiptsUpdate {
     }
 }
 
-/// The `m.receipt` event for one room's receipts, if there are any.
-pub(super) fn event(mut receipts: Vec<Receipt>) -> Option<BasicEvent> {
+/// The `m.receipt` event for one room's receipts, and another for those whose event IDs are malformed.
+/// A strict client drops an event in which it finds one of those.
+pub(super) fn events(receipts: Vec<Receipt>) -> [Option<BasicEvent>; 2] {
+    let is_well_formed = |receipt: &Receipt| <&EventId>::try_from(&*receipt.event_id).is_ok();
+    <[_; 2]>::from(receipts.into_iter().partition(is_well_formed)).map(event)
+}
+
+fn event(mut receipts: Vec<Receipt>) -> Option<BasicEvent> {
     // The content has one place for a user's receipts of one event. The unthreaded one says more,
     // so it is written last (MSC4102).
     receipts.sort_by_key(|receipt| receipt.thread.is_none());

@@ -107,7 +107,6 @@ pub(super) struct RoomEntry {
 pub(super) struct Extras {
     #[serde(skip_serializing_if = "Events::is_empty")]
     pub account_data: Events<BasicEvent>,
-    #[serde(skip_serializing_if = "Events::is_empty")]
     pub ephemeral: Events<BasicEvent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unread_notifications: Option<Counts>,

@@ -51,7 +51,12 @@ impl Timeline {
                 || !viewer.view.log(wanted_from..floor, direction, Display::Quiet, 1)?.is_empty());
 
         let start = entries.first().map_or(end.log_end, |first| first.log_index);
-        let mut timeline = Self { entries, limited: rest.is_some() || has_earlier, start };
+        // A client that has just joined is told to look further back, unless it has the very start.
+        let is_cut = matches!(window.start, Start::Returning { .. })
+            && shown_until == LogIndex::MIN
+            && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
+        let mut timeline =
+            Self { entries, limited: rest.is_some() || has_earlier || is_cut, start };
         timeline.cut_after(timeline.last_farewell(window));
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;

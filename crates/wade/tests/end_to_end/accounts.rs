@@ -201,3 +201,12 @@ async fn a_filter_is_kept_once_and_for_its_owner_alone() {
     bob.get(&format!("{}/{id}", filters(&ada))).await.refused(403, "M_FORBIDDEN");
     bob.get(&format!("{}/{id}", filters(&bob))).await.refused(404, "M_NOT_FOUND");
 }
+
+#[tokio::test]
+async fn the_capabilities_state_even_what_is_the_default() {
+    let server = World::new().wade().await;
+    let answer = server.user("ada").await.get("/capabilities").await.ok();
+    assert_eq!(answer["capabilities"]["m.change_password"]["enabled"], true);
+    let versions = answer["capabilities"]["m.room_versions"]["available"].as_object().unwrap();
+    assert!(versions.contains_key("6") && versions.contains_key("12") && versions.len() == 7);
+}

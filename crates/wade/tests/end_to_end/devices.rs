@@ -181,6 +181,10 @@ async fn only_an_administrator_may_look_at_another_users_sessions() {
             .is_object()
     );
     bob.get(&format!("/admin/whois/{}", ada.id)).await.refused(403, "M_FORBIDDEN");
+
+    // An administrator may also publish anybody's room.
+    let listing = format!("/directory/list/room/{}", bob.create_public_room().await);
+    ada.put(&listing, json!({ "visibility": "public" })).await.ok();
 }
 
 #[tokio::test]

@@ -162,7 +162,8 @@ fn receipts(context: &Context, rooms: &Scope) -> Result<ByRoom> {
     let events = rooms.iter().filter_map(|(&id, &is_new)| {
         let mut receipts = if is_new { &all } else { &changes }.changes_in(id);
         receipts.retain(|receipt| !context.ignored.contains(&receipt.user_id));
-        receipts::event(receipts).map(|event| (id.to_owned(), event))
+        let [well_formed, _] = receipts::events(receipts);
+        well_formed.map(|event| (id.to_owned(), event))
     });
     Ok(ByRoom { rooms: events.collect() })
 }

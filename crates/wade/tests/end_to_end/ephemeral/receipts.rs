@@ -63,3 +63,18 @@ async fn a_peer_cannot_forge_receipts_or_store_them_without_bound() {
     assert_eq!(receipts.as_object().unwrap().len(), 20);
     assert!(receipts["$event29"].is_object() && !receipts.to_string().contains(&bob.id));
 }
+
+#[tokio::test]
+async fn a_receipt_with_a_malformed_event_id_is_kept_apart_from_the_others() {
+    let Scene { world, hub, room, ada, _other, .. } = Scene::new().await;
+    let peer = Puppet::new(&world).await;
+    peer.join(&room, hub.name()).await;
+    let message = ada.say(&room, "One").await;
+    ada.reads(&room, "m.read", &message, json!({})).await.ok();
+    let read = json!({ peer.user(): { "event_ids": ["odd"], "data": { "ts": 1 } } });
+    send_edu(&peer, &hub, "m.receipt", json!({ &room: { "m.read": read } })).await;
+
+    let events = ada.sync(None).await["rooms"]["join"][&room]["ephemeral"]["events"].take();
+    assert!(events[0]["content"].as_object().unwrap().keys().eq([&message]), "{events}");
+    assert!(events[1]["content"]["odd"].is_object(), "{events}");
+}

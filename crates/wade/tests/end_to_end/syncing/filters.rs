@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{World, escape};
+use crate::harness::{World, escape, texts};
 
 #[tokio::test]
 async fn a_filter_chooses_the_format_and_the_fields_of_events() {
@@ -23,4 +23,22 @@ async fn a_filter_chooses_the_format_and_the_fields_of_events() {
 
     let raw = &entry(json!({ "event_format": "federation" })).await["timeline"]["events"][0];
     assert!(raw["signatures"][server.name()].is_object() && raw["prev_events"].is_array(), "{raw}");
+}
+
+#[tokio::test]
+async fn a_newcomer_is_told_that_there_is_more_and_what_they_were_at_each_event() {
+    let server = World::new().wade().await;
+    let (ada, bob) = (server.user("ada").await, server.user("bob").await);
+    let room = ada.create_public_room().await;
+    ada.say(&room, "Before").await;
+    let since = bob.token_now().await;
+    bob.join(&room, server.name()).await;
+    ada.say(&room, "After").await;
+
+    let filter = escape(r#"{"room":{"timeline":{"types":["m.room.message"]}}}"#);
+    let sync = bob.get(&format!("/sync?since={since}&filter={filter}")).await.ok();
+    let entry = &sync["rooms"]["join"][&room];
+    assert_eq!(texts(&entry["timeline"]["events"], "/unsigned/membership"), ["leave", "join"]);
+    assert_eq!(entry["timeline"]["limited"], true);
+    assert_eq!(entry["ephemeral"]["events"], json!([]));
 }
