@@ -30,7 +30,8 @@ impl Block {
         stretch.start <= self.places().start && self.places().end <= stretch.end
     }
 
-    /// The blocks that have no summary: those at the ends of each stretch, which may still grow.
+    /// The blocks that have no summary: those at the ends of each stretch, which may still grow,
+    /// and the one below it in which the room's creation may be.
     pub(crate) fn without_summary(view: &View) -> Result<Vec<Self>> {
         let (indexed, mut blocks) = (view.store().indexed_stretches(view.number())?, Vec::new());
         for stretch in stretches(view)? {
@@ -40,6 +41,7 @@ impl Block {
             let above = Self::of(indexed.end).0..stretch.end.0.div_ceil(ROWS);
             blocks.extend(below.rev().take(UNINDEXED_BLOCKS).map(Self));
             blocks.extend(above.rev().take(UNINDEXED_BLOCKS).map(Self));
+            blocks.push(Self::of(LogIndex::floor_of(participation)));
         }
         Ok(blocks)
     }
@@ -60,7 +62,8 @@ pub(crate) fn nothing_of(participation: u32) -> Range<LogIndex> {
     LogIndex::start_of(participation)..LogIndex::start_of(participation)
 }
 
-/// The rows that each participation has so far, the latest participation first.
+/// The rows that each participation has so far, the latest participation first. They have no gaps,
+/// since the room's creation is left out if backfill has put it far below the rest.
 pub(crate) fn stretches(view: &View) -> Result<Vec<Range<LogIndex>>> {
     let outermost = |range, direction| -> Result<_> {
         let mut rows = view.store().log(view.number(), range, direction, Display::Hidden, 1)?;
@@ -69,7 +72,8 @@ pub(crate) fn stretches(view: &View) -> Result<Vec<Range<LogIndex>>> {
     let (mut stretches, mut end) = (Vec::new(), LogIndex::MAX);
     while let Some(last) = outermost(LogIndex::MIN..end, Direction::Backward)? {
         end = LogIndex::floor_of(last.participation());
-        stretches.push(outermost(end..last, Direction::Forward)?.unwrap_or(last)..last.next());
+        let first = outermost(end.next()..last, Direction::Forward)?;
+        stretches.push(first.unwrap_or(last)..last.next());
     }
     Ok(stretches)
 }
