@@ -85,6 +85,7 @@ const UNRELATED: &[&str] = &[
     "/_matrix/key/",
     "/_matrix/media/",
     "/_synapse/admin/v1/register",
+    "/_synapse/admin/v1/server_version",
 ];
 
 struct Scene {
