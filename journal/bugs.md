@@ -43,3 +43,5 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | reading, as an attacker | An outsider could name a head and have us ask it for the gap, in a request that names our own heads. | `an_outsider_that_names_a_head_is_asked_nothing` | `b7daf84` |
 | the same | A second invite erased the record that a user had declined, so a resident could put them in. | `a_second_invite_does_not_help_a_resident_to_put_in_a_user_who_has_declined` | `da60549` |
 | simulator, scrolling back | A branch that turned up late was put before the room's creation, where no client looks. | `a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation` | |
+| simulator, 6 of 120 seeds spun | Backfill puts the room's creation 2³⁹ rows below the rest of its history, and the indexer set out to summarize every block between. | `no_seed_breaks_a_promise` | |
+| simulator, 2 of 1,500 seeds | A parent that had come before its key stayed missing once it was proven, and every answer that had it was dropped as a duplicate. The server never caught up. | `a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is_proven` | |

@@ -44,6 +44,10 @@ pub(super) fn redacted_copy(version: RoomVersion, event: &Verified) -> Verified 
     Unverified::parse(version, event.redacted(version).json()).unwrap().take_from_operator()
 }
 
+pub(super) fn unproven_copy(version: RoomVersion, event: &Verified) -> Verified {
+    Unverified::parse(version, event.json()).unwrap().take_without_proof()
+}
+
 /// Another event, which differs in a `field` that a draft cannot choose freely.
 pub(super) fn reissued(
     version: RoomVersion,

@@ -3,12 +3,14 @@
 use std::slice;
 
 use serde_json::json;
+use wade_store::{Sqlite, Store};
 
 use super::{
     latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, tie_loose_ends},
-    model::{FOUNDER, draft, member, message, topic},
+    model::{FOUNDER, draft, member, message, topic, unproven_copy},
+    server::Server,
 };
-use crate::Display;
+use crate::{Display, engine::Demand};
 
 #[test]
 fn a_members_rejected_event_is_a_tip_until_it_is_cited_and_a_strangers_is_none() {
@@ -137,4 +139,25 @@ fn a_join_that_survives_only_as_the_auth_event_of_a_message_counts() {
     server.run();
 
     assert!(server.shown(Display::Quiet).contains(&join));
+}
+
+/// Nobody would fetch it again, since a copy that we have is dropped from every answer.
+#[test]
+fn a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is_proven() {
+    let mut model = room();
+    let parent = model.add(member("@bob:far", "@bob:far", "join"));
+    let join = model.add(member(ADA, ADA, "join"));
+    let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
+    let mut server = Server::new(&store, "newcomer", &model);
+    let (version, proven) = (model.oracle.version, model[&parent].event.clone());
+    server.store_outliers(&model, proven.authorizers(version));
+    server.engine.store_outliers(vec![unproven_copy(version, &proven)], Demand::Soon).unwrap();
+    server.join(&model, &join);
+    assert!(server.engine.status().missing.contains_key(&parent));
+
+    server.store_outliers(&model, [parent.clone()]);
+
+    assert!(!server.engine.status().missing.contains_key(&parent));
+    server.resync(&model);
+    server.assert_agrees(&model);
 }

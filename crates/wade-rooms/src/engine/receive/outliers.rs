@@ -64,6 +64,7 @@ impl Engine {
         }
         if is_unproven && event.is_proven() {
             self.prove(index, event)?;
+            self.wake_waiters_of(event)?;
         }
         Ok(Some(index))
     }
@@ -103,12 +104,18 @@ impl Engine {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = true)?;
         }
+        self.wake_waiters_of(&event)?;
+        Ok(event)
+    }
+
+    /// `event` has been stored or proven, so whatever needs it can get further.
+    fn wake_waiters_of(&mut self, event: &Pdu) -> Result<()> {
         self.pending.stored(event.id());
         // The join is not pending, so it would not notice that its parent came as an outlier.
-        if self.is_join_parent(&event) {
+        if self.is_join_parent(event) {
             self.request_join_parents()?;
         }
-        Ok(event)
+        Ok(())
     }
 
     pub(crate) fn check_cited(
