@@ -51,9 +51,10 @@ again. Without that, a plain peer that missed it would wait for a repair round.
 every server held its sender's join and never added it to the graph. When no peer knows the state before an event, its auth events are now added like news.
 
 **A server that had left kept the last copy to itself,** in 2 of 400 seeds with quarrels or changing join rules. Nobody asks a server that
-is out. So it now goes on comparing heads with Wade servers for an hour after its last news.
+is out. At first it went on comparing heads with Wade servers for an hour. That was a patch: an outage of two hours beat it, and
+so did a room of plain servers. Now the rounds never end. They visit one peer at a time, push it our tips, and pause for half of the
+silence so far, without the usual limit. That is under 60 rounds on the first day after a start, and under 40 in the rest of a year.
 
 ## Whether it still stands
 
 Yes. An event whose only copy came in the answer to a join that never completed is no tip, and does not spread.
-Nor does a server that is out hand over its tips, or anything to plain peers.

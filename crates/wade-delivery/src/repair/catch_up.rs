@@ -128,14 +128,14 @@ impl CatchUp {
     /// then the room may stand still for as long.
     async fn attempt(&self, room: &Room, timeout: Duration) -> Result<LevelWith> {
         let turn = self.turns.acquire().await;
-        let Peers { wade, plain } = peers_of(room, &self.shared).await?;
+        let Peers { wade, plain, we_are_out } = peers_of(room, &self.shared).await?;
         // Those that we joined through are known to have been alive. Some places are kept for
         // plain peers, or dead Wade servers could take them all at every attempt.
         let via = room.status().via;
         let (first_wade, other_wade) = wade.split_at(wade.len().min(ASKED / 2));
         let mut peers = [first_wade, &plain, other_wade].concat();
         peers.sort_by_key(|peer| !via.iter().take(ASKED / 3).any(|named| named == peer));
-        if peers.is_empty() {
+        if peers.is_empty() || we_are_out {
             return Ok(LevelWith::All);
         }
         let round = |peer| Round { room: room.clone(), peer, shared: self.shared.clone() };

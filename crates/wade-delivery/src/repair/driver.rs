@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     mem,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use rand::seq::SliceRandom;
@@ -23,18 +23,13 @@ use super::{
 };
 use crate::transaction::MAX_PDUS;
 
-/// For how long after its last news we compare heads in a room that we are out of. Ours may be the
-/// only copy of an event, and nobody asks a server that is out.
-const HANDOVER: Duration = Duration::from_hours(1);
-
 pub(super) struct Driver {
     room: Room,
     shared: Arc<Shared>,
     machine: Machine,
-    last_news: Instant,
     /// Each ends with the tips that it has pushed.
     rounds: JoinSet<(OwnedServerName, Outcome, Vec<EventHash>)>,
-    /// Those of our present tips that each plain peer has been pushed.
+    /// Those of our present tips that each peer has been pushed.
     pushed_tips: HashMap<OwnedServerName, HashSet<EventHash>>,
 }
 
@@ -43,14 +38,8 @@ impl Driver {
         let (handle, claims) = mpsc::channel(MAX_FOLLOWING);
         let machine = Machine::new(Instant::now(), rand::random());
         spawn_worker("merging forks", merge::merge_lasting_forks(room.clone(), shared.clone()));
-        let driver = Self {
-            room,
-            shared,
-            machine,
-            last_news: Instant::now(),
-            rounds: JoinSet::new(),
-            pushed_tips: HashMap::new(),
-        };
+        let driver =
+            Self { room, shared, machine, rounds: JoinSet::new(), pushed_tips: HashMap::new() };
         spawn_worker("repair", driver.run(claims));
         handle
     }
@@ -66,7 +55,7 @@ impl Driver {
                         continue;
                     }
                     let before = mem::replace(&mut end, status.borrow().log_end);
-                    (last, self.last_news) = (now, Instant::now());
+                    last = now;
                     // After a rejoin, plain peers are left alone for as long as after a first join.
                     if before.participation() != end.participation() {
                         self.machine = Machine::new(Instant::now(), rand::random());
@@ -90,18 +79,13 @@ impl Driver {
     }
 
     async fn make_rounds(&mut self) {
-        let peers = match self.last_news.elapsed() < HANDOVER {
-            true => servers_in(&self.room, &self.shared).await,
-            false => peers_of(&self.room, &self.shared).await,
-        };
-        let mut peers = peers.unwrap_or_else(|error| {
+        let mut peers = peers_of(&self.room, &self.shared).await.unwrap_or_else(|error| {
             tracing::warn!(room = %self.room.id(), "its heads cannot be compared: {error}");
             Peers::default()
         });
         let status = self.room.status();
         // Until we know who was in the room when, we cannot tell what may be pushed to whom.
-        // And a plain peer shows its heads only to a server with a member.
-        if status.state.is_partial() || status.local_members == 0 {
+        if status.state.is_partial() {
             peers.plain.clear();
         }
         // A server that is out takes its turn among the plain peers, so that few visit it at once.
@@ -114,8 +98,10 @@ impl Driver {
 
     fn round(&mut self, peer: OwnedServerName, kind: RoundKind) {
         let mut tips = Vec::new();
-        if matches!(kind, RoundKind::PushToPlain(_)) {
-            let (all, pushed) = (self.room.status().tips, self.pushed_tips.get(&peer));
+        let status = self.room.status();
+        // Neither a plain peer nor one that counts us out will ask us for them.
+        if matches!(kind, RoundKind::PushToPlain(_)) || status.local_members == 0 {
+            let (all, pushed) = (status.tips, self.pushed_tips.get(&peer));
             let due = all.iter().filter(|tip| pushed.is_none_or(|pushed| !pushed.contains(tip)));
             tips.extend(due.take(MAX_PDUS as usize));
         }
@@ -156,13 +142,6 @@ fn news_in(status: &Status) -> impl PartialEq + use<> {
 
 /// A server whose keys we have never needed counts as plain.
 pub(super) async fn peers_of(room: &Room, shared: &Shared) -> Result<Peers> {
-    if room.status().local_members == 0 {
-        return Ok(Peers::default());
-    }
-    servers_in(room, shared).await
-}
-
-async fn servers_in(room: &Room, shared: &Shared) -> Result<Peers> {
     let keys = shared.peer_clients.keys.clone();
     let list = move |view: &View| {
         let status = view.status();
@@ -172,7 +151,7 @@ async fn servers_in(room: &Room, shared: &Shared) -> Result<Peers> {
         servers.shuffle(&mut rand::rng());
         let (wade, plain) =
             servers.into_iter().partition(|server| keys.shares(server, Extension::Heads));
-        Ok(Peers { wade, plain })
+        Ok(Peers { wade, plain, we_are_out: status.local_members == 0 })
     };
     room.read(list).await
 }

@@ -65,6 +65,9 @@ pub(super) enum RoundKind {
 pub(super) struct Peers {
     pub(super) wade: Vec<OwnedServerName>,
     pub(super) plain: Vec<OwnedServerName>,
+    /// We may still have the only copy of an event, and nobody asks a server that is out. So the
+    /// rounds go on, but with one peer at a time and with pauses that grow without limit.
+    pub(super) we_are_out: bool,
 }
 
 pub(super) struct Machine {
@@ -135,6 +138,9 @@ impl Machine {
         peers: &Peers,
     ) -> Vec<(OwnedServerName, RoundKind)> {
         let mut rounds = Vec::new();
+        for rota in [&mut self.wade, &mut self.plain] {
+            rota.schedule.set_fading(peers.we_are_out);
+        }
         if self.wade.schedule.due() <= now {
             self.wade.schedule.begin_round(now);
             let peer = self.wade.next(&peers.wade, &mut self.rounds, Occasion::WadeRound);
@@ -157,7 +163,7 @@ impl Machine {
         let share = ASSISTANTS * peers.plain.len() as f64 / (peers.wade.len() + 1) as f64;
         let total = self.owed + share;
         self.owed = total.fract();
-        (total as usize).min(MAX_PLAIN_PER_ROUND)
+        (total as usize).min(if peers.we_are_out { 1 } else { MAX_PLAIN_PER_ROUND })
     }
 
     fn grew(&mut self, now: Instant, end: LogIndex) {

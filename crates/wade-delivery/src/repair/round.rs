@@ -62,8 +62,13 @@ struct Difference {
 impl Round {
     pub(super) async fn make(&self, kind: RoundKind) -> Result<Outcome> {
         let status = self.room.status();
-        if status.removed.contains(&self.peer) && matches!(kind, RoundKind::PushToPlain(_)) {
-            return self.show_removal().await;
+        if matches!(kind, RoundKind::PushToPlain(_)) {
+            if status.removed.contains(&self.peer) {
+                return self.show_removal().await;
+            } else if status.local_members == 0 {
+                // A plain peer shows its heads only to a server with a member.
+                return self.introduce().await.map(|()| Outcome::Level);
+            }
         }
         let outcome = self.compare(kind).await;
         let is_refused =

@@ -12,6 +12,8 @@ const OUTAGE_DIVISOR: u32 = 8;
 
 pub(super) struct Schedule {
     pauses: RangeInclusive<Duration>,
+    /// Whether the pauses may outgrow the longest of `pauses`.
+    is_fading: bool,
     stirred: Instant,
     failing_since: Option<Instant>,
     due: Instant,
@@ -19,7 +21,12 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub(super) fn new(pauses: RangeInclusive<Duration>, now: Instant) -> Self {
-        Self { due: now + *pauses.start(), pauses, stirred: now, failing_since: None }
+        let due = now + *pauses.start();
+        Self { due, pauses, is_fading: false, stirred: now, failing_since: None }
+    }
+
+    pub(super) fn set_fading(&mut self, is_fading: bool) {
+        self.is_fading = is_fading;
     }
 
     pub(super) fn due(&self) -> Instant {
@@ -48,6 +55,7 @@ impl Schedule {
     }
 
     fn after(&self, start: Instant, pause: Duration) -> Instant {
-        start + pause.clamp(*self.pauses.start(), *self.pauses.end())
+        let longest = if self.is_fading { Duration::MAX } else { *self.pauses.end() };
+        start + pause.clamp(*self.pauses.start(), longest)
     }
 }

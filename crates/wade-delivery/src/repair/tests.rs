@@ -25,7 +25,8 @@ fn servers(kind: &str, count: usize) -> Vec<OwnedServerName> {
 
 impl Bench {
     fn new(wade: usize, plain: usize, phase: f64) -> Self {
-        let peers = Peers { wade: servers("wade", wade), plain: servers("plain", plain) };
+        let (wade, plain) = (servers("wade", wade), servers("plain", plain));
+        let peers = Peers { wade, plain, we_are_out: false };
         let now = Instant::now();
         let mut bench = Self { machine: Machine::new(now, phase), now, peers };
         bench.give(Input::Grew(LogIndex(1)));
@@ -78,6 +79,19 @@ fn a_silent_room_costs_next_to_nothing_and_news_wakes_it() {
 
     bench.give(Input::Grew(LogIndex(2)));
     assert!(!bench.pass(SHORTEST_PAUSE, Some(Outcome::Level)).is_empty());
+}
+
+#[test]
+fn a_room_that_we_have_left_is_never_given_up_and_costs_few_requests_in_a_year() {
+    const DAY: Duration = Duration::from_hours(24);
+    let mut bench = Bench::new(5, 2000, 0.0);
+    bench.peers.we_are_out = true;
+
+    let first_day = bench.pass(DAY, Some(Outcome::Level)).len();
+    let rest_of_the_year = bench.pass(364 * DAY, Some(Outcome::Level)).len();
+
+    assert!(first_day < 60, "{first_day}");
+    assert!((1..40).contains(&rest_of_the_year), "{rest_of_the_year}");
 }
 
 #[test]

@@ -197,9 +197,14 @@ async fn a_leave_that_could_not_be_pushed_is_fetched_from_the_server_that_is_out
     has_left(&home.user, room).await;
 }
 
-#[tokio::test]
-async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
-    let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
+async fn a_server_leaves_with_the_only_copy(speaks: Speaks) {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(speaks).await;
+    home.server.stop().await;
+    home.server.set("federation.repair", true).start().await;
+    home.user.join(room, hub.name()).await;
+    for member in [&*home, &*other] {
+        converge(&member.user, &hub.user, room).await;
+    }
     hub.cut_off_from(other);
     home.gate.shut_out(other.name());
     let message = other.user.say(room, "Only to the leaver").await;
@@ -209,6 +214,16 @@ async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
     home.gate.release();
 
     hub.gets(room, &message).await;
+}
+
+#[tokio::test]
+async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
+    a_server_leaves_with_the_only_copy(Speaks::Wade).await;
+}
+
+#[tokio::test]
+async fn so_does_one_without_extensions() {
+    a_server_leaves_with_the_only_copy(Speaks::PlainMatrix).await;
 }
 
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.
