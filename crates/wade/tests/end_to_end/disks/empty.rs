@@ -40,6 +40,29 @@ async fn a_member_whom_the_resident_omitted_is_not_told_that_they_are_outside() 
 }
 
 #[tokio::test]
+async fn through_a_wade_resident_a_second_user_speaks_again_before_the_state_is_full() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated_wade(), world.wade());
+    let ada = hub.user("ada").await;
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for name in ["bob", "cleo"] {
+        let user = home.user(name).await;
+        user.join(&room, hub.name()).await;
+        ada.sees(&room, &user.say(&room, "Hello").await).await;
+    }
+
+    home.set("rooms.partial_state_wait_s", 0).set("federation.rejoin_after_s", u16::MAX);
+    keep_only_the_key(&mut home).await;
+    let (bob, cleo) = (home.user("bob").await, home.user("cleo").await);
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+
+    ada.sees(&room, &cleo.say(&room, "Still here").await).await;
+    let members = cleo.get(&format!("/rooms/{room}/members")).await;
+    members.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
+}
+
+#[tokio::test]
 async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_history() {
     let world = World::new();
     let ((mut home, gate), hub) = tokio::join!(world.gated_wade(), world.wade());
