@@ -1,4 +1,4 @@
-//! The caller of every endpoint in this crate.
+//! The caller of every endpoint that says or changes anything about the server.
 
 use axum::extract::FromRef;
 use http::StatusCode;

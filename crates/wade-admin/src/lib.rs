@@ -7,10 +7,14 @@ mod admin;
 mod routes;
 mod server;
 mod services;
+mod status;
 
 use axum::Router;
 
-pub use self::services::Services;
+pub use self::{
+    services::Services,
+    status::{Activity, Monitor, disk::free_bytes},
+};
 
 /// Serves the admin API, and leaves every other path to `client_api`.
 pub fn router(services: Services, client_api: Router) -> Router {

@@ -1,7 +1,11 @@
 //! What handlers work with. Each names the parts it uses, alone or in a tuple, and sees no others.
 
+use std::sync::Arc;
+
 use axum::extract::FromRef;
 use wade_accounts::{Accounts, Sessions};
+
+use crate::status::Monitor;
 
 macro_rules! services {
     ($($name:ident: $part:ty,)*) => {
@@ -21,6 +25,7 @@ macro_rules! services {
 
 services! {
     accounts: Accounts,
+    monitor: Arc<Monitor>,
     sessions: Sessions,
 }
 

@@ -13,6 +13,7 @@ mod load;
 mod machine;
 mod outbox;
 mod pace;
+mod report;
 mod sender;
 mod stretches;
 #[cfg(test)]
@@ -39,13 +40,16 @@ use wade_rooms::{Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
-pub use self::delegates::{DelegateService, Job, Unfit};
 use self::{
     delegates::Delegates,
     links::Intervals,
     machine::{Effect, Input, Machine},
     outbox::{DelegatedRange, News},
     sender::Sender,
+};
+pub use self::{
+    delegates::{DelegateService, Job, Unfit},
+    report::{PeerReport, PeerReports},
 };
 use crate::{gossip::Gossip, inbound::Inbox, roster::Rosters};
 
@@ -92,6 +96,13 @@ impl Delivery {
         };
         spawn_service("delivery", driver.run(incoming));
         Ok((Self(inputs), DelegateService::new(delegates, inbox)))
+    }
+
+    /// It costs time in proportion to the servers of all rooms.
+    pub async fn report(&self) -> PeerReports {
+        let (reply, report) = oneshot::channel();
+        self.0.send(Input::Report(reply)).await.ok();
+        report.await.unwrap_or_default()
     }
 
     /// Ends any rest that `peer` has earned by failing.

@@ -9,12 +9,14 @@ mod gate;
 mod handshake_event;
 mod membership;
 mod preview;
+mod reports;
 mod restricted;
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
 use axum::Router;
 use ruma::{OwnedServerName, serde::Base64};
+pub use wade_delivery::outbound::{PeerReport, PeerReports};
 use wade_delivery::{
     gossip::{self, Gossip},
     inbound::{Inbox, Reminders, joins::Joins},
@@ -28,12 +30,15 @@ use wade_keys::verify::Verifier;
 use wade_limits::RateLimits;
 use wade_net::Transport;
 pub use wade_protocol::ExtensionMode;
-pub use wade_resync::failure::RemoteError;
 use wade_resync::{
     cross_check::{CrossChecks, digests::Digests},
     fetch, key_revocation,
     peer_client::PeerClients,
     snapshot::Snapshots,
+};
+pub use wade_resync::{
+    failure::RemoteError,
+    report::{Download, ResyncReport},
 };
 use wade_rooms::Rooms;
 use wade_store::Store;
@@ -45,6 +50,7 @@ use self::api::{
 pub use self::{
     features::Features,
     membership::Remote,
+    reports::Reports,
     restricted::{AUTHORISER, vouch_for},
 };
 
@@ -76,6 +82,7 @@ pub struct Settings {
 pub struct Federation {
     api: Api,
     remote: Remote,
+    reports: Reports,
 }
 
 impl Federation {
@@ -166,6 +173,7 @@ impl Federation {
         if extension_mode == ExtensionMode::Extended {
             spawn_service("gossip rooms", gossip.clone().supervise());
         }
+        let resyncs = peer_clients.reports.clone();
         let remote = Remote::new(
             identity.clone(),
             store.clone(),
@@ -192,6 +200,7 @@ impl Federation {
         let (delivery, delegate_service) = Delivery::start(parts).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());
         Ok(Self {
+            reports: Reports { delivery: delivery.clone(), resyncs },
             api: Api {
                 directory: features.directory,
                 indexer: features.indexer,
@@ -227,6 +236,10 @@ impl Federation {
     /// What our own users can ask of other servers.
     pub fn remote(&self) -> Remote {
         self.remote.clone()
+    }
+
+    pub fn reports(&self) -> Reports {
+        self.reports.clone()
     }
 
     /// What the federation listener serves.

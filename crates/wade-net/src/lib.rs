@@ -28,17 +28,25 @@ mod web;
 mod well_known;
 mod x_matrix;
 
-use std::{collections::HashMap, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
 
 pub use ipnet::IpNet;
 use ipnet::{Ipv4Net, Ipv6Net};
 use ruma::OwnedServerName;
 pub use url::Url;
 
+use self::address::AddressPolicy;
 pub use self::{
     error::{Error, Refusal, SetupError},
     network::{Network, Stream},
-    transport::{Begun, Download, FederationRequest, Limits, Listening, SpoolLimits, Transport},
+    transport::{
+        Begun, Download, FederationRequest, Limits, Listening, Location, SpoolLimits, Transport,
+    },
     web::WebClient,
     x_matrix::XMatrix,
 };
@@ -59,6 +67,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Whether `address` is public, or is listed.
+    pub fn permits(&self, address: IpAddr) -> bool {
+        AddressPolicy::allowing(self.allow_ips.clone()).permits(address)
+    }
+
     /// For addresses that the operator has chosen, and so may be private.
     pub fn allowing_any_address(self) -> Self {
         let everywhere = vec![IpNet::V4(Ipv4Net::default()), IpNet::V6(Ipv6Net::default())];

@@ -2,7 +2,7 @@
 
 mod download;
 
-use std::{fs::File, mem, sync::Arc, time::Duration};
+use std::{fs::File, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{
@@ -157,6 +157,14 @@ impl Listening {
     }
 }
 
+/// What discovery makes of a server's name.
+#[derive(Clone, Debug)]
+pub struct Location {
+    /// The name that it has delegated to, or else its own.
+    pub name: String,
+    pub addresses: Vec<SocketAddr>,
+}
+
 impl Transport {
     pub fn new(identity: Arc<Identity>, settings: Settings) -> Result<Self, SetupError> {
         Self::with_ports(identity, settings, DefaultPorts::STANDARD)
@@ -175,6 +183,12 @@ impl Transport {
             Arc::new(Shared { identity, connector, discovery, network, pool, arriving }),
             Afterwards::Keep,
         ))
+    }
+
+    /// Where a request to `server` would go.
+    pub async fn locate(&self, server: &ServerName) -> Result<Location, Error> {
+        let route = self.0.discovery.route(server).await?;
+        Ok(Location { name: route.authority, addresses: route.addresses })
     }
 
     /// For one request each to very many servers: it leaves no connection open.

@@ -23,13 +23,15 @@ use wade_net::{Begun, FederationRequest, SpoolLimits, Transport};
 use wade_rooms::{Room, View};
 use wade_tasks::{joined, spawn};
 
-use self::index::Place;
+use self::{index::Place, progress::Progress};
 pub use self::{
     index::{Index, Listing, MAX_EVENTS},
-    progress::Progress,
     scanner::Scanner,
 };
-use crate::failure::{Failure, Result};
+use crate::{
+    failure::{Failure, Result},
+    report::ResyncReports,
+};
 
 /// Three times the largest room that we know of.
 const MAX_BYTES: u64 = 1 << 30;
@@ -46,6 +48,7 @@ const MAX_EARLY: usize = 5000;
 pub struct LargeAnswers {
     transport: Transport,
     verifier: Verifier,
+    reports: ResyncReports,
     /// Files in it have no name, so a crash leaves nothing behind.
     folder: Arc<Path>,
 }
@@ -57,8 +60,13 @@ pub struct Spooled {
 }
 
 impl LargeAnswers {
-    pub fn new(transport: Transport, verifier: Verifier, folder: &Path) -> Self {
-        Self { transport, verifier, folder: folder.into() }
+    pub fn new(
+        transport: Transport,
+        verifier: Verifier,
+        reports: ResyncReports,
+        folder: &Path,
+    ) -> Self {
+        Self { transport, verifier, reports, folder: folder.into() }
     }
 
     /// Writes the answer to `request` into a file, and makes sense of that with `read`.
@@ -105,7 +113,9 @@ impl LargeAnswers {
         way: &WayIn,
         awaited: Awaited,
     ) -> Result<Vec<Listed>> {
+        let mut progress = Progress::new(&self.reports, room.id(), answer.index.places.len());
         self.verifier.find_keys(way, answer.index.keys()).await;
+        progress.has_keys();
         tracing::debug!("the keys are found");
 
         let places = &answer.index.places;
@@ -123,7 +133,6 @@ impl LargeAnswers {
         let mut batches = stream::iter(starts).map(parse_and_verify).buffered(BATCHES_AHEAD);
 
         let (mut state, mut early) = (Vec::new(), Vec::new());
-        let mut progress = Progress::new(room.id(), places.len());
         while let Some(batch) = batches.next().await {
             let (new, listed) = batch?;
             state.extend(listed);

@@ -11,6 +11,7 @@ pub mod fuzzing;
 pub mod key_revocation;
 pub mod large_answer;
 pub mod peer_client;
+pub mod report;
 pub mod room_locks;
 pub mod snapshot;
 pub mod state_digest;

@@ -35,7 +35,9 @@ pub use self::{
     state::{Heard, Precedent},
     state_ids::Accounts,
 };
-use crate::{large_answer::LargeAnswers, room_locks::RoomLocks, snapshot::Snapshots};
+use crate::{
+    large_answer::LargeAnswers, report::ResyncReports, room_locks::RoomLocks, snapshot::Snapshots,
+};
 
 /// The means of getting events from other servers. Cheap to clone.
 #[derive(Clone)]
@@ -46,6 +48,7 @@ pub struct PeerClients {
     pub bulk: LargeAnswers,
     pub backlogs: Backlogs,
     pub overload: Overload,
+    pub reports: ResyncReports,
     snapshots: Snapshots,
     /// A room downloads one whole state at a time from Wade servers, and one from plain servers.
     whole_states: [RoomLocks; 2],
@@ -62,12 +65,14 @@ impl PeerClients {
         snapshots: Snapshots,
         folder: &Path,
     ) -> Self {
-        let bulk = LargeAnswers::new(transport.clone(), verifier.clone(), folder);
+        let reports = ResyncReports::default();
+        let bulk = LargeAnswers::new(transport.clone(), verifier.clone(), reports.clone(), folder);
         Self {
             transport,
             keys,
             verifier,
             bulk,
+            reports,
             backlogs: Backlogs::default(),
             overload: Overload::default(),
             snapshots,

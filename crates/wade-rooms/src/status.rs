@@ -67,6 +67,8 @@ pub struct Status {
     pub pending: usize,
     /// `Some` exactly while the state is partial.
     pub resync: Option<Resync>,
+    /// The members that the resync has fetched in chunks so far. Nothing rests on them yet.
+    pub downloaded_members: Option<State>,
     /// False while the state may yet change without any new event: during re-authorization, and while
     /// a deep fork is being resolved.
     pub is_steady: bool,

@@ -10,7 +10,11 @@ use wade_net::{Network, Stream};
 use wade_store::Store;
 
 use crate::{
-    data_dir::DataDir, home::Home, listener::Connection, serve::assemble, settings::Settings,
+    assembly::{Assembled, assemble},
+    data_dir::DataDir,
+    home::Home,
+    listener::Connection,
+    settings::Settings,
     storage::Storage,
 };
 
@@ -33,7 +37,7 @@ impl Embedded {
         let storage = Storage::local(DataDir::open(&settings.data_dir)?);
         let home = Home::open_with(storage, &settings.server_name, |_| Ok(store)).await?;
         let connections = Connections::new(settings.trusted_proxies.clone());
-        let (client_api, federation_api) = assemble(settings, &home).await?;
+        let Assembled { client_api, federation_api, .. } = assemble(settings, &home).await?;
         Ok(Self { client_api, federation_api, connections, _home: home })
     }
 

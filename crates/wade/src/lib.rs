@@ -3,10 +3,12 @@
 //! It owns the settings, the data folder, the listeners and the wiring of the other crates. It
 //! never knows a rule of Matrix.
 
+mod assembly;
 mod availability;
 mod backup;
 mod catching_up;
 mod data_dir;
+mod doctor;
 mod embedded;
 mod handshake_limiter;
 mod health;
@@ -60,6 +62,8 @@ enum Command {
 enum Configured {
     /// Run the server in the foreground, until SIGTERM.
     Serve,
+    /// Check DNS, well-known, the certificate, the clock, the disk and reachability.
+    Doctor(doctor::Doctor),
     /// Load a room into a stopped server.
     Import {
         /// The room's signed events, one a line, each after its auth events.
@@ -104,6 +108,7 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
     let runtime = process::runtime()?;
     let outcome = match command {
         Configured::Serve => runtime.block_on(serve::serve(settings)),
+        Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::Backup { folder } => backup::backup(&settings, &folder),
         Configured::Restore { folder } => backup::restore(&settings, &folder)

@@ -3,13 +3,14 @@
 //! Any crate reports through the `metrics` facade, with names that start with `wade_`. Unless the
 //! operator has set `metrics.listen`, nothing is recorded.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use axum::{Router, routing::get};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::time;
 use tokio_util::sync::CancellationToken;
+use wade_admin::Monitor;
 use wade_http::Connections;
 
 use crate::listener::Listener;
@@ -33,10 +34,19 @@ impl Metrics {
         Ok(Self { listener: Listener::bind(address, None)?, recorder })
     }
 
-    pub(crate) async fn serve(self, connections: Connections, stop: CancellationToken) {
+    pub(crate) async fn serve(
+        self,
+        monitor: Arc<Monitor>,
+        connections: Connections,
+        stop: CancellationToken,
+    ) {
         let Self { listener, recorder } = self;
         let renderer = recorder.clone();
-        let router = Router::new().route("/metrics", get(async move || renderer.render()));
+        let scrape = async move || {
+            monitor.update_metrics().await;
+            renderer.render()
+        };
+        let router = Router::new().route("/metrics", get(scrape));
         let summing = stop.run_until_cancelled(async {
             loop {
                 time::sleep(SUMMED_UP_EVERY).await;

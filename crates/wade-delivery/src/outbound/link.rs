@@ -9,6 +9,7 @@ use std::{
 use ruma::OwnedRoomId;
 use wade_rooms::OutboxIndex;
 
+use super::report::PeerReport;
 use crate::transaction::MAX_PDUS;
 
 /// Until a peer has answered, so that the many that never will hold little of our memory.
@@ -170,6 +171,14 @@ impl Link {
                 Some(*until)
             }
             _ => None,
+        }
+    }
+
+    pub(super) fn report(&self, now: Instant, report: &mut PeerReport) {
+        report.answered_ago = self.answered.map(|time| now - time);
+        report.failing_for = self.failing_since.map(|time| now - time);
+        if let Phase::BackingOff { until, .. } = self.phase {
+            report.next_attempt_in = until.checked_duration_since(now);
         }
     }
 

@@ -14,6 +14,7 @@ use super::{
     link::{Batch, Ending, Link, Outcome, Queue},
     load::Share,
     pace::Paced,
+    report::PeerReports,
 };
 use crate::transaction::MAX_PDUS;
 
@@ -174,6 +175,15 @@ impl Links {
             self.enqueue(now, name.clone());
         }
         ending
+    }
+
+    /// Fills in how each link is doing, and adds the peers that are failing outside any room.
+    pub(super) fn report(&self, now: Instant, reports: &mut PeerReports) {
+        for (name, Peer { link, .. }) in &self.peers {
+            if link.is_failing() || reports.contains_key(name) {
+                link.report(now, reports.entry(name.clone()).or_default());
+            }
+        }
     }
 
     fn enqueue(&mut self, now: Instant, name: OwnedServerName) {

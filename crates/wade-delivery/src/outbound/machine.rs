@@ -8,6 +8,7 @@ use std::{
 };
 
 use ruma::{OwnedRoomId, OwnedServerName};
+use tokio::sync::oneshot;
 use wade_rooms::OutboxIndex;
 use wade_store::Cursors;
 
@@ -18,6 +19,7 @@ use super::{
     links::{Contents, Intervals, Links},
     load::Share,
     outbox::{DelegatedRange, News, Next, Outbox},
+    report::PeerReports,
 };
 use crate::transaction::MAX_PDUS;
 
@@ -46,6 +48,8 @@ pub(super) enum Input {
     /// The oldest open consignment has ended, with a fate for each of its peers.
     Consigned(OwnedRoomId, DelegatedRange, Vec<Fate>),
     Inquired(Subject, Range<OutboxIndex>, Finding),
+    /// The operator wants to know how things stand.
+    Report(oneshot::Sender<PeerReports>),
 }
 
 #[derive(Debug)]
@@ -106,6 +110,12 @@ impl Machine {
                 let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);
+            }
+            Input::Report(reply) => {
+                let mut reports = PeerReports::new();
+                self.rooms.values().for_each(|room| room.outbox.report(&mut reports));
+                self.links.report(now, &mut reports);
+                reply.send(reports).ok();
             }
             Input::Edus(peers) => peers.into_iter().for_each(|peer| self.links.owe_edus(now, peer)),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    mem,
+    iter, mem,
     ops::Range,
 };
 
@@ -11,6 +11,7 @@ use ruma::{OwnedServerName, ServerName};
 use wade_rooms::{Destinations, OutboxIndex};
 use wade_store::Cursors;
 
+use super::report::PeerReports;
 use crate::{gossip::Route, roster::Servers, transaction::MAX_PDUS};
 
 /// The most servers that a small room has.
@@ -228,6 +229,21 @@ impl Outbox {
         self.consigned.remove(peer);
         self.cursors.taken.insert(peer.clone(), start);
         self.has_moved = true;
+    }
+
+    /// Adds this room's members, and what each has yet to take.
+    pub(super) fn report(&self, reports: &mut PeerReports) {
+        let News { end, destinations, route, .. } = &self.news;
+        for peer in destinations.servers() {
+            let report = reports.entry(peer.clone()).or_default();
+            if route.gossiped.contains(peer) || route.reaches(peer) {
+                report.is_gossiped = true;
+                continue;
+            }
+            let owed_from = |start| destinations.owed(peer, start..*end);
+            let owed = iter::successors(owed_from(self.cursor(peer)), |it| owed_from(it.end));
+            report.backlog += owed.map(|it| u64::from(it.end.0 - it.start.0)).sum::<u64>();
+        }
     }
 
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {

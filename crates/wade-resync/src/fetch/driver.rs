@@ -146,6 +146,10 @@ impl Driver {
         }
         if status.resync != self.resync {
             self.resync.clone_from(&status.resync);
+            match status.resync {
+                Some(_) => self.peer_clients.reports.begin(self.room.id()),
+                None => self.peer_clients.reports.end(self.room.id()),
+            }
             if let Some(resync) = &status.resync {
                 self.sources = Sources::new(&status);
                 self.join_check = JoinCheck::new(self.peer_clients.clone(), self.room.clone());
@@ -213,6 +217,7 @@ impl Driver {
                         room: self.room.clone(),
                         peer: self.peer_clients.source(&self.room, request.server.clone()),
                         request,
+                        reports: self.peer_clients.reports.clone(),
                         precedent: self.precedent.clone(),
                         join_check: self.join_check.clone(),
                         is_first: self.states.awaits_first_state(),

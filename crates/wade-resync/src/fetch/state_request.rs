@@ -15,6 +15,7 @@ use crate::{
     cross_check::at_join::JoinCheck,
     failure::{Failure, Result},
     peer_client::{PeerClient, Precedent},
+    report::ResyncReports,
 };
 
 /// A join has twenty parents at most, and each check asks every Wade witness.
@@ -24,6 +25,7 @@ pub(super) struct StateRequest {
     pub(super) room: Room,
     pub(super) request: Request,
     pub(super) peer: PeerClient,
+    pub(super) reports: ResyncReports,
     pub(super) precedent: Precedent,
     pub(super) join_check: JoinCheck,
     /// Whether the room has no full state yet. All others are put together from the first.
@@ -32,9 +34,11 @@ pub(super) struct StateRequest {
 
 impl StateRequest {
     pub(super) async fn outcome(&self) -> Outcome {
+        let _asking = self.reports.asking(self.room.id(), &self.request.server);
         self.learn().await.unwrap_or_else(|failure| {
             let event = &self.request.event;
             tracing::warn!(%event, "the state before it is still unknown: {failure}");
+            self.reports.failed(self.room.id(), &failure);
             match failure {
                 Failure::Peer(_, wade_net::Error::TimedOut) => Outcome::TimedOut,
                 _ if failure.status() == Some(StatusCode::NOT_FOUND) => Outcome::Denied,
@@ -60,6 +64,7 @@ impl StateRequest {
             }
             Err(lacking) => {
                 tracing::warn!(%event, %server, "the state before it is still unknown: {lacking}");
+                self.reports.failed(self.room.id(), format_args!("{server}: {lacking}"));
                 Ok(Outcome::Unusable)
             }
         }

@@ -1,28 +1,40 @@
-//! Telling the operator how far a long resync has come.
+//! Telling the operator how far the loading of a plain server's answer has come.
 
 use std::time::{Duration, Instant};
 
 use ruma::RoomId;
 
-const REPORT_EVERY: Duration = Duration::from_secs(5);
+use crate::report::{Download, ResyncReports, Unit};
 
-pub struct Progress<'a> {
+const LOG_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) struct Progress<'a> {
+    reports: &'a ResyncReports,
     room: &'a RoomId,
-    done: usize,
-    total: usize,
-    reported: Instant,
+    download: Download,
+    logged: Instant,
 }
 
 impl<'a> Progress<'a> {
-    pub fn new(room: &'a RoomId, total: usize) -> Self {
-        Self { room, done: 0, total, reported: Instant::now() }
+    /// For an answer of `total` events that has arrived.
+    pub(super) fn new(reports: &'a ResyncReports, room: &'a RoomId, total: usize) -> Self {
+        let download = Download { fetched: total, ..Download::of(total, Unit::Events) };
+        reports.downloaded(room, download);
+        Self { reports, room, download, logged: Instant::now() }
     }
 
-    pub fn advance(&mut self, more: usize) {
-        self.done = self.total.min(self.done + more);
-        if self.reported.elapsed() >= REPORT_EVERY {
-            self.reported = Instant::now();
-            let Self { room, done, total, .. } = self;
+    pub(super) fn has_keys(&mut self) {
+        self.download.keyed = self.download.total;
+        self.reports.downloaded(self.room, self.download);
+    }
+
+    pub(super) fn advance(&mut self, more: usize) {
+        let (room, total) = (self.room, self.download.total);
+        let done = total.min(self.download.stored + more);
+        self.download.stored = done;
+        self.reports.downloaded(room, self.download);
+        if self.logged.elapsed() >= LOG_EVERY {
+            self.logged = Instant::now();
             tracing::info!(%room, done, total, "checking and storing the state");
         }
     }

@@ -143,10 +143,12 @@ impl<'a> Download<'a> {
         let sealed = answer.map_err(Failure::at(server))?.into_body();
 
         let (chunk_file, key, server) = (self.chunk_file.clone(), self.key, server.to_owned());
+        let reports = clients.reports.clone();
         room.read(move |_| {
             let needs = chunk::inspect(Name { room: &id, snapshot, digest }, &sealed, &key);
             let needs = needs.ok_or_else(|| Failure::bad_answer(&server, "a chunk is forged"))?;
             chunk_file.put(digest, &sealed)?;
+            reports.chunk_came(&id, &server);
             Ok(needs)
         })
         .await

@@ -82,7 +82,7 @@ impl PeerClient {
         way: &WayIn,
     ) -> Result<BTreeSet<EventHash>> {
         let (ready, mut readied) = mpsc::channel(wanted.len().max(1));
-        let stages = &Stages::new(self.room.id(), wanted.len());
+        let stages = &Stages::new(&self.clients.reports, self.room.id(), wanted.len());
         let fetching = async move {
             let _expecting = download.chunk_file.expect(wanted.iter().map(|chunk| chunk.digest));
             // A place is taken before the request, which would time out unread while it waited.

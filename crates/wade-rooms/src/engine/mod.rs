@@ -241,6 +241,7 @@ impl Engine {
             unproven: Arc::clone(&self.unproven),
             pending: self.pending.len(),
             resync: self.join.resync().cloned(),
+            downloaded_members: self.join.gathered(),
             is_steady: !self.reauth.is_under_way() && !self.current.is_interim(),
             reference_state: self.join.last_supplied().unwrap_or(self.current.state()),
             confirmed_state: self.join.confirmed_state().unwrap_or(self.current.state()),

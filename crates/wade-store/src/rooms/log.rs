@@ -148,6 +148,13 @@ impl Store {
             "SELECT event_id FROM withdrawals WHERE room = ?1 AND position > ?2 AND position <= ?3";
         self.values(sql, params![room, since, until])
     }
+
+    /// The newest first.
+    pub fn latest_withdrawals(&self, room: RoomNumber, limit: u32) -> Result<Vec<OwnedEventId>> {
+        let sql =
+            "SELECT event_id FROM withdrawals WHERE room = ?1 ORDER BY position DESC LIMIT ?2";
+        self.values(sql, params![room, limit])
+    }
 }
 
 impl Batch {

@@ -8,6 +8,7 @@ mod outbox;
 mod pending;
 mod record;
 mod sender_order;
+mod size;
 mod transactions;
 
 use ruma::{OwnedRoomId, RoomId};
@@ -23,6 +24,7 @@ pub use self::{
     pending::PendingRecord,
     record::{PackedEvent, Summary},
     sender_order::{LastShown, SenderKey},
+    size::RoomSize,
     transactions::ClientTransaction,
 };
 pub use crate::numbers::RoomNumber;

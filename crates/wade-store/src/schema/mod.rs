@@ -2,7 +2,8 @@
 
 use crate::{Database, Error, Result, value::Row};
 
-/// Only ever added to: a released script has already run on somebody's disk.
+/// Only ever added to: a released script has already run on somebody's disk. The end-to-end tests in
+/// `operating/upgrading.rs` open the databases of earlier builds.
 const SCRIPTS: &[&str] = &[
     // One script a line, in the order in which they run.
     include_str!("stream.sql"),

@@ -1,7 +1,5 @@
 //! Hydrogen, a whole client, in a real browser. Screenshots go to `target/tmp`.
 
-use std::path::Path;
-
 use serde_json::json;
 
 use super::{
@@ -12,11 +10,6 @@ use crate::{
     harness::{World, escape, texts},
     joining::is_partial,
 };
-
-async fn screenshot(person: &mut Person, name: &str) {
-    let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
-    person.does("screenshot", json!({ "file": file })).await;
-}
 
 #[tokio::test]
 #[ignore = "run by `cargo xtask interop`"]
@@ -41,7 +34,7 @@ async fn hydrogen_joins_a_large_room_and_chats_before_its_state_has_come() {
     bob.says(&room, reply).await;
     bob.reads(&room, reply).await;
     assert!(is_partial(&bob.account, &room).await);
-    screenshot(&mut bob, "hydrogen.png").await;
+    bob.screenshot("hydrogen.png").await;
 
     gate.release();
     assert!(bob.account.state(&room).await.len() > 1000);
@@ -75,7 +68,7 @@ async fn hydrogen_chats_in_an_encrypted_room_that_it_joined_with_partial_state()
     gate.release();
     ada.reads(&room, "And this.").await;
     bob.reads(&room, "And this.").await;
-    screenshot(&mut bob, "hydrogen-encrypted.png").await;
+    bob.screenshot("hydrogen-encrypted.png").await;
 
     assert_only_ciphertext(&bob.account, &room, 2).await;
     assert_eq!(bob.does("refusals", json!({})).await, json!([]));

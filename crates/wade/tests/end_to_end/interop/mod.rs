@@ -14,6 +14,7 @@ mod pebble;
 mod person;
 mod repair;
 mod sliding_sync;
+mod status_page;
 mod stories;
 mod synapse;
 

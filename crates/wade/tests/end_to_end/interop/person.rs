@@ -20,6 +20,8 @@ pub(super) enum Library {
     Hydrogen,
     Nio,
     RustSdk,
+    /// The server's own page for admins, in Chromium.
+    StatusPage,
 }
 
 impl Library {
@@ -28,6 +30,7 @@ impl Library {
         let (program, script) = match self {
             Self::JsSdk | Self::JsSdkWithEncryption => ("node".into(), "js_sdk_user.cjs"),
             Self::Hydrogen => ("node".into(), "hydrogen_user.cjs"),
+            Self::StatusPage => ("node".into(), "status_page.cjs"),
             Self::RustSdk => return Command::new(installed("rust/rust-sdk-client")),
             Self::Nio => (installed("python/bin/python"), "nio_user.py"),
         };
@@ -93,6 +96,12 @@ impl Person {
 
     pub(super) fn id(&self) -> &str {
         &self.account.id
+    }
+
+    /// Of a client in a browser. It goes to `target/tmp`.
+    pub(super) async fn screenshot(&mut self, name: &str) {
+        let file = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+        self.does("screenshot", json!({ "file": file })).await;
     }
 
     /// Runs one of the commands in `tests/interop`. A refusal starts with its `errcode`.

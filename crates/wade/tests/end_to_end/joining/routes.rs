@@ -86,6 +86,10 @@ const UNRELATED: &[&str] = &[
     "/_matrix/media/",
     "/_synapse/admin/v1/register",
     "/_synapse/admin/v1/server_version",
+    // These show the resync itself, and `operating::status` checks what they say of it.
+    "/_wade/admin/v1/disk",
+    "/_wade/admin/v1/status",
+    "/_wade/status",
 ];
 
 struct Scene {

@@ -2,6 +2,9 @@
 
 mod admins;
 mod certificates;
+mod doctor;
 mod init;
 mod observing;
 mod starting;
+mod status;
+mod upgrading;

@@ -26,6 +26,8 @@ const PUBLIC: &[&str] = &[
     "GET /_matrix/media/v3/thumbnail/{}/{}",
     "GET /_synapse/admin/v1/register",
     "POST /_synapse/admin/v1/register",
+    "GET /_wade/status",
+    "GET /_wade/status/{}",
     "GET /directory/list/room/{}",
     "GET /directory/room/{}",
     "GET /_matrix/federation/v1/openid/userinfo",

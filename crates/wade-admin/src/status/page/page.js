@@ -1,0 +1,228 @@
+// Shows the admin API's status. Names come from strangers, so they are only ever put in text nodes.
+
+const STATUS_EVERY_MS = 1000;
+const DISK_EVERY_MS = 15000;
+const PLOTS = [
+  ["events_per_s", "Events", "a second"],
+  ["client_requests_per_s", "Clients' requests", "a second"],
+  ["peer_requests_per_s", "Peers' requests", "a second"],
+  ["send_ms", "Sending a message", "ms"],
+  ["transaction_ms", "Taking a transaction", "ms"],
+  ["cpu_cores", "Processor", "cores"],
+  ["memory_mib", "Memory", "MiB"],
+];
+
+const $ = (selector) => document.querySelector(selector);
+
+// `make("td.number", "7")`. Children that are false or null are left out.
+function make(description, ...children) {
+  const [tag, ...classes] = description.split(".");
+  const element = ["svg", "path"].includes(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  element.classList.add(...classes);
+  element.append(...children.flat().filter(Boolean));
+  return element;
+}
+
+function withAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  return element;
+}
+
+const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 1 ? 2 : n < 10 ? 1 : 0 });
+const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+const title = (room) => room.name ?? room.room_id;
+
+function inLargestUnit(amount, units) {
+  const [size, unit] = units.findLast(([size]) => size <= amount) ?? units[0];
+  return `${number(amount / size)} ${unit}`;
+}
+const bytes = (n) => inLargestUnit(n, [[1e3, "kB"], [1e6, "MB"], [1e9, "GB"]]);
+const duration = (s) => inLargestUnit(s, [[1, "s"], [60, "min"], [3600, "h"], [86400, "days"]]);
+
+// The last fraction is drawn solid, and any before it faintly.
+function bar(...fractions) {
+  const parts = fractions.map((fraction) => {
+    const part = make("span");
+    part.style.width = `${100 * fraction}%`;
+    return part;
+  });
+  return make("div.bar", parts);
+}
+
+function plot([key, name, unit], { points, step_s }) {
+  const known = points.flatMap((point, x) => (point[key] === null ? [] : [[x, point[key]]]));
+  const peak = Math.max(0, ...known.map(([, value]) => value));
+  const width = Math.max(1, points.length - 1);
+  const line = known.map(([x, value]) => `${x},${1 - value / (peak || 1)}`).join("L");
+  const svg = make(
+    "svg",
+    withAttributes(make("path.axis"), { d: `M0,1H${width}` }),
+    line && withAttributes(make("path"), { d: `M${line}h0` }),
+  );
+  return make(
+    "div.card.plot",
+    make("div.quiet", name),
+    make("div", make("b", line ? number(known.at(-1)[1]) : "–"), unit),
+    withAttributes(svg, { viewBox: `0 0 ${width} 1`, preserveAspectRatio: "none" }),
+    make("div.quiet", `${line ? `peak ${number(peak)}` : "none"} in ${duration(points.length * step_s)}`),
+  );
+}
+
+function resyncRow({ download, sources, waiting_for, running_for_s, last_failure }) {
+  const { total, fetched, stored, unit } = download ?? {};
+  const source = ({ server_name, chunks }) => server_name + (chunks ? ` (${count(chunks, "chunk")})` : "");
+  const cell = make(
+    "td.resync",
+    total ? bar(fetched / total, stored / total) : bar(0),
+    make(
+      "p",
+      download && `${number(stored)} of ${number(total)} ${unit} stored, ${number(fetched)} fetched. `,
+      `Waiting for ${waiting_for}.`,
+    ),
+    make(
+      "p.quiet",
+      `Resyncing for ${duration(running_for_s)}`,
+      sources.length > 0 && `, from ${sources.map(source).join(", ")}`,
+    ),
+    last_failure && make("p.bad", `Last failure: ${last_failure}`),
+  );
+  return make("tr", withAttributes(cell, { colspan: 6 }));
+}
+
+function badge(room) {
+  if (room.is_catching_up) return make("span.badge.bad", "catching up, and not sending");
+  if (room.is_partial) return make("span.badge.partial", "partial");
+  return room.local_members ? make("span.badge.good", "full") : make("span.badge.quiet", "left");
+}
+
+function roomRows(room) {
+  const row = make(
+    "tr",
+    withAttributes(make("td", title(room)), { title: room.room_id }),
+    make("td", badge(room)),
+    make("td.number", number(room.members), room.is_partial && make("span.quiet", " so far")),
+    [room.local_members, room.servers, room.pending_events].map((n) => make("td.number", number(n))),
+  );
+  return room.resync ? [row, resyncRow(room.resync)] : [row];
+}
+
+function delivery(peer) {
+  if (peer.failing_for_s !== null) {
+    const next = peer.next_attempt_in_s ? `next try in ${duration(peer.next_attempt_in_s)}` : "trying";
+    return make("td.bad", `failing for ${duration(peer.failing_for_s)}, ${next}`);
+  }
+  if (peer.answered_s_ago !== null) return make("td", `answered ${duration(peer.answered_s_ago)} ago`);
+  if (peer.by_gossip) return make("td", "by gossip");
+  return make("td.quiet", peer.backlog ? "on its way" : "up to date");
+}
+
+function corrections(room) {
+  const { withdrawn, forged, latest } = room.corrections;
+  if (withdrawn + forged === 0) return [];
+  const found = forged > 0 && `, ${count(forged, "forged event")} found`;
+  return [
+    make("p", make("b", title(room)), `: ${count(withdrawn, "event")} withdrawn`, found),
+    ...latest.map(({ type, sender, event_id }) => make("p.quiet", `${type} from ${sender} (${event_id})`)),
+  ];
+}
+
+function showStatus({ server_name, version, uptime_s, room_count, rooms, peers, plots }) {
+  document.title = `${server_name} · Wade`;
+  $("#server").textContent = server_name;
+  $("#about").textContent = `Wade ${version}, up for ${duration(uptime_s)}`;
+  $("#plots").replaceChildren(...PLOTS.map((it) => plot(it, plots)));
+
+  $("#rooms-summary").textContent =
+    rooms.length < room_count ? `${rooms.length} of ${number(room_count)}` : number(room_count);
+  $("#rooms").replaceChildren(...rooms.flatMap(roomRows));
+
+  $("#peers-summary").textContent =
+    `${number(peers.count)}, of which ${number(peers.failing)} failing` +
+    ` and ${number(peers.by_gossip)} reached by gossip`;
+  const peerRow = (it) => make("tr", make("td", it.server_name), delivery(it), make("td.number", number(it.backlog)));
+  $("#peers").replaceChildren(...peers.listed.map(peerRow));
+
+  const made = rooms.flatMap(corrections);
+  const none = make("p.quiet", "None. Nothing that users were shown has had to be taken back.");
+  $("#corrections").replaceChildren(...(made.length ? made : [none]));
+}
+
+function showDisk({ free_bytes, all_rooms_bytes, largest_rooms }) {
+  $("#disk-summary").textContent = `about ${bytes(all_rooms_bytes)} in rooms, ${bytes(free_bytes)} free`;
+  const row = (room) =>
+    make(
+      "tr",
+      make("td", title(room)),
+      make("td", bar(room.bytes / all_rooms_bytes)),
+      make("td.number.quiet", count(room.events, "event")),
+      make("td.number", bytes(room.bytes)),
+    );
+  $("#disk").replaceChildren(...largest_rooms.map(row));
+}
+
+// Posts if there is a body. A refusal is thrown with its status.
+async function ask(path, body) {
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {},
+    body: body && JSON.stringify(body),
+  });
+  const answer = await response.json();
+  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
+  return answer;
+}
+
+function showView() {
+  $("#login").hidden = Boolean(sessionStorage.token);
+  $("main").hidden = $("#log-out").hidden = !sessionStorage.token;
+}
+
+async function logOut(why) {
+  await ask("/_matrix/client/v3/logout", {}).catch(() => {});
+  sessionStorage.removeItem("token");
+  $("#refusal").textContent = why;
+  showView();
+}
+
+// Runs until the session that it began in ends.
+async function follow(path, show, pause) {
+  for (const token = sessionStorage.token; token && token === sessionStorage.token; ) {
+    try {
+      show(await ask(path));
+      $("#trouble").hidden = true;
+    } catch (error) {
+      if ([401, 403].includes(error.status)) return logOut(error.message);
+      $("#trouble").textContent = error.status ? error.message : "The server does not answer";
+      $("#trouble").hidden = false;
+    }
+    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+}
+
+function start() {
+  showView();
+  follow("/_wade/admin/v1/status", showStatus, STATUS_EVERY_MS);
+  follow("/_wade/admin/v1/disk", showDisk, DISK_EVERY_MS);
+}
+
+$("#login").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const { user, password } = Object.fromEntries(new FormData(event.target));
+  event.target.reset();
+  try {
+    const session = await ask("/_matrix/client/v3/login", {
+      type: "m.login.password",
+      identifier: { type: "m.id.user", user },
+      password,
+      initial_device_display_name: "Status page",
+    });
+    sessionStorage.token = session.access_token;
+    start();
+  } catch (error) {
+    $("#refusal").textContent = error.message;
+  }
+});
+$("#log-out").addEventListener("click", () => logOut(""));
+start();

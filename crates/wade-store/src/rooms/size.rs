@@ -1,0 +1,39 @@
+//! Roughly how much space a room takes. Adding it all up would mean reading the whole history.
+
+use ruma::api::Direction;
+
+use super::RoomNumber;
+use crate::{Result, Store, tables::Table};
+
+/// From each table, evenly spaced.
+const SAMPLES: u64 = 64;
+/// What an event takes beside its own record: its hash, verdict, log row and index entries.
+const BYTES_BESIDE_AN_EVENT: u64 = 80;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RoomSize {
+    pub events: u64,
+    /// An estimate.
+    pub bytes: u64,
+}
+
+impl Store {
+    pub fn room_size(&self, room: RoomNumber) -> Result<RoomSize> {
+        let (events, event_bytes) = self.sample(Table::Events, room)?;
+        let (_, state_bytes) = self.sample(Table::Nodes, room)?;
+        Ok(RoomSize { events, bytes: event_bytes + state_bytes + events * BYTES_BESIDE_AN_EVENT })
+    }
+
+    /// How many records have been numbered, and their bytes if the samples are typical.
+    fn sample(&self, table: Table, room: RoomNumber) -> Result<(u64, u64)> {
+        let all = &mut (0..u64::from(u32::MAX));
+        let Some((last, _)) = self.stretch(table, room, all, Direction::Backward, 1)?.pop() else {
+            return Ok((0, 0));
+        };
+        let count = last + 1;
+        let samples = SAMPLES.min(count);
+        let found = self.records(table, room, (0..samples).map(|n| n * count / samples))?;
+        let bytes: u64 = found.values().map(|record| record.len() as u64).sum();
+        Ok((count, bytes * count / samples))
+    }
+}

@@ -1,0 +1,110 @@
+//! Puts a server's parts together.
+
+use std::{sync::Arc, time::Instant};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use wade_admin::{Activity, Monitor};
+use wade_client::{ClientApi, Registration};
+use wade_federation::{Features, Federation};
+use wade_net::{Transport, WebClient};
+use wade_rooms::Rooms;
+
+use crate::{
+    data_dir::{ADMIN_TOKEN_FILE, REGISTRATION_TOKEN_FILE},
+    home::Home,
+    secrets::new_token,
+    settings::{self, RegistrationMode, Settings},
+    storage::Storage,
+};
+
+pub(crate) struct Assembled {
+    pub client_api: Router,
+    pub federation_api: Router,
+    pub monitor: Arc<Monitor>,
+}
+
+/// Builds the client API and the federation API, and starts the work behind them.
+pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assembled> {
+    let Home { identity, store, storage } = home;
+    let settings::Federation { outgoing, conduct, .. } = settings.federation;
+    let gateways = wade_net::Settings { allow_ips: settings.push_allow_ips, ..outgoing.clone() };
+    let gateways = WebClient::new(&gateways)?;
+    let transport = Transport::new(identity.clone(), outgoing)?;
+    let rooms =
+        Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
+    let features =
+        Features::start(&identity.server_name, store, &rooms, &transport, settings.media).await;
+    let features = features.with_context(|| storage.cannot_use())?;
+    let federation = Federation::start(
+        identity.clone(),
+        store.clone(),
+        rooms.clone(),
+        transport,
+        features.clone(),
+        storage.folder.path(),
+        conduct,
+    )
+    .await
+    .with_context(|| storage.cannot_use())?;
+
+    let activity = Activity::default();
+    let monitor = Arc::new(Monitor {
+        server_name: identity.server_name.clone(),
+        data_dir: storage.folder.path().to_owned(),
+        started: Instant::now(),
+        store: store.clone(),
+        rooms: rooms.clone(),
+        reports: federation.reports(),
+        activity: activity.clone(),
+    });
+
+    let client_settings = wade_client::Settings {
+        server_name: settings.server_name,
+        access_token_lifetime: settings.access_token_lifetime,
+        turn: settings.turn,
+        public_url: settings.client_public_url,
+        registration: registration(&settings.registration, storage)?,
+        shared_secret: settings.registration.shared_secret,
+        default_room_version: settings.default_room_version,
+        partial_state_wait: settings.partial_state_wait,
+        presence: settings.presence,
+        rate_limits: settings.rate_limits,
+    };
+    let ClientApi { router, accounts, sessions } = ClientApi::start(
+        client_settings,
+        store.clone(),
+        rooms,
+        federation.remote(),
+        features,
+        gateways,
+    );
+    let admin_services = wade_admin::Services { accounts, monitor: monitor.clone(), sessions };
+    let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
+    let [client_api, federation_api] =
+        [client_api, federation.router()].map(|api| activity.observe(api));
+    Ok(Assembled { client_api, federation_api, monitor })
+}
+
+fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {
+    let generated = |name| {
+        let token = storage.secret(name, new_token)?;
+        storage.share_secret(name, &token)?;
+        tracing::info!(
+            "to register, use the token in {}",
+            storage.folder.path().join(name).display()
+        );
+        anyhow::Ok(token)
+    };
+    Ok(match settings.mode {
+        RegistrationMode::Closed => Registration::Closed,
+        RegistrationMode::Open => Registration::Open,
+        RegistrationMode::Token => Registration::Token {
+            for_users: settings
+                .token
+                .clone()
+                .map_or_else(|| generated(REGISTRATION_TOKEN_FILE), Ok)?,
+            for_admin: storage.folder.secret(ADMIN_TOKEN_FILE, new_token)?,
+        },
+    })
+}

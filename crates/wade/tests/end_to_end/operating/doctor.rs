@@ -1,0 +1,86 @@
+//! `wade doctor`, on a healthy server and on broken ones.
+
+use std::{collections::BTreeMap, fs};
+
+use axum::Router;
+use tokio::process::Command;
+
+use crate::harness::{Port, Server, World};
+
+/// Each check's first line, by its topic.
+struct Findings(BTreeMap<String, String>);
+
+impl Findings {
+    async fn of(server: &Server, other: &str) -> Self {
+        let output = Command::from(server.command("doctor")).args(["--ask", other]).output().await;
+        let (output, mut findings) = (output.unwrap(), BTreeMap::new());
+        let mut lines = str::from_utf8(&output.stdout).unwrap().lines();
+        while let Some(line) = lines.next() {
+            let has_fix = line.starts_with("ok") || lines.next().unwrap().starts_with("    ");
+            assert!(has_fix, "{line}");
+            findings.insert(line[6..20].trim().to_owned(), line.to_owned());
+        }
+        // The machine that runs the tests may well be short of disk.
+        assert_eq!(output.status.success(), findings.values().all(|it| !it.starts_with("FAIL")));
+        assert!(findings.remove("disk").unwrap().contains("GB are free"));
+        Self(findings)
+    }
+
+    #[track_caller]
+    fn has(&self, mark: &str, topic: &str, words: &str) {
+        let line = &self.0[topic];
+        assert!(line.starts_with(mark) && line.contains(words), "{:#?}", self.0);
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_server_passes_and_a_stopped_one_does_not() {
+    let world = World::new();
+    let mut server = Server::new(&world);
+    let url = format!("https://{}", server.name());
+    server.set("client.public_url", url).set("federation.serve_clients", true);
+    let (other, ()) = tokio::join!(world.wade(), server.start());
+
+    let findings = Findings::of(&server, other.name()).await;
+    assert_eq!(findings.0.len(), 8);
+    findings.0.keys().for_each(|topic| findings.has("ok", topic, ""));
+
+    server.kill();
+    let findings = Findings::of(&server, world.wade().await.name()).await;
+    for topic in ["server", "peers", "clients", "from outside"] {
+        findings.has("FAIL", topic, "");
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_certificate_a_wrong_clock_and_a_name_without_an_address_are_each_named() {
+    let world = World::new();
+    let (mut server, file) = (Server::new(&world), world.folder("tls").join("both.pem"));
+    fs::write(&file, world.issue("other.test", -1..90)).unwrap();
+    server.set("federation.tls_cert", &file).set("federation.tls_key", &file).start().await;
+    let long_ago = async || ([("date", "Thu, 01 Jan 2015 00:00:00 GMT")], "{}");
+
+    let findings = Findings::of(&server, &world.site(Router::new().fallback(long_ago)).await).await;
+    findings.has("FAIL", "certificate", "not for 127.0.0.1");
+    findings.has("FAIL", "server", "not for 127.0.0.1");
+    findings.has("FAIL", "peers", "certificate");
+    findings.has("FAIL", "clock", "s off from");
+    findings.has("warn", "clients", "must type");
+
+    let closed = Port::reserve();
+    server.set("server_name", "nowhere.test").set("federation.well_known", "nowhere.test:443");
+    server.set("federation.name_servers", [closed.address()]);
+    let findings = Findings::of(&server, &closed.address().to_string()).await;
+    findings.has("FAIL", "DNS", "cannot resolve nowhere.test");
+    findings.has("FAIL", "well-known", "does not send peers to nowhere.test:443");
+    findings.has("warn", "clock", "not checked");
+}
+
+#[tokio::test]
+async fn a_name_that_leads_to_an_earlier_server_is_noticed() {
+    let world = World::new();
+    let (earlier, mut server) = (world.wade().await, Server::new(&world));
+    server.set("server_name", earlier.name()).start().await;
+
+    Findings::of(&server, earlier.name()).await.has("FAIL", "peers", "another key");
+}
