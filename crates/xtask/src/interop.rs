@@ -17,7 +17,8 @@ const MANIFESTS: &str = "crates/wade/tests/interop";
 pub(crate) fn test(filters: &[String]) -> Result<()> {
     install()?;
     // With `--workspace` the features are those of the main test run, so nothing is built again.
-    let mut tests = cargo("test --locked --workspace --lib --test end_to_end -- --ignored");
+    let mut tests =
+        cargo("test --locked --workspace --lib --test end_to_end --test demo -- --ignored");
     // The one long absence is ignored for its length, and has nothing to do with Synapse.
     run(tests.args(["--skip", "repairing::absence"]).args(filters))
 }

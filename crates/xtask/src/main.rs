@@ -21,7 +21,7 @@ usage: cargo xtask test              format, lints, and every test
        cargo xtask interop [FILTER]  only the tests against Synapse and real clients
        cargo xtask postgres [FILTER] only the end-to-end tests, on PostgreSQL
        cargo xtask scenario NAME     one of the lab's scenarios, with its report in target/lab/
-       cargo demo [--exit]           join a generated room from a cold server";
+       cargo demo [--exit]           join a generated room from a cold server, on a page";
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
@@ -62,7 +62,7 @@ fn scenario(name: &str) -> Result<()> {
 
 /// Builds the lab and the server, optimized, since one of the promises is about time.
 fn lab() -> Result<Command> {
-    run(&mut cargo("build --locked --release"))?;
+    run(&mut cargo("build --locked --release --package wade --package wade-lab"))?;
     Ok(command(target_dir().join("release/wade-lab"), ""))
 }
 

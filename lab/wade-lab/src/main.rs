@@ -61,7 +61,7 @@ enum Command {
     Run(RunArgs),
     /// Judges a run's history again
     Check { folder: PathBuf },
-    /// Joins the full-size room from a cold server, and stays up for a Matrix client
+    /// Serves a page on which you join the full-size room from a cold server
     Demo(demo::DemoArgs),
     /// Carries the modelled links; started by a run
     #[command(hide = true)]
@@ -151,7 +151,7 @@ fn run(args: RunArgs) -> Result<u8> {
 }
 
 fn check(folder: &Path) -> Result<Report> {
-    let task = Progress::default().task("Checking the promises", None);
+    let task = Progress::new(true).task("Checking the promises", None);
     let report = wade_lab_check::check(folder)?;
     drop(task);
     println!("\n{report}\nThe report is {}", folder.join("report.html").display());
@@ -163,19 +163,26 @@ fn on_site(
     local: LocalArgs,
     out: PathBuf,
     roster: Roster,
-    work: impl AsyncFnOnce(&Setup) -> Result<u8>,
+    work: impl AsyncFnOnce(&mut Setup) -> Result<u8>,
 ) -> Result<u8> {
     let data = DataFolder::create(&out, local.data.as_deref())?;
     let wade = local.wade.unwrap_or(env::current_exe()?.with_file_name("wade"));
     let importer = Importer::new(local.import_with.as_ref().unwrap_or(&wade), local.cache)?;
-    let setup =
-        Setup { wade, importer, out, data: data.path.clone(), roster, budget: local.budget };
+    let mut setup = Setup {
+        is_for_a_person: false,
+        wade,
+        importer,
+        out,
+        data: data.path.clone(),
+        roster,
+        budget: local.budget,
+    };
     let runtime = Runtime::new()?;
     let outcome = runtime.block_on(async {
         tokio::select! {
             // A demo that is staying up takes the interruption as its proper end.
             biased;
-            outcome = work(&setup) => outcome,
+            outcome = work(&mut setup) => outcome,
             signal = interruption() => signal.and_then(|()| bail!("interrupted")),
         }
     });

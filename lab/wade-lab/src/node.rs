@@ -4,16 +4,18 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io::{Read, Seek, SeekFrom},
+    net::TcpListener,
     path::{Path, PathBuf},
+    process::ExitStatus,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::RwLock;
 use ruma::ServerName;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::sleep};
 use tokio_util::sync::CancellationToken;
-use wade_lab_faults::{DiskModel, Limits, Machine, Server, ServerSpec};
+use wade_lab_faults::{DiskModel, Limits, Machine, Server, ServerSpec, Status};
 use wade_lab_room::{Authority, Key};
 
 use crate::{
@@ -25,6 +27,9 @@ pub(crate) const KEY_FILE: &str = "signing.key";
 /// A thousand servers that start at once take their time.
 const START_UP: Duration = Duration::from_secs(300);
 const LOG_TAIL: u64 = 1024;
+/// The servers take clients only on loopback.
+const SHARED_SECRET: &str = "known to the lab";
+const CHECKED_EVERY: Duration = Duration::from_millis(200);
 
 /// What all the real servers of a run have in common.
 pub(crate) struct Template<'a> {
@@ -63,6 +68,10 @@ impl Node {
         part: &Part,
         localparts: Vec<String>,
     ) -> Result<Self> {
+        for address in [part.client_address(), part.listening_address(), part.dialled_address()] {
+            // Now, and not after the minute that importing a room may take.
+            TcpListener::bind(address).with_context(|| format!("cannot use {address}"))?;
+        }
         let folder = template.data.join(part.ip.to_string());
         let (config, data_dir) = (folder.join("wade.toml"), folder.join("data"));
         let identity = template.authority.issue(&part.name)?;
@@ -104,23 +113,53 @@ impl Node {
         let mut process = self.process.lock().await;
         process.start()?;
         let address = self.part.client_address().into();
-        Ok(process.ready(address, "/_matrix/client/versions", START_UP).await?)
+        let outcome = process.ready(address, "/_matrix/client/versions", START_UP).await;
+        match process.status()? {
+            Status::Crashed(exit) => Err(self.ended_with(exit)),
+            _ => Ok(outcome?),
+        }
+    }
+
+    /// Waits until the process has ended by itself, and says how.
+    pub(crate) async fn death(&self) -> anyhow::Error {
+        loop {
+            if let Ok(Status::Crashed(exit)) = self.process.lock().await.status() {
+                return self.ended_with(exit);
+            }
+            sleep(CHECKED_EVERY).await;
+        }
+    }
+
+    fn ended_with(&self, exit: ExitStatus) -> anyhow::Error {
+        let line = self.last_line();
+        let why = line.strip_prefix("error: ").map(|why| format!(" ({why})")).unwrap_or_default();
+        anyhow!(
+            "the server {} has ended with {exit}{why}: see {}",
+            self.part.name,
+            self.log.display()
+        )
     }
 
     /// Gives each of its users an account, or a new one after the disk was lost.
     pub(crate) async fn register_users(&self) -> Result<()> {
         for localpart in &self.localparts {
-            let user = self.register(localpart, None).await?;
+            let user = self.register(localpart).await?;
             self.users.write().insert(localpart.clone(), user);
         }
         Ok(())
     }
 
-    pub(crate) async fn register(&self, localpart: &str, password: Option<&str>) -> Result<User> {
-        User::register(&self.http, localpart, password, &self.room)
+    pub(crate) async fn register(&self, localpart: &str) -> Result<User> {
+        User::register(&self.http, localpart, &self.room)
             .await
             .map_err(|failure| anyhow!("{failure}"))
             .with_context(|| format!("cannot register {localpart} on {}", self.part.name))
+    }
+
+    pub(crate) async fn register_admin(&self, localpart: &str, password: &str) -> Result<User> {
+        User::register_admin(&self.http, (localpart, password), SHARED_SECRET, &self.room)
+            .await
+            .map_err(|failure| anyhow!("cannot register an admin on {}: {failure}", self.part.name))
     }
 
     pub(crate) fn user(&self, localpart: &str) -> User {
@@ -133,16 +172,19 @@ impl Node {
 
     /// The gist of its log's last line, for a progress display.
     pub(crate) fn last_words(&self) -> String {
+        let line = self.last_line();
+        let (_, message) = line.split_once(": ").unwrap_or_default();
+        let is_identifier = |word: &&str| word.contains(['!', '$', ':']);
+        message.split(' ').filter(|word| !is_identifier(word)).collect::<Vec<_>>().join(" ")
+    }
+
+    fn last_line(&self) -> String {
         let mut tail = Vec::new();
         let _ = File::open(&self.log).and_then(|mut log| {
             log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL)))?;
             log.read_to_end(&mut tail)
         });
-        let tail = String::from_utf8_lossy(&tail);
-        let (_, message) =
-            tail.lines().last().and_then(|it| it.split_once(": ")).unwrap_or_default();
-        let is_identifier = |word: &&str| word.contains(['!', '$', ':']);
-        message.split(' ').filter(|word| !is_identifier(word)).collect::<Vec<_>>().join(" ")
+        String::from_utf8_lossy(&tail).lines().last().unwrap_or_default().to_owned()
     }
 
     pub(crate) fn name(&self) -> String {
@@ -173,6 +215,7 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
 
         [registration]
         mode = "open"
+        shared_secret = SHARED_SECRET
 
         [limits]
         rate_limits = false

@@ -8,8 +8,8 @@ use wade_lab_faults::Usage;
 
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub(crate) struct Progress {
+    tells_costs: bool,
     current: Mutex<Option<ProgressBar>>,
     remarks: Mutex<Vec<String>>,
 }
@@ -18,10 +18,14 @@ pub(crate) struct Progress {
 pub(crate) struct Task {
     bar: ProgressBar,
     logged: Mutex<Instant>,
-    cpu_before: Duration,
+    cpu_before: Option<Duration>,
 }
 
 impl Progress {
+    pub(crate) fn new(tells_costs: bool) -> Self {
+        Self { tells_costs, current: Mutex::default(), remarks: Mutex::default() }
+    }
+
     /// With a `length` it has a bar, and without one a spinner.
     pub(crate) fn task(&self, name: &str, length: Option<usize>) -> Task {
         let (bar, template) = match length {
@@ -37,7 +41,11 @@ impl Progress {
         bar.set_prefix(name.to_owned());
         bar.enable_steady_tick(Duration::from_millis(100));
         *self.current.lock() = Some(bar.clone());
-        Task { bar, logged: Mutex::new(Instant::now()), cpu_before: Usage::own().cpu }
+        Task {
+            bar,
+            logged: Mutex::new(Instant::now()),
+            cpu_before: self.tells_costs.then(|| Usage::own().cpu),
+        }
     }
 
     pub(crate) fn say(&self, line: &str) {
@@ -83,10 +91,13 @@ impl Drop for Task {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
         let (name, took, used) = (self.bar.prefix(), self.bar.elapsed(), Usage::own());
+        let Some(cpu_before) = self.cpu_before else {
+            return eprintln!("{name} ({:.1} s)", took.as_secs_f64());
+        };
         eprintln!(
             "{name} ({:.1} s; the lab took {:.1} s of CPU, and holds {} MiB)",
             took.as_secs_f64(),
-            (used.cpu - self.cpu_before).as_secs_f64(),
+            (used.cpu - cpu_before).as_secs_f64(),
             used.rss_bytes >> 20,
         );
     }

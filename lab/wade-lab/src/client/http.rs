@@ -2,6 +2,7 @@
 
 use std::{error::Error, net::SocketAddr, time::Duration};
 
+use axum::body::Body;
 use bytes::Bytes;
 use http::{Method, Request, StatusCode, header};
 use http_body_util::{BodyExt, Full};
@@ -45,7 +46,22 @@ impl Http {
         Self { address, client }
     }
 
-    /// `path` follows `/_matrix/client`.
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Passes somebody else's request on.
+    pub(crate) async fn forward(
+        &self,
+        request: Request<Body>,
+    ) -> anyhow::Result<http::Response<Body>> {
+        let (mut head, body) = request.into_parts();
+        head.uri = format!("http://{}{}", self.address, head.uri).parse()?;
+        let request = Request::from_parts(head, Full::new(body.collect().await?.to_bytes()));
+        Ok(self.client.request(request).await?.map(Body::new))
+    }
+
+    /// `path` follows `/_matrix/client`, unless it starts with `/_`.
     pub(super) async fn request(
         &self,
         method: Method,
@@ -53,9 +69,10 @@ impl Http {
         token: Option<&str>,
         body: Option<&Value>,
     ) -> Result<Response, Failure> {
+        let prefix = if path.starts_with("/_") { "" } else { "/_matrix/client" };
         let mut request = Request::builder()
             .method(method)
-            .uri(format!("http://{}/_matrix/client{path}", self.address))
+            .uri(format!("http://{}{prefix}{path}", self.address))
             .header(header::CONTENT_TYPE, "application/json");
         if let Some(token) = token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));

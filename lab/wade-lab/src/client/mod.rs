@@ -4,8 +4,10 @@ mod http;
 mod sync;
 
 use ::http::Method;
+use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
 use serde_json::{Value, json};
+use sha1::Sha1;
 use wade_lab_check::history::{Failure, Id, Question};
 
 use self::http::Response;
@@ -84,34 +86,69 @@ impl Event {
 }
 
 impl User {
-    /// Only a user whom a person will log in as needs a password, and hashing one is slow.
+    /// It gets no password, since hashing one is slow.
     pub(crate) async fn register(
         http: &Http,
         localpart: &str,
-        password: Option<&str>,
         room: &str,
     ) -> Result<Self, Failure> {
         #[derive(Deserialize)]
         struct Challenge {
             session: String,
         }
+
+        let mut body = json!({ "username": localpart });
+        let mut response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
+        if let Ok(Challenge { session }) = serde_json::from_slice(&response.body) {
+            body["auth"] = json!({ "type": "m.login.dummy", "session": session });
+            response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
+        }
+        Self::registered(&response, http, room)
+    }
+
+    /// Through Synapse's endpoint for scripts, on a server that has `shared_secret`.
+    pub(crate) async fn register_admin(
+        http: &Http,
+        (localpart, password): (&str, &str),
+        shared_secret: &str,
+        room: &str,
+    ) -> Result<Self, Failure> {
+        const PATH: &str = "/_synapse/admin/v1/register";
+        #[derive(Deserialize)]
+        struct Offer {
+            nonce: String,
+        }
+
+        let Offer { nonce } = http.request(Method::GET, PATH, None, None).await?.json()?;
+        let mac = Hmac::<Sha1>::new_from_slice(shared_secret.as_bytes()).expect("any key will do");
+        let mac = mac.chain_update([&nonce, localpart, password, "admin"].join("\0")).finalize();
+        let body = json!({
+            "nonce": nonce,
+            "username": localpart,
+            "password": password,
+            "admin": true,
+            "mac": hex::encode(mac.into_bytes()),
+        });
+        Self::registered(&http.request(Method::POST, PATH, None, Some(&body)).await?, http, room)
+    }
+
+    fn registered(response: &Response, http: &Http, room: &str) -> Result<Self, Failure> {
         #[derive(Deserialize)]
         struct Registered {
             user_id: String,
             access_token: String,
         }
 
-        let mut body = json!({ "username": localpart });
-        if let Some(password) = password {
-            body["password"] = password.into();
-        }
-        let mut response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
-        if let Ok(Challenge { session }) = serde_json::from_slice(&response.body) {
-            body["auth"] = json!({ "type": "m.login.dummy", "session": session });
-            response = http.request(Method::POST, "/v3/register", None, Some(&body)).await?;
-        }
         let Registered { user_id, access_token } = response.json()?;
         Ok(Self { id: user_id, room: room.to_owned(), token: access_token, http: http.clone() })
+    }
+
+    pub(crate) fn token(&self) -> &str {
+        &self.token
+    }
+
+    pub(crate) fn http(&self) -> &Http {
+        &self.http
     }
 
     /// Makes a room that anyone may join, and returns its ID.

@@ -105,7 +105,7 @@ async fn until_it_saves(lab: &Lab, server: &Replicated, fault: Fault) -> Result<
     let room = lab.plan.room.id().as_str();
     let saves = || async {
         let name = format!("probe{}", lab.recorder.now().0);
-        User::register(&server.http, &name, None, room).await.is_ok()
+        User::register(&server.http, &name, room).await.is_ok()
     };
     wait_until("the server saves again", saves).await?;
     Ok(Fault { until: Some(lab.recorder.now()), ..fault })

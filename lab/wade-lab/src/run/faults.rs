@@ -248,7 +248,7 @@ async fn suffer(
             // A server that is cut off meanwhile may have nothing else to write.
             let name = format!("latecomer{}", fault.from.0);
             let (account, ()) =
-                tokio::join!(timeout(lasting, node.register(&name, None)), sleep(lasting));
+                tokio::join!(timeout(lasting, node.register(&name)), sleep(lasting));
             let refused = process().await.free_disk();
             ensure!(!matches!(account, Ok(Ok(_))), "it made an account without writing");
             fault.evidence = counted(refused, "writes refused");

@@ -89,6 +89,11 @@ pub(crate) async fn rehearse(lab: &Arc<Lab>, machines: &mut Machines) -> Result<
     Ok(lab.recorder.finish()?)
 }
 
+/// For a person to play in: nothing from now on goes into the history.
+pub(crate) fn stop_recording(lab: &Lab) -> Result<()> {
+    Ok(lab.recorder.finish()?)
+}
+
 impl Drop for Lab {
     fn drop(&mut self) {
         // If this fails, each process still ends as it is dropped.

@@ -51,6 +51,8 @@ pub(crate) struct Setup {
     pub(crate) data: PathBuf,
     pub(crate) roster: Roster,
     pub(crate) budget: Budget,
+    /// Then the checker needs no copy of the room, and nobody cares what the lab itself costs.
+    pub(crate) is_for_a_person: bool,
 }
 
 pub(crate) async fn set_up(
@@ -59,7 +61,7 @@ pub(crate) async fn set_up(
     machines: &mut Machines,
     block: Block,
 ) -> Result<Arc<Lab>> {
-    let (here, progress) = (setup.roster.this, Progress::default());
+    let (here, progress) = (setup.roster.this, Progress::new(!setup.is_for_a_person));
     let build = version_of(&setup.wade)?;
     let cast = Cast::new(&scenario, block, setup.roster.addresses.len())?;
     setup.budget.check(&scenario, &cast, here, &setup.data)?;
@@ -93,7 +95,8 @@ pub(crate) async fn set_up(
         aside(move || importer.load(&room, form, &node, &machine, &runtime)).await?
     });
     let (room, path) = (plan.room.clone(), setup.out.join(ROOM_FILE));
-    let copy = async { aside(move || if here == 0 { write(&room, &path) } else { Ok(()) }).await? };
+    let is_wanted = here == 0 && !setup.is_for_a_person;
+    let copy = async { aside(move || if is_wanted { write(&room, &path) } else { Ok(()) }).await? };
     tokio::try_join!(imports, copy)?;
     if let Some(server) = &replicated {
         let _task = progress.task("Moving a resident to the replicated database", None);

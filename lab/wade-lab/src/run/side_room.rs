@@ -29,7 +29,7 @@ impl SideRoom {
         let failed = |failure| anyhow!("cannot open the side room: {failure}");
         let (mut users, mut made) = (Vec::new(), None);
         for node in lab.nodes.values() {
-            let user = node.register(NEIGHBOUR, None).await?;
+            let user = node.register(NEIGHBOUR).await?;
             if node.part.id == host.id {
                 made = Some(user.create_room().await.map_err(failed)?);
             }
