@@ -37,8 +37,10 @@ impl Dns {
             return Ok(vec![SocketAddr::new(ip, port)]);
         }
         let lookup = async { self.resolver()?.lookup_ip(host).await };
-        let found =
-            lookup.await.map_err(|e| Error::unreachable(format!("cannot resolve {host}: {e}")))?;
+        let found = lookup.await.map_err(|error| match error.is_no_records_found() {
+            true => Error::unreachable(format!("{host} has no address in DNS")),
+            false => Error::unreachable(format!("cannot resolve {host}: {error}")),
+        })?;
         Ok(found.iter().map(|ip| SocketAddr::new(ip, port)).collect())
     }
 

@@ -91,7 +91,7 @@ fn registration(settings: &settings::Registration, storage: &Storage) -> Result<
         let token = storage.secret(name, new_token)?;
         storage.share_secret(name, &token)?;
         tracing::info!(
-            "to register, use the token in {}",
+            "to register, use the token in {}; the one in {ADMIN_TOKEN_FILE} makes one admin",
             storage.folder.path().join(name).display()
         );
         anyhow::Ok(token)

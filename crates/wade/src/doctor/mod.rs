@@ -29,15 +29,23 @@ impl Doctor {
             finding.print(topic);
         };
         report("disk", machine::disk(settings));
+        report("clock", network.clock(&self.ask).await);
+        report("DNS", network.dns().await);
         report("certificate", machine::certificate(settings));
         report("server", network.readiness().await);
-        report("DNS", network.dns().await);
         report("well-known", network.well_known().await);
-        report("peers", network.as_a_peer().await);
+        let from_here = network.as_a_peer().await;
+        let is_reachable = !from_here.is_failure();
+        report("peers", from_here);
         report("clients", network.as_a_client().await);
-        report("clock", network.clock(&self.ask).await);
-        report("from outside", network.seen_by(&self.ask).await);
-        ensure!(failures == 0, "{failures} of the checks failed; fix the first one first");
+        // A server that fails to reach us remembers that, and would turn our first join away.
+        if is_reachable {
+            report("from outside", network.seen_by(&self.ask).await);
+        }
+        ensure!(
+            failures == 0,
+            "{failures} of the checks failed; the later ones often follow from the first"
+        );
         Ok(())
     }
 }

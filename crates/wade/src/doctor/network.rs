@@ -186,8 +186,8 @@ impl<'a> Network<'a> {
             }
             Ok(_) => Finding::failure(
                 format!("{other} could not fetch this server's key"),
-                "If the checks above pass, a firewall is in the way, perhaps your provider's. \
-                 After a failure it may not try again for some minutes.",
+                "A firewall is in the way, perhaps your provider's. \
+                 After a failure, a server may not try again for some minutes.",
             ),
             Err(error) => unasked(other, &error),
         }

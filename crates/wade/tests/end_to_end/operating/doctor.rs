@@ -34,7 +34,7 @@ impl Findings {
 }
 
 #[tokio::test]
-async fn a_healthy_server_passes_and_a_stopped_one_does_not() {
+async fn a_healthy_server_passes_and_an_unreachable_or_stopped_one_does_not() {
     let world = World::new();
     let mut server = Server::new(&world);
     let url = format!("https://{}", server.name());
@@ -45,11 +45,19 @@ async fn a_healthy_server_passes_and_a_stopped_one_does_not() {
     assert_eq!(findings.0.len(), 8);
     findings.0.keys().for_each(|topic| findings.has("ok", topic, ""));
 
+    let mut walled_off = Server::new(&world);
+    walled_off.unset("federation.allow_ips").start().await;
+    Findings::of(&server, walled_off.name()).await.has("FAIL", "from outside", "could not fetch");
+
     server.kill();
-    let findings = Findings::of(&server, world.wade().await.name()).await;
-    for topic in ["server", "peers", "clients", "from outside"] {
+    let findings = Findings::of(&server, other.name()).await;
+    for topic in ["server", "peers", "clients"] {
         findings.has("FAIL", topic, "");
     }
+    assert!(
+        !findings.0.contains_key("from outside"),
+        "the other server would remember the failure"
+    );
 }
 
 #[tokio::test]
