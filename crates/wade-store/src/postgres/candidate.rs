@@ -27,13 +27,20 @@ const TAKEOVER_AFTER: Duration = Duration::from_secs(3);
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 /// These tables are outside the versioned schema, because only the holder may migrate that. The
-/// lock keeps two new processes from creating them at once.
+/// lock keeps two new processes from creating them at once. An older database's column is looked for
+/// first, since even an `ALTER` that changes nothing would wait for a backup, and stop all renewals.
 const CREATE_TABLES: &str = "
     SELECT pg_advisory_xact_lock(hashtext('wade'));
     CREATE TABLE IF NOT EXISTS wade_lease AS
         SELECT 0::BIGINT AS term, 0::BIGINT AS renewals, false AS is_held, 0::BIGINT AS succession;
     CREATE TABLE IF NOT EXISTS wade_writer AS SELECT 0::BIGINT AS term, 0::BIGINT AS last_commit;
-    CREATE TABLE IF NOT EXISTS wade_secrets (name TEXT PRIMARY KEY, secret TEXT NOT NULL)";
+    CREATE TABLE IF NOT EXISTS wade_secrets (name TEXT PRIMARY KEY, secret TEXT NOT NULL);
+    DO $$ BEGIN
+        IF NOT EXISTS (SELECT FROM pg_attribute
+                       WHERE attrelid = 'wade_lease'::regclass AND attname = 'succession') THEN
+            ALTER TABLE wade_lease ADD COLUMN succession BIGINT DEFAULT 0;
+        END IF;
+    END $$";
 
 /// A process that would like to be the active one.
 pub struct Candidate {
