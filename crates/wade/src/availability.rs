@@ -69,7 +69,8 @@ pub(crate) async fn stand_by(
             for listener in listeners {
                 let router = with_health(Router::new().fallback(async || refuse(Error::NotActive)));
                 let budgets = Connections::new(Vec::new());
-                tokio::spawn(listener.duplicate()?.serve(router, budgets, refusing.clone()));
+                let serving = listener.duplicate()?.serve(router, budgets, refusing.clone());
+                wade_tasks::spawn_worker("refuse while standing by", serving);
             }
         }
     }

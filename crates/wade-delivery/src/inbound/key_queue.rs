@@ -12,9 +12,9 @@ use wade_limits::{members, strangers};
 use wade_resync::{peer_client::PeerClients, waiting_quota::WaitingQuota};
 use wade_rooms::{Arrival, Error, Result, Room, Rooms};
 use wade_store::{Batch, Store, parked::Ticket};
+use wade_tasks::{Backoff, spawn_worker};
 
-const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 
 /// If a later event cites it after all, it is fetched like any missing parent.
 const KEPT_FOR: Duration = Duration::from_hours(7 * 24);
@@ -74,8 +74,8 @@ impl KeyQueue {
             return;
         }
         let key_queue = self.clone();
-        tokio::spawn(async move {
-            let mut pause = SHORTEST_PAUSE;
+        spawn_worker("wait for a key", async move {
+            let mut pause = RETRIES.first;
             loop {
                 time::sleep(pause).await;
                 match key_queue.retry(&ticket).await {
@@ -85,7 +85,7 @@ impl KeyQueue {
                         tracing::warn!(event = ?ticket.event, "it goes on waiting for a key: {error}")
                     }
                 }
-                pause = LONGEST_PAUSE.min(pause * 2);
+                pause = RETRIES.after(pause);
             }
             key_queue.places.lock().give_up(&ticket);
         });

@@ -16,6 +16,7 @@ use wade_keys::{Route, verify::usable};
 use wade_limits::{members, strangers};
 use wade_rooms::{Rooms, View};
 use wade_store::{Batch, Store, parked::Ticket};
+use wade_tasks::{Backoff, spawn_worker};
 
 use super::{Copies, PeerClient, PeerClients, Question};
 use crate::{
@@ -23,9 +24,7 @@ use crate::{
     waiting_quota::WaitingQuota,
 };
 
-/// Each pause is half as long again as the last.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_hours(1));
 const SOUGHT_FOR: Duration = Duration::from_hours(7 * 24);
 
 /// Until an event is this old, its intact copies may still be on their way.
@@ -142,14 +141,14 @@ impl PeerClient {
         if !self.clients.recoveries.places.lock().take(Some(&self.room), &ticket) {
             return;
         }
-        tokio::spawn(async move {
-            let mut pause = FIRST_PAUSE;
+        spawn_worker("recover content", async move {
+            let mut pause = RETRIES.first;
             while ticket.age() < SOUGHT_FOR {
                 time::sleep(pause).await;
-                if self.mend(&ticket).await.is_ok_and(|is_done| is_done) {
+                if self.recover(&ticket).await.is_ok_and(|is_done| is_done) {
                     break;
                 }
-                pause = LONGEST_PAUSE.min(pause + pause / 2);
+                pause = RETRIES.after(pause);
             }
             let mut batch = Batch::default();
             batch.forget_stripped(&ticket);
@@ -159,8 +158,8 @@ impl PeerClient {
     }
 
     /// Says whether there is nothing more to be done.
-    async fn mend(&self, ticket: &Ticket) -> Result<bool> {
-        let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > LONGEST_PAUSE);
+    async fn recover(&self, ticket: &Ticket) -> Result<bool> {
+        let (id, is_overdue) = (ticket.event.event_id(), ticket.age() > RETRIES.longest);
         let question = Question::Event(id.clone(), Copies::Intact);
         let unless_fine = move |view: &View| -> Result<_> {
             let Some(event) = view.find(&id)? else { return Ok(Err(is_overdue)) };

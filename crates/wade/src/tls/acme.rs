@@ -17,14 +17,15 @@ use rcgen::{CertificateParams, CustomExtension, KeyPair};
 use rustls::{crypto::aws_lc_rs::sign::any_supported_type, sign::CertifiedKey};
 use tokio::{signal::unix::Signal, time::timeout};
 use wade_net::{Limits, Url, WebClient};
+use wade_tasks::Backoff;
 
 use super::{certificate::Certificate, presented::Presented};
 use crate::data_dir::DataDir;
 
 pub(crate) const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
 
-/// It doubles after each failure. Let's Encrypt allows five failures an hour, and this makes five.
-const FIRST_RETRY: Duration = Duration::from_mins(2);
+/// Let's Encrypt allows five failures an hour, and this makes five.
+const RETRIES: Backoff = Backoff::new(Duration::from_mins(2), LONGEST_WAIT);
 /// The longest sleep, since a sleep does not follow changes to the clock.
 const LONGEST_WAIT: Duration = Duration::from_hours(1);
 const POLLING: RetryPolicy = RetryPolicy::new().timeout(Duration::from_mins(2));
@@ -54,17 +55,17 @@ impl Acme {
         web: WebClient,
         mut hangups: Signal,
     ) {
-        let mut retry_after = FIRST_RETRY;
+        let mut retry_after = RETRIES.first;
         loop {
             let mut wait = presented.current().map_or(Duration::ZERO, |it| it.time_until_renewal());
             if wait.is_zero() {
                 let outcome = self.obtain(presented, folder, &web).await;
                 presented.challenge_answers.lock().clear();
                 let Err(error) = outcome else {
-                    retry_after = FIRST_RETRY;
+                    retry_after = RETRIES.first;
                     continue;
                 };
-                (wait, retry_after) = (retry_after, LONGEST_WAIT.min(retry_after * 2));
+                (wait, retry_after) = (retry_after, RETRIES.after(retry_after));
                 tracing::warn!(
                     "cannot obtain a certificate, and will try again in {} minutes or on SIGHUP; \
                      `wade doctor` may say why: {error:#}",
