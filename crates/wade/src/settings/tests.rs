@@ -69,7 +69,7 @@ fn a_wrong_value_is_named_in_one_line() {
         ("server_name = 'a'\nclient.listen = 8008", "`client.listen`"),
         ("server_name = 'a'\nregistration.mode = 'ajar'", "`closed`, `token`, `open`"),
         ("server_name = 'a'\nregistration.token = ''", "`registration.token`"),
-        ("server_name = 'a'\nrooms.default_version = '9'", "`rooms.default_version`"),
+        ("server_name = 'a'\nrooms.default_version = '5'", "`rooms.default_version`"),
         ("server_name = 'a'\nfederation.tls_key = 'k'", "`federation.tls_cert`"),
         ("server_name = 'a'\nfederation.allow_ips = ['lan']", "`lan`"),
         ("server_name = 'a'\nfederation.extra_ca = ['ca.pem']", "ca.pem"),
