@@ -156,7 +156,7 @@ impl UserProgress {
 impl Recipient<'_> {
     /// For a room that the user is in, at `mark` or later.
     pub fn counts(&mut self, view: &View, mark: Mark) -> Result<UnreadCounts> {
-        self.advance(view, mark)?;
+        self.advance(&[(view, mark)])?;
         Ok(self.user.rooms[view.id()].unread.counts())
     }
 
@@ -169,7 +169,7 @@ impl Recipient<'_> {
         mark: Mark,
         limit: usize,
     ) -> Result<Vec<Notification>> {
-        self.advance(view, mark)?;
+        self.advance(&[(view, mark)])?;
         let (room, mut found) = (&self.user.rooms[view.id()], Vec::new());
         for index in room.unread.newest(start, limit).into_iter().filter(|&it| it < mark.log_end) {
             let one = Mark { log_end: index.next(), ..mark };
@@ -180,7 +180,7 @@ impl Recipient<'_> {
 
     /// The notifications among a room's latest events, read or not, oldest first.
     pub fn recent(&mut self, view: &View, mark: Mark) -> Result<Vec<Notification>> {
-        self.advance(view, mark)?;
+        self.advance(&[(view, mark)])?;
         let room = &self.user.rooms[view.id()];
         let start = spend(&mut self.budget, room.joined_at, mark.log_end);
         room.list(self.timelines, self.user.preferences(), view, start, mark)
@@ -195,22 +195,31 @@ impl Recipient<'_> {
         Ok(rules.in_room(room).notifying(&event, &context)?.map(|rule| rule.actions.clone()))
     }
 
-    /// Evaluates what the user has not been through in a room, up to `mark`.
-    fn advance(&mut self, view: &View, mark: Mark) -> Result<()> {
-        let known = self.user.rooms.remove_entry(view.id());
-        self.user.weight -= known.as_ref().map_or(0, |(_, room)| room.weight());
-        let (id, known) =
-            known.map_or_else(|| (view.id().to_owned(), None), |it| (it.0, Some(it.1)));
+    /// Evaluates what the user has not been through in each room, up to its mark. The other methods
+    /// do so for their one room. Doing it first for many lets their reads overlap.
+    pub fn advance(&mut self, rooms: &[(&View, Mark)]) -> Result<()> {
+        let Some(store) = rooms.first().map(|(view, _)| view.store()) else { return Ok(()) };
+        let known = Vec::from_iter(rooms.iter().map(|(view, _)| self.user.rooms.remove(view.id())));
+        self.user.weight -= known.iter().flatten().map(RoomProgress::weight).sum::<usize>();
         let (preferences, none) = (self.user.preferences(), ReadUpTo::default());
-        let read = self.user.receipts.get(view.id()).unwrap_or(&none);
+        let read = |view: &View| self.user.receipts.get(view.id()).unwrap_or(&none);
 
-        let mut room = RoomProgress::resume(known, view, &preferences.user_id, mark)?;
-        let start =
-            spend(&mut self.budget, room.evaluated_until.max(read.everywhere), mark.log_end);
-        room.evaluate(self.timelines, preferences, view, start, mark)?;
-        room.unread.trim(read, room.evaluated_until);
-        self.user.weight += room.weight();
-        self.user.rooms.insert(id, room);
+        let resumed =
+            store.map_in_parallel(rooms.iter().zip(known), |(&(view, mark), known)| {
+                RoomProgress::resume(known, view, &preferences.user_id, mark)
+                    .map(|it| (view, mark, it))
+            })?;
+        let budgeted = resumed.into_iter().map(|(view, mark, room)| {
+            let start = room.evaluated_until.max(read(view).everywhere);
+            (view, mark, room, spend(&mut self.budget, start, mark.log_end))
+        });
+        let evaluated = store.map_in_parallel(budgeted, |(view, mark, mut room, start)| {
+            room.evaluate(self.timelines, preferences, view, start, mark)?;
+            room.unread.trim(read(view), room.evaluated_until);
+            Ok::<_, wade_rooms::Error>((view.id().to_owned(), room))
+        })?;
+        self.user.weight += evaluated.iter().map(|(_, room)| room.weight()).sum::<usize>();
+        self.user.rooms.extend(evaluated);
         Ok(())
     }
 }

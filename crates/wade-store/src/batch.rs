@@ -49,36 +49,62 @@ impl Batch {
         self.statements.push(Statement { sql, params, wants_position: true });
     }
 
-    /// Runs the statements, and returns the changes that remain to be written. If the batch's own
-    /// content makes it fail, the transaction is left as it was.
-    pub(crate) fn apply(
-        self,
-        to: &mut dyn Transaction,
-        position: StreamPosition,
-    ) -> Result<Changes> {
-        let Self { statements, mut changes, marks, .. } = self;
-        marks
-            .into_iter()
-            .for_each(|(room, mark)| changes.put(Table::Marks, room, position.0, mark));
-        if statements.is_empty() {
-            return Ok(changes);
+    /// The changes that remain to be written once its statements have run.
+    pub(crate) fn into_changes(self, position: StreamPosition) -> Changes {
+        let Self { mut changes, marks, .. } = self;
+        for (room, mark) in marks {
+            changes.put(Table::Marks, room, position.0, mark);
         }
-        to.execute("SAVEPOINT batch", &[])?;
-        let outcome =
-            statements.into_iter().try_for_each(|Statement { sql, mut params, wants_position }| {
-                params.extend(wants_position.then(|| position.into()));
-                to.execute(sql, &params)
-            });
-        let outcome = outcome.and_then(|()| to.wait());
-        match &outcome {
-            Ok(()) => {}
-            Err(error) if error.is_caused_by_batch() => {
-                to.execute("ROLLBACK TO SAVEPOINT batch", &[])?;
-                to.wait()?;
-            }
-            Err(error) => return Err(error.clone()),
+        changes
+    }
+}
+
+/// Runs the statements of each batch, and returns its outcome. A batch whose own content makes it
+/// fail leaves the transaction as it was.
+///
+/// Nearly all succeed, so they are first tried together, which takes one round trip for all.
+pub(crate) fn run_statements(
+    batches: &[(Batch, StreamPosition)],
+    to: &mut dyn Transaction,
+) -> Result<Vec<Result<()>>> {
+    match run_all_or_none(batches, to)? {
+        Err(_) if batches.len() > 1 => {
+            batches.chunks(1).map(|it| run_all_or_none(it, to)).collect()
         }
-        to.execute("RELEASE SAVEPOINT batch", &[])?;
-        outcome.map(|()| changes)
+        outcome => Ok(vec![outcome; batches.len()]),
+    }
+}
+
+/// The outer error ends the transaction, and the inner one is the fault of one of the batches.
+fn run_all_or_none(
+    batches: &[(Batch, StreamPosition)],
+    to: &mut dyn Transaction,
+) -> Result<Result<()>> {
+    if batches.iter().all(|(batch, _)| batch.statements.is_empty()) {
+        return Ok(Ok(()));
+    }
+    to.execute("SAVEPOINT batch", &[])?;
+    let outcome = batches.iter().try_for_each(|(batch, position)| {
+        batch.statements.iter().try_for_each(|statement| statement.run(*position, to))
+    });
+    let outcome = outcome.and_then(|()| to.wait());
+    match &outcome {
+        Ok(()) => {}
+        Err(error) if error.is_caused_by_batch() => {
+            to.execute("ROLLBACK TO SAVEPOINT batch", &[])?;
+            to.wait()?;
+        }
+        Err(error) => return Err(error.clone()),
+    }
+    to.execute("RELEASE SAVEPOINT batch", &[])?;
+    Ok(outcome)
+}
+
+impl Statement {
+    fn run(&self, position: StreamPosition, to: &mut dyn Transaction) -> Result<()> {
+        match self.wants_position {
+            true => to.execute(self.sql, &[&self.params[..], &[position.into()]].concat()),
+            false => to.execute(self.sql, &self.params),
+        }
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Batch, Database, Limits, Result, StreamPosition,
+    batch::run_statements,
     change_index::{ChangeIndex, Kind, Subject},
     redaction_targets::Targets,
     runs::{Run, last_position},
@@ -105,16 +106,16 @@ impl Committer {
         let (mut outcomes, mut changes, mut written) = (Vec::new(), Changes::default(), None);
         self.database.transaction(&mut |transaction| {
             turn.unrecorded.map(|run| run.record(transaction)).transpose()?;
-            for batch in batches.drain(..) {
+            let placed = Vec::from_iter(batches.drain(..).map(|batch| {
                 turn.given.0 += 1;
-                outcomes.push(match batch.apply(transaction, turn.given) {
-                    Ok(more) => {
-                        changes.extend(more);
-                        Ok(turn.given)
-                    }
-                    Err(error) if error.is_caused_by_batch() => Err(error),
-                    Err(error) => return Err(error),
-                });
+                (batch, turn.given)
+            }));
+            let ran = run_statements(&placed, transaction)?;
+            for ((batch, position), outcome) in placed.into_iter().zip(ran) {
+                if outcome.is_ok() {
+                    changes.extend(batch.into_changes(position));
+                }
+                outcomes.push(outcome.map(|()| position));
             }
             let memory = self.memory.read();
             let memory = memory.as_ref().expect("only the holder of the turn forgets it");

@@ -20,25 +20,20 @@ impl Viewer {
     ) -> Result<Vec<ClientEvent>> {
         let events = Vec::from_iter(events);
         let mut bundles = Bundle::of_each(self, &events)?;
-        let present = |event: Arc<Event>| match bundles.remove(&event.hash()) {
-            Some(bundle) => self.present_with(event, bundle, context),
-            None => self.present(event, context),
+        let bundles = Vec::from_iter(events.iter().map(|event| bundles.remove(&event.hash())));
+        let add_bundle = |(presented, bundle)| match bundle {
+            Some(bundle) => self.add_bundle(presented, bundle),
+            None => Ok(presented),
         };
-        events.into_iter().map(present).collect()
+        self.present_each(events, context)?.into_iter().zip(bundles).map(add_bundle).collect()
     }
 
     pub(crate) fn present_one_bundled(&self, event: Arc<Event>) -> Result<ClientEvent> {
         Ok(self.present_bundled([event], Context::Alone)?.remove(0))
     }
 
-    fn present_with(
-        &self,
-        event: Arc<Event>,
-        bundle: Bundle,
-        context: Context,
-    ) -> Result<ClientEvent> {
+    fn add_bundle(&self, mut presented: ClientEvent, bundle: Bundle) -> Result<ClientEvent> {
         let Bundle { edit, thread, references } = bundle;
-        let mut presented = self.present(event, context)?;
         if edit.is_some() || thread.is_some() || !references.is_empty() {
             let chunk =
                 Vec::from_iter(references.into_iter().map(|event_id| Reference { event_id }));
@@ -60,7 +55,7 @@ impl Viewer {
             thread: None,
             references: Vec::new(),
         };
-        let latest_event = self.present_with(latest.event, bundle, Context::Alone)?;
+        let latest_event = self.add_bundle(self.present(latest.event, Context::Alone)?, bundle)?;
         Ok(ThreadSummary { latest_event, count, current_user_participated: has_participated })
     }
 }

@@ -1,6 +1,9 @@
 //! One device's view of one room.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use ruma::UserId;
 use wade_account_data::IgnoredUsers;
@@ -68,17 +71,31 @@ impl Viewer {
 
     /// The event with everything that `unsigned` can say of it.
     pub(crate) fn present(&self, event: Arc<Event>, context: Context) -> Result<ClientEvent> {
-        let replaced = self.replaced_by(&event)?.map(|event| self.view.shown(event)).transpose()?;
-        let is_own = event.sender() == self.session.user_id;
-        let transaction = if is_own { self.view.transaction_of(event.index)? } else { None };
-        let membership = self.membership_after(&event)?;
+        Ok(self.present_each(vec![event], context)?.remove(0))
+    }
 
-        let mut presented = ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
-        presented.membership = membership;
-        presented.replaced = replaced.map(|shown| shown.event);
-        presented.transaction_id =
-            transaction.filter(|made| made.device == self.session.device_id).map(|made| made.id);
-        Ok(presented)
+    /// [`Self::present`] for several events, whose transaction IDs are read together.
+    pub(crate) fn present_each(
+        &self,
+        events: Vec<Arc<Event>>,
+        context: Context,
+    ) -> Result<Vec<ClientEvent>> {
+        let own = events.iter().filter(|event| event.sender() == self.session.user_id);
+        let transactions = self.view.transactions_of(own.map(|event| event.index))?;
+        let transactions: HashMap<_, _> =
+            transactions.filter(|(_, made)| made.device == self.session.device_id).collect();
+        let present = |event: Arc<Event>| {
+            let replaced = self.replaced_by(&event)?.map(|it| self.view.shown(it)).transpose()?;
+            let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
+            let membership = self.membership_after(&event)?;
+            let mut presented =
+                ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
+            presented.membership = membership;
+            presented.replaced = replaced.map(|shown| shown.event);
+            presented.transaction_id = transaction_id;
+            Ok(presented)
+        };
+        events.into_iter().map(present).collect()
     }
 
     /// The sender's member event at the time, which even a partial state has: the event cites it.

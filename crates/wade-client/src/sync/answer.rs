@@ -125,6 +125,11 @@ impl<'a> Answer<'a> {
 
     fn add_unread_counts(&self, updates: &mut Updates) -> Result<()> {
         self.sources.notifications.of(&self.ask.session.user_id, |recipient| {
+            let rooms = updates.iter().filter_map(|(_, update)| match update {
+                RoomUpdate::Joined(joined) => Some((&joined.view, joined.end)),
+                _ => None,
+            });
+            recipient.advance(&Vec::from_iter(rooms))?;
             for (_, update) in updates {
                 let RoomUpdate::Joined(joined) = update else { continue };
                 let counts = recipient.counts(&joined.view, joined.end)?;

@@ -190,9 +190,7 @@ impl Window<'_> {
         // A client that has missed nothing is shown every child, and aggregates them itself.
         let events = match timeline.limited || since.is_none() {
             true => viewer.present_bundled(events, Context::InRoom)?,
-            false => {
-                events.map(|event| viewer.present(event, Context::InRoom)).collect::<Result<_>>()?
-            }
+            false => viewer.present_each(events.collect(), Context::InRoom)?,
         };
         let events =
             events.into_iter().map(|event| TimelineEvent::InLog(event.formatted(&ask.format)));

@@ -194,6 +194,14 @@ impl View {
         Ok(self.cache.store.transaction_of_event(self.cache.number, event)?)
     }
 
+    /// For those of `events` that have one.
+    pub fn transactions_of(
+        &self,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<impl Iterator<Item = (EventIndex, ClientTransaction)>> {
+        Ok(self.cache.store.transactions_of_events(self.cache.number, events)?.into_iter())
+    }
+
     pub fn outbox(&self, range: Range<OutboxIndex>) -> Result<Vec<Arc<Event>>> {
         let indexes = self.cache.store.outbox(self.cache.number, range)?;
         indexes.into_iter().map(|index| self.event(index)).collect()

@@ -114,14 +114,36 @@ impl Store {
             Direction::Forward => (layout.forward, &|number| number - start),
             Direction::Backward => (layout.backward, &|number| end - 1 - number),
         };
-        let mut found: Vec<_> = self.remembered(|memory| {
+        let (mut found, cache): (Vec<_>, _) = self.remembered(|memory| {
             let within = memory.changes.records.range((table, room, start)..(table, room, end));
             let within = within.map(|(&(.., number), record)| (number, record.clone()));
-            match direction {
+            let found = match direction {
                 Direction::Forward => within.take(most).collect(),
                 Direction::Backward => within.rev().take(most).collect(),
-            }
+            };
+            (found, memory.cache.clone())
         })?;
+
+        // A log has few gaps, so a short stretch is most likely in the block at the near end,
+        // which the cache may have.
+        if table == Table::Log
+            && cache.is_some()
+            && most as u64 <= layout.records_per_block
+            && found.first().is_none_or(|first| distance(first.0) > 0)
+        {
+            let near =
+                layout.block_of(if direction == Direction::Forward { start } else { end - 1 });
+            let mut both = found.clone();
+            for (at, block) in self.blocks(table, room, &[near], cache.as_deref())? {
+                layout.open(at, &block, |number, record| {
+                    both.extend(range.contains(&number).then(|| (number, record.to_vec())));
+                })?;
+            }
+            keep_nearest(&mut both, most, distance);
+            if both.first().is_some_and(|first| distance(first.0) == 0) {
+                found = both;
+            }
+        }
 
         // The table is spared if it can have nothing nearer. Marks are only ever appended.
         let are_newest = (table, direction) == (Table::Marks, Direction::Backward);
@@ -144,11 +166,8 @@ impl Store {
             if let Some(until) = read_until.filter(|_| blocks.len() as u64 == limit) {
                 found.retain(|found| distance(found.0) <= until);
             }
-            // The sort is stable, so what is in memory prevails.
             found.extend(flushed);
-            found.sort_by_key(|found| distance(found.0));
-            found.dedup_by_key(|found| found.0);
-            found.truncate(most);
+            keep_nearest(&mut found, most, distance);
         }
         *range = match (found.last(), direction) {
             (None, _) => end..end,
@@ -229,4 +248,11 @@ impl Store {
         }
         Ok(citers.into_iter().rev().filter(|&citer| citer > after).collect())
     }
+}
+
+/// Of two records with one number the earlier prevails, so those from memory must come first.
+fn keep_nearest(records: &mut Vec<(u64, Vec<u8>)>, most: usize, distance: &dyn Fn(u64) -> u64) {
+    records.sort_by_key(|record| distance(record.0));
+    records.dedup_by_key(|record| record.0);
+    records.truncate(most);
 }

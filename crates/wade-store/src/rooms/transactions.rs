@@ -1,12 +1,14 @@
 //! Clients' transaction IDs, saved in the same commit as the events that they made.
 
+use std::collections::BTreeMap;
+
 use ruma::{OwnedDeviceId, OwnedTransactionId, OwnedUserId};
 use wade_graph::EventIndex;
 
 use super::{RoomNumber, index_of};
 use crate::{
     Batch, Result, Store,
-    value::{Key, Packed, params},
+    value::{Key, Packed, Row, params},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -38,13 +40,25 @@ impl Store {
         room: RoomNumber,
         event: EventIndex,
     ) -> Result<Option<ClientTransaction>> {
-        let sql = "SELECT user_id, device_id, scope, transaction_id, unshortened
+        Ok(self.transactions_of_events(room, [event])?.remove(&event))
+    }
+
+    /// For those of `events` that have one, in one round trip.
+    pub fn transactions_of_events(
+        &self,
+        room: RoomNumber,
+        events: impl IntoIterator<Item = EventIndex>,
+    ) -> Result<BTreeMap<EventIndex, ClientTransaction>> {
+        let sql = "SELECT key, user_id, device_id, scope, transaction_id, unshortened
                    FROM client_transactions WHERE key = ?1";
-        let row = self.row(sql, params![room.key(event.0)])?;
-        Ok(row.map(|(user, device, scope, id, unshortened): (_, _, _, _, Option<Packed<_>>)| {
+        let each = Vec::from_iter(events.into_iter().map(|event| params![room.key(event.0)]));
+        let read = |row| {
+            let (key, user, device, scope, id, unshortened): (_, _, _, _, _, Option<Packed<_>>) =
+                Row::read(row)?;
             let (device, scope, id) = unshortened.map_or((device, scope, id), |Packed(all)| all);
-            ClientTransaction { user, device, scope, id }
-        }))
+            Ok((index_of(key), ClientTransaction { user, device, scope, id }))
+        };
+        self.database.query_each(sql, &each)?.into_iter().map(read).collect()
     }
 }
 

@@ -134,6 +134,8 @@ pub(super) fn results(
 
     let mut results = BTreeMap::new();
     context.sources.notifications.of(&context.request.session.user_id, |recipient| {
+        let joined = visited.iter().flatten().filter_map(|room| room.joined.as_ref());
+        recipient.advance(&Vec::from_iter(joined.map(|(view, end)| (view, *end))))?;
         for Visited { id, mut result, joined, sent } in visited.into_iter().flatten() {
             let counts = joined.map(|(view, end)| recipient.counts(&view, end)).transpose()?;
             result.counts = counts.map(|counts| counts.total());
