@@ -46,17 +46,20 @@ impl Timeline {
         let Page { mut entries, rest } =
             viewer.page(floor..end.log_end, Scan { direction, display, filter, limit })?;
         entries.reverse();
-        let has_earlier = wanted_from < floor
-            && (viewer.view.gap(stay)?.is_some()
-                || !viewer.view.log(wanted_from..floor, direction, Display::Quiet, 1)?.is_empty());
+        let has_earlier = rest.is_some()
+            || wanted_from < floor
+                && (viewer.view.gap(stay)?.is_some()
+                    || !viewer
+                        .view
+                        .log(wanted_from..floor, direction, Display::Quiet, 1)?
+                        .is_empty());
 
         let start = entries.first().map_or(end.log_end, |first| first.log_index);
         // A client that has just joined is told to look further back, unless it has the very start.
         let is_cut = matches!(window.start, Start::Returning { .. })
             && shown_until == LogIndex::MIN
             && entries.first().is_some_and(|first| first.event.type_name() != "m.room.create");
-        let mut timeline =
-            Self { entries, limited: rest.is_some() || has_earlier || is_cut, start };
+        let mut timeline = Self { entries, limited: has_earlier || is_cut, start };
         timeline.cut_after(timeline.last_farewell(window));
         if ask.style == Style::StateBefore {
             timeline.leave_out_losers(window)?;

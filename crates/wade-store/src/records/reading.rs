@@ -55,18 +55,17 @@ impl Store {
         numbers: &[u64],
         cache: Option<&RowCache>,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        let read = |numbers: &[u64]| {
-            let each = Vec::from_iter(numbers.iter().map(|&number| params![room, number]));
-            self.database
-                .query_each(table.layout().get, &each)?
-                .into_iter()
-                .map(Row::read)
-                .collect()
+        let read = |sql, each: Vec<_>| {
+            self.database.query_each(sql, &each)?.into_iter().map(Row::read).collect()
         };
-        match cache {
-            Some(cache) => cache.blocks(table, room, numbers, read),
-            None => read(numbers),
-        }
+        let Some(cache) = cache else {
+            let each = numbers.iter().map(|&number| params![room, number]);
+            return read(table.layout().get, each.collect());
+        };
+        cache.blocks(table, room, numbers, |runs| {
+            let each = runs.iter().map(|it| params![room, it.start, it.end - 1, it.end - it.start]);
+            read(table.layout().forward, each.collect())
+        })
     }
 
     /// Those of `numbers` that there are.

@@ -8,7 +8,12 @@
 //! A reader reserves an entry *before* it asks the database. A flush cancels the reservation, so
 //! that a row that was read before the flush cannot be put in after it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use quick_cache::{
     Weighter,
@@ -20,6 +25,10 @@ use crate::{Result, numbers::RoomNumber};
 
 /// Enough for the hashes and verdicts of a room with 400,000 state events, and most of the events.
 const BYTES: u64 = 192 << 20;
+
+/// A row that holds one record is read with its neighbours, as SQLite would read their page. Events
+/// that came together are shown together, and a state's nodes are written together.
+const READ_TOGETHER: u64 = 16;
 
 /// About what an entry, or a row in it, costs beside its bytes.
 const OVERHEAD: usize = 64;
@@ -45,35 +54,37 @@ impl Default for RowCache {
 }
 
 impl RowCache {
-    /// Those of the blocks `numbers` that exist. `read` is asked once, for all that are not here.
+    /// Those of the blocks `numbers` that exist. `read` is asked once, for the runs of blocks in
+    /// which some are not here.
     pub(crate) fn blocks(
         &self,
         table: Table,
         room: RoomNumber,
         numbers: &[u64],
-        read: impl FnOnce(&[u64]) -> Result<Vec<(u64, Vec<u8>)>>,
+        read: impl FnOnce(&[Range<u64>]) -> Result<Vec<(u64, Vec<u8>)>>,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        let (mut found, mut missing, mut reserved) = (Vec::new(), Vec::new(), Vec::new());
+        let key = |number| Key::Block(table, room, number);
+        let (mut found, mut missing) = (Vec::new(), BTreeSet::new());
         for &number in numbers {
-            // Waiting for another reader's reservation while holding some could deadlock.
-            match self.0.get_value_or_guard(&Key::Block(table, room, number), Some(Duration::ZERO))
-            {
-                GuardResult::Value(rows) => {
-                    found.extend(rows.first().map(|it| (number, it.clone())))
-                }
-                GuardResult::Timeout => missing.push(number),
-                GuardResult::Guard(entry) => {
-                    missing.push(number);
-                    reserved.push((number, entry));
-                }
+            match self.0.get(&key(number)) {
+                Some(rows) => found.extend(rows.first().map(|it| (number, it.clone()))),
+                None => _ = missing.insert(number),
             }
         }
-        let read = read(&missing)?;
+        let length = if table.layout().records_per_block == 1 { READ_TOGETHER } else { 1 };
+        let starts = BTreeSet::from_iter(missing.iter().map(|number| number - number % length));
+        let runs = Vec::from_iter(starts.into_iter().map(|start| start..start + length));
+        // Waiting for another reader's reservation while holding some could deadlock.
+        let reserve = |number| match self.0.get_value_or_guard(&key(number), Some(Duration::ZERO)) {
+            GuardResult::Guard(entry) => Some((number, entry)),
+            GuardResult::Value(_) | GuardResult::Timeout => None,
+        };
+        let reserved = Vec::from_iter(runs.iter().cloned().flatten().filter_map(reserve));
+        let read = BTreeMap::from_iter(read(&runs)?);
         for (number, entry) in reserved {
-            let block = read.iter().find(|(its_number, _)| *its_number == number);
-            _ = entry.insert(block.into_iter().map(|(_, block)| block.clone()).collect());
+            _ = entry.insert(read.get(&number).cloned().into_iter().collect());
         }
-        found.extend(read);
+        found.extend(read.into_iter().filter(|(number, _)| missing.contains(number)));
         Ok(found)
     }
 
@@ -126,7 +137,7 @@ mod tests {
     #[test]
     fn a_row_that_was_read_before_a_flush_is_not_kept_after_it() {
         let (cache, table, fields) = (RowCache::default(), Table::Log, NamedTable::Fields);
-        let overtaken = |_: &[u64]| {
+        let overtaken = |_: &[Range<u64>]| {
             cache.follow(vec![(table, ROOM, 7, b"new".into())], [].into_iter());
             Ok(vec![(7, b"old".into())])
         };
@@ -139,5 +150,16 @@ mod tests {
         };
         cache.first_named(fields, ROOM, overtaken).unwrap();
         assert!(cache.first_named(fields, ROOM, || Ok([].into())).unwrap().is_empty());
+    }
+
+    #[test]
+    fn an_event_is_read_with_its_neighbours() {
+        let (cache, table) = (RowCache::default(), Table::Events);
+        let all = |runs: &[Range<u64>]| {
+            Ok(runs.iter().cloned().flatten().map(|number| (number, vec![number as u8])).collect())
+        };
+        assert_eq!(cache.blocks(table, ROOM, &[18], all).unwrap(), [(18, vec![18])]);
+        let found = cache.blocks(table, ROOM, &[16, 31, 32], |_| Ok(vec![])).unwrap();
+        assert_eq!(found, [(16, vec![16]), (31, vec![31])]);
     }
 }
