@@ -76,14 +76,22 @@ fn traffic_keeps_its_rate_and_never_bans_a_speaker() {
 }
 
 #[test]
-fn chaos_has_every_kind_of_fault() {
+fn chaos_and_failover_have_every_kind_of_fault_between_them() {
     // The complaint about an unknown kind lists the known ones, each between backticks.
     let complaint = serde_json::from_str::<Kind>(r#""?""#).unwrap_err().to_string();
-    let known = complaint.split('`').skip(3).step_by(2).count();
-    for (name, least) in [("chaos", 200), ("chaos-short", known)] {
+    let known = complaint.split('`').skip(3).step_by(2);
+    let known = known.map(|name| serde_json::from_value::<Kind>(name.into()).unwrap());
+    let (replicated, ordinary): (Vec<_>, Vec<_>) =
+        known.partition(|kind| kind.strikes_replicated());
+    for (name, known, least) in [
+        ("chaos", &ordinary, 200),
+        ("chaos-short", &ordinary, ordinary.len()),
+        ("failover", &replicated, 20),
+        ("failover-short", &replicated, replicated.len()),
+    ] {
         let faults = scenario(name).faults;
         let kinds: HashSet<_> = faults.iter().map(|faults| faults.kind as usize).collect();
-        assert_eq!(kinds.len(), known, "{name}");
+        assert_eq!(kinds, known.iter().map(|&kind| kind as usize).collect(), "{name}");
         assert!(faults.iter().map(|faults| faults.times).sum::<usize>() >= least, "{name}");
     }
 }
