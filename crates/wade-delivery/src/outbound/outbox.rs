@@ -128,8 +128,10 @@ impl Outbox {
                 self.awaiting_delegates.push(peer.clone());
                 Next::Delegate
             }
-            Some(_) if self.consigned.contains_key(peer) => Next::Nothing,
-            Some(_) => Next::Transaction,
+            Some(_) => {
+                self.recall(peer);
+                Next::Transaction
+            }
             None => {
                 if self.news.destinations.contains(peer) && !self.news.route.reaches(peer) {
                     self.caught_up.insert(peer.clone());
@@ -243,6 +245,14 @@ impl Outbox {
             let owed_from = |start| destinations.owed(peer, start..*end);
             let owed = iter::successors(owed_from(self.cursor(peer)), |it| owed_from(it.end));
             report.backlog += owed.map(|it| u64::from(it.end.0 - it.start.0)).sum::<u64>();
+        }
+    }
+
+    /// Takes back what delegates still hold for `peer`. Their report may be as late as their
+    /// slowest peer, and what is to follow must neither wait for it nor overtake.
+    fn recall(&mut self, peer: &OwnedServerName) {
+        if let Some(until) = self.consigned.remove(peer) {
+            self.recalled.insert(peer.clone(), until);
         }
     }
 

@@ -94,12 +94,13 @@ fn a_peer_goes_back_to_the_delegates_once_its_backlog_is_delivered() {
 }
 
 #[test]
-fn a_farewell_is_not_left_to_delegates_and_follows_what_is() {
+fn a_removal_is_not_left_to_delegates_and_neither_waits_for_nor_overtakes_what_is() {
     let mut story = Story::new().with_delegates();
     story.outbox(1, &["a"]);
     story.room("!room", 3, &[("a", 0, Some(2))]);
-    assert_eq!(story.wait(SECOND), []);
-    assert_eq!(story.report(0..1, |_| by("wade")), sent("a", 1..2));
+    assert_eq!(story.wait(Duration::ZERO), sent("a", 0..2));
+    assert_eq!(story.report(0..1, |_| by("wade")), []);
+    assert_eq!(story.answer("a", Taken), []);
 }
 
 #[test]
