@@ -8,7 +8,7 @@ use std::{
 };
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
-use wade_graph::{Event, EventIndex, Graph};
+use wade_graph::{Event, EventHash, EventIndex, Graph};
 use wade_store::rooms::{Display, EventMeta, LogIndex};
 
 use crate::{Disclosed, JoinBoundary, Outgoing, Result, View};
@@ -170,7 +170,7 @@ impl View {
         }
         older.sort_unstable();
 
-        let mut missed = Missed::default();
+        let (mut missed, mut rejected) = (Missed::default(), HashSet::new());
         for (log_index, event) in
             older.into_iter().chain(rows.iter().map(|r| (r.log_index, r.event)))
         {
@@ -179,10 +179,16 @@ impl View {
             }
             missed.end = log_index.next();
             missed.has_more = missed.end < within.end;
-            if !theirs.contains(&event) && !self.meta(event)?.is_only_shown_at(log_index) {
-                missed.events.extend(self.worth_passing_on(event, peer)?);
+            let meta = self.meta(event)?;
+            if !theirs.contains(&event)
+                && !meta.is_only_shown_at(log_index)
+                && let Some(copy) = self.worth_passing_on(event, peer)?
+            {
+                rejected.extend(meta.is_rejected().then(|| copy.hash()));
+                missed.events.push(copy);
             }
         }
+        leave_out_uncited(&mut missed.events, &rejected);
         Ok(missed)
     }
 
@@ -260,9 +266,20 @@ impl View {
         peer: &LaggingPeer<'_>,
     ) -> Result<Option<Disclosed>> {
         let (event, meta) = (self.event(index)?, self.meta(index)?);
-        let is_worth = !peer.join_boundary.is_after(&event)
-            && !self.is_history(&event, &meta)
-            && !meta.is_rejected();
+        let is_worth = !peer.join_boundary.is_after(&event) && !self.is_history(&event, &meta);
         if is_worth { self.readable_copy_for(peer.server, event) } else { Ok(None) }
     }
+}
+
+/// Of the `rejected` among `events`, which have parents first, keeps only those that the others
+/// descend from. A peer cannot authorize those others without them, and has no use for the rest.
+fn leave_out_uncited(events: &mut Vec<Disclosed>, rejected: &HashSet<EventHash>) {
+    let mut cited = HashSet::new();
+    for event in std::mem::take(events).into_iter().rev() {
+        if !rejected.contains(&event.hash()) || cited.contains(event.id()) {
+            cited.extend(event.prev_events().iter().cloned());
+            events.push(event);
+        }
+    }
+    events.reverse();
 }
