@@ -2,8 +2,9 @@
 //!
 //! After a start only peers can tell whether it is. So the first request for a room waits until a
 //! few of them have named their heads and we hold those, but only for a while: most starts lose
-//! nothing, and a partition must not silence our users. A standby that takes over a database
-//! which cannot have gone back does not repeat that.
+//! nothing, and a partition must not silence our users. Nor must an event in the backlog that is slow
+//! to be authorized: to have seen a peer's whole backlog is enough to know whether any of it is ours.
+//! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
 //! takes.
@@ -13,7 +14,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use futures_util::{StreamExt, future, stream::FuturesUnordered};
 use ruma::OwnedEventId;
 use tokio::{
-    sync::Semaphore,
+    sync::{Notify, Semaphore},
     task::JoinSet,
     time::{self, Instant},
 };
@@ -71,7 +72,13 @@ impl CatchUp {
             if let Ok(true) = this.store.read(move |store| store.is_checked(&id)).await {
                 return;
             }
-            let (began, level) = (Instant::now(), this.attempt(&room, timeout).await);
+            let (began, seen_all) = (Instant::now(), Notify::new());
+            // The other peers still have their time, since they may have more.
+            let has_seen_enough = future::join(seen_all.notified(), time::sleep(timeout));
+            let level = tokio::select! {
+                level = this.attempt(&room, timeout, &seen_all) => level,
+                _ = has_seen_enough => Ok(LevelWith::Some),
+            };
             let (room, took) = (room.id(), began.elapsed());
             match level {
                 Ok(LevelWith::Nobody) => {
@@ -110,7 +117,8 @@ impl CatchUp {
         let (began, mut was_level_with_some) = (Instant::now(), false);
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
-            let level = self.attempt(&room, timeout).await.unwrap_or(LevelWith::Nobody);
+            let level =
+                self.attempt(&room, timeout, &Notify::new()).await.unwrap_or(LevelWith::Nobody);
             // A peer whose heads we cannot get may be slow, and gets another chance. But it may
             // be lying, and must not silence our users for good.
             let is_enough =
@@ -126,7 +134,12 @@ impl CatchUp {
 
     /// Asks some peers for their heads and fetches those. Each peer has `timeout` to answer, and
     /// then the room may stand still for as long.
-    async fn attempt(&self, room: &Room, timeout: Duration) -> Result<LevelWith> {
+    async fn attempt(
+        &self,
+        room: &Room,
+        timeout: Duration,
+        seen_all: &Notify,
+    ) -> Result<LevelWith> {
         let turn = self.turns.acquire().await;
         let Peers { wade, plain, we_are_out } = peers_of(room, &self.shared).await?;
         // Those that we joined through are known to have been alive. Some places are kept for
@@ -142,7 +155,8 @@ impl CatchUp {
         let answers = ask_for_heads(peers.into_iter().take(ASKED).map(round), timeout).await;
         drop(turn);
 
-        let fetch = answers.iter().map(|(round, heads)| fetch_heads(round, heads, timeout));
+        let fetch =
+            answers.iter().map(|(round, heads)| fetch_heads(round, heads, timeout, seen_all));
         Ok(match &future::join_all(fetch).await[..] {
             fetched if !fetched.contains(&true) => LevelWith::Nobody,
             fetched if fetched.contains(&false) => LevelWith::Some,
@@ -164,10 +178,15 @@ async fn ask_for_heads(
 }
 
 /// Says whether we have all of `heads` in the end.
-async fn fetch_heads(round: &Round, heads: &[OwnedEventId], timeout: Duration) -> bool {
+async fn fetch_heads(
+    round: &Round,
+    heads: &[OwnedEventId],
+    timeout: Duration,
+    seen_all: &Notify,
+) -> bool {
     let fetch = async {
         loop {
-            match round.catch_up_with(heads, timeout).await {
+            match round.catch_up_with(heads, timeout, seen_all).await {
                 Ok(is_level) => break is_level,
                 // A disk that is full may be old too, and we would sign as soon as it had room.
                 Err(Failure::Room(Error::Store(_))) => time::sleep(DISK_RETRY).await,

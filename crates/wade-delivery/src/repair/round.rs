@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
-use tokio::time;
+use tokio::{sync::Notify, time};
 use wade_graph::{Event, EventHash, Graph, Verified};
 use wade_keys::{Route, Witnesses};
 use wade_protocol::Extension;
@@ -141,14 +141,18 @@ impl Round {
     }
 
     /// Gets what we lack of `heads` at once, and waits for their ancestors unless the room stands
-    /// still for `timeout`. Says whether we have them all.
+    /// still for `timeout`. Says whether we have them all. `seen_all` is notified as soon as nothing
+    /// that the peer has is unknown to us.
     pub(super) async fn catch_up_with(
         &self,
         heads: &[OwnedEventId],
         timeout: Duration,
+        seen_all: &Notify,
     ) -> Result<bool> {
-        if self.shared.peer_clients.keys.shares(&self.peer, Extension::Heads) {
-            self.pull(heads).await?;
+        if self.shared.peer_clients.keys.shares(&self.peer, Extension::Heads)
+            && self.pull(heads).await?
+        {
+            seen_all.notify_one();
         }
         self.fetch(self.difference(heads).await?).await?;
         let mut status = self.room.watch();
@@ -176,7 +180,7 @@ impl Round {
         };
         let pull = async {
             self.let_streams_deliver().await;
-            self.pull(heads).await
+            self.pull(heads).await.map(drop)
         };
         tokio::select! {
             outcome = come => outcome,
@@ -207,12 +211,19 @@ impl Round {
     }
 
     /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
-    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<()> {
+    /// Says whether we have seen all that the peer has, though some of it may still be pending.
+    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<bool> {
+        let has_seen_all = self.pull_pages(heads).await;
+        self.shared.peer_clients.backlogs.end(&self.room);
+        has_seen_all
+    }
+
+    async fn pull_pages(&self, heads: &[OwnedEventId]) -> Result<bool> {
         let (mut last, mut idle_pages) = (Vec::new(), 0);
         for _ in 0..MAX_PAGES {
             let _turn = self.shared.pulling.take(self.room.id()).await;
             if self.difference(heads).await?.lacking.is_empty() {
-                break;
+                return Ok(true);
             }
             let before = self.room.status().log_end;
             let page = self.source(&self.peer).missed(last).await?;
@@ -226,11 +237,14 @@ impl Round {
             } else if page.has_more {
                 self.shared.peer_clients.backlogs.expect_more(&self.room);
             }
-            if !page.has_more || idle_pages == MAX_IDLE_PAGES {
+            if !page.has_more {
+                // A peer that knows none of our events cannot tell what we lack, and gives nothing.
+                return Ok(count > 0);
+            } else if idle_pages == MAX_IDLE_PAGES {
                 break;
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Gets the heads themselves. The room then asks for their parents, as for any event's.

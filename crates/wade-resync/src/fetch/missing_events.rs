@@ -41,6 +41,9 @@ const WALK_AFTER_A_SHORT_PAGE: u32 = 128;
 /// A peer could serve an endless backlog of its own making.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
+/// How soon a search that has given way to a backlog notices that the backlog has ended.
+const LOOK_AGAIN: Duration = Duration::from_millis(400);
+
 const REMEMBERED: usize = 4096;
 
 #[derive(Debug)]
@@ -183,7 +186,7 @@ impl Gaps {
             if let Some(until) = self.backlog_until.filter(|&until| now < until)
                 && self.searches.get(&event).is_some_and(may_wait)
             {
-                self.agenda.set(&event, until);
+                self.agenda.set(&event, until.min(now + LOOK_AGAIN));
                 continue;
             }
             effects.extend(self.strand(now, &event));

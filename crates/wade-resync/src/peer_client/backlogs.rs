@@ -36,6 +36,13 @@ impl Backlogs {
         is_full
     }
 
+    /// No more pages are coming, so whatever the room still lacks must be asked for.
+    pub fn end(&self, room: &Room) {
+        if let Some(until) = self.0.lock().get_mut(room.id()) {
+            *until = Instant::now().min(*until);
+        }
+    }
+
     /// Until when the room can expect another page.
     pub(crate) fn flows_until(&self, room: &RoomId) -> Option<Instant> {
         self.0.lock().get(room).copied()

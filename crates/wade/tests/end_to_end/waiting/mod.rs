@@ -2,5 +2,6 @@
 
 mod much_state;
 mod refusals;
+mod restarts;
 mod sources;
 mod timeline;
