@@ -69,18 +69,27 @@ pub struct Parts {
     pub rosters: Rosters,
     pub inbox: Inbox,
     pub edus: EduQueue,
+    /// During partial state, in a room with up to this many other servers, we push to each ourselves.
+    pub newcomer_pushes_up_to: usize,
 }
 
 impl Delivery {
     /// Resumes from the cursors in the store. The depot is for what others have us deliver.
     pub async fn start(parts: Parts) -> wade_store::Result<(Self, DelegateService)> {
-        let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox, edus } = parts;
+        let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox, edus, .. } =
+            parts;
         let cursors = store.read(Store::delivery_cursors).await?;
         let (inputs, incoming) = mpsc::channel(MAX_INPUTS);
         let delegates = Delegates::new(us.clone(), rosters, transport.clone(), inputs.clone());
         spawn_service(
             "new events to deliver",
-            follow(rooms.clone(), gossip, delegates.clone(), inputs.clone()),
+            follow(
+                rooms.clone(),
+                gossip,
+                delegates.clone(),
+                parts.newcomer_pushes_up_to,
+                inputs.clone(),
+            ),
         );
         spawn_service("new EDUs to deliver", follow_edus(edus.clone(), inputs.clone()));
         let driver = Driver {
@@ -122,13 +131,27 @@ fn intervals() -> Intervals {
     }
 }
 
-async fn follow(rooms: Rooms, gossip: Gossip, delegates: Delegates, inputs: mpsc::Sender<Input>) {
+async fn follow(
+    rooms: Rooms,
+    gossip: Gossip,
+    delegates: Delegates,
+    newcomer_pushes_up_to: usize,
+    inputs: mpsc::Sender<Input>,
+) {
     loop {
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
             let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
-            let Status { outbox_end: end, destinations, .. } = status;
-            let news = News { end, destinations, route, carriage };
+            let Status { outbox_end: end, destinations, state, .. } = status;
+            // It takes seconds to find out that a server has failed to pass an event on, and a
+            // newcomer's first words cannot wait for that (journal/never-kept-waiting.md).
+            let news = if state.is_partial()
+                && destinations.servers().nth(newcomer_pushes_up_to).is_none()
+            {
+                News { end, destinations, ..News::default() }
+            } else {
+                News { end, destinations, route, carriage }
+            };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }

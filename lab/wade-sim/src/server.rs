@@ -88,6 +88,7 @@ impl Server {
             registration.mode = 'open'
             limits.rate_limits = false
             federation.relay_above = {relay_above}
+            federation.newcomer_pushes_up_to = {relay_above}
             federation.chunks_above = {chunks_above}
             federation.extensions = {}
             federation.repair = {}",

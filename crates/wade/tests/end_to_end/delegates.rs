@@ -7,7 +7,7 @@ use wade_graph::Verified;
 use wade_protocol::delegation::{Delegation, Request, Task};
 
 use crate::{
-    harness::{Answer, Puppet, Speaks, World, eventually},
+    harness::{Answer, Puppet, Server, Speaks, World, eventually},
     joining::{Pen, converge, push},
     repairing::Member,
 };
@@ -28,6 +28,7 @@ struct Scene {
 pub(crate) async fn wade_in_large_rooms(world: &World) -> Member {
     let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
     server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
+    server.set("federation.newcomer_pushes_up_to", 0);
     Member::of(server.started().await, gate).await
 }
 
@@ -202,6 +203,22 @@ async fn a_newcomer_is_heard_after_its_join_by_peers_to_which_it_pushes_nothing(
         let theirs = pushed.iter().filter(|event| event["sender"] == newcomer.user.id);
         let kinds = Vec::from_iter(theirs.map(|event| event["type"].as_str().unwrap()));
         assert_eq!(kinds, ["m.room.member", "m.room.message"]);
+    }
+}
+
+#[tokio::test]
+async fn a_newcomer_that_can_reach_everybody_itself_does_not_rely_on_its_resident_to_be_heard() {
+    let scene = Scene::new().await;
+    let mut newcomer = Server::new(&scene.world);
+    newcomer.set("federation.relay_above", 0).start().await;
+    let bob = newcomer.user("bob").await;
+    [&scene.hub, &scene.delegate].into_iter().for_each(|member| member.gate.hold("/state"));
+    bob.join(&scene.room, scene.hub.name()).await;
+    bob.say(&scene.room, "Hello").await;
+
+    scene.all_hear("Hello").await;
+    for puppet in &scene.crowd {
+        assert_eq!(puppet.bearers_of(saying("Hello")), [newcomer.name()]);
     }
 }
 
