@@ -32,6 +32,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [A costly resolution runs in the background](resolving-in-the-background.md)
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
+- [Nobody waits for a third server](never-kept-waiting.md)
 - [Backfilled events are authorized by the state at our join](authorizing-history.md)
 
 ## Joining

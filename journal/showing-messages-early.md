@@ -39,8 +39,8 @@ With the states withheld, later messages used to wait for as long as the peer di
 The first rule was "a message waits a second, for whatever reason". It had to be changed five times.
 
 - **A message must not pass a parent that is merely on its way.** After a partition the newest message arrives first,
-  and its sender's earlier ones would all be too late for the sync timeline. So a backlog still delays live messages:
-  see [deep forks](merging-deep-forks.md).
+  and its sender's earlier ones would all be too late for the sync timeline. So it waits longer for that, and
+  [not for ever](never-kept-waiting.md).
 - **But it may pass a parent whose key is being sought.** Witnesses are asked for a key only when its owner has been
   silent for 3 s, and in 8 of 30 seeds of `wild` a newcomer read nothing for about 4 s or more. The one that we traced had this
   cause. That server's later messages need the key too, so they cannot overtake.

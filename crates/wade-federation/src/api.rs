@@ -28,6 +28,7 @@ pub(crate) mod peer;
 mod query;
 mod read_limiter;
 mod send;
+mod servers;
 mod state;
 mod welcome;
 
@@ -181,6 +182,7 @@ impl Api {
                 .serve(state::states)
                 .serve(chunk::chunk)
                 .serve(feed::feed)
+                .serve(servers::servers)
                 .serve(gossip::stream),
             ExtensionMode::Plain => routes,
         }

@@ -1,12 +1,18 @@
 //! Which servers may do what with a room, and how a refusal reads.
 
+use std::time::Duration;
+
 use http::StatusCode;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
+use tokio::time;
 use wade_http::MatrixError;
 use wade_rooms::{Access, Error, Removal, Room, Rooms, View};
 
 /// Unstable, but the only one that Synapse sends and expects.
 const PARTIAL_STATE: &str = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
+
+/// How long a newcomer's first request waits for its join to reach us.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whatever stops a request, on its way to being a [`MatrixError`].
 pub(crate) struct Denial(MatrixError);
@@ -42,6 +48,14 @@ impl From<Error> for Denial {
             }
             Error::Store(error) => MatrixError::internal(error),
         })
+    }
+}
+
+/// Waits a while for `server` to enter the room, since its request may have overtaken its join.
+pub(crate) async fn await_join_of(rooms: &Rooms, room: &RoomId, server: &ServerName) {
+    if let Some(room) = rooms.get(room) {
+        let is_in = room.until(|status| status.destinations.contains(server));
+        time::timeout(JOIN_TIMEOUT, is_in).await.ok();
     }
 }
 

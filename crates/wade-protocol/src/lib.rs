@@ -13,6 +13,7 @@ pub mod gossip;
 pub mod heads;
 pub mod manifest;
 pub mod missed;
+pub mod servers;
 pub mod states;
 
 pub use self::extension::{Extended, Extension, ExtensionMode, Extensions, PREFER};

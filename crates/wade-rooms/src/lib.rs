@@ -54,8 +54,8 @@ pub use self::tests::play_random_room;
 pub use self::{
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, MemberBatch, Members, Removal, Stop,
-        is_dummy,
+        Arrival, Authenticity, Backfilled, Gap, History, KeySearch, MemberBatch, Members, Removal,
+        Stop, is_dummy,
     },
     error::{Error, Result},
     import::{Import, Imported},

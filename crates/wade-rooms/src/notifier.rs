@@ -27,11 +27,15 @@ impl Notifier {
     pub(crate) fn report(&self, room: &RoomId, before: Option<&Status>, now: &Status) {
         let nobody = Destinations::default();
         self.by_server.follow(room, before.map_or(&nobody, |b| &b.destinations), &now.destinations);
-        // A change of state may have changed the destinations or the ACL.
-        if before.is_none_or(|b| b.outbox_end != now.outbox_end || b.state != now.state) {
+        // A change of state may have changed the ACL.
+        let may_reach_others = before.is_none_or(|before| {
+            before.state != now.state
+                || now.destinations.changed_since(&before.destinations).next().is_some()
+        });
+        if may_reach_others || before.is_some_and(|before| before.outbox_end != now.outbox_end) {
             self.deliveries.mark(room);
         }
-        if before.is_none_or(|before| before.state != now.state) {
+        if may_reach_others {
             self.destination_changes.mark(room);
             self.device_lists.mark(room);
         }

@@ -1,6 +1,6 @@
 //! The handle through which a room is changed and read.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId,
@@ -14,8 +14,8 @@ use wade_store::rooms::ClientTransaction;
 
 use crate::full_state::full;
 use crate::{
-    Arrival, Authenticity, Backfilled, CatchingUp, Error, History, Lacking, Members, Result,
-    StateIds, Status, View,
+    Arrival, Authenticity, Backfilled, CatchingUp, Error, History, KeySearch, Lacking, Members,
+    Result, StateIds, Status, View,
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
     notifier::Notifier,
@@ -48,6 +48,8 @@ pub struct JoinAnswer {
     /// The state before the join.
     pub state: Vec<EventHash>,
     pub members: Members,
+    /// When the user asked to join.
+    pub asked: Instant,
 }
 
 /// A peer's word on the state before an event.
@@ -222,13 +224,17 @@ impl Room {
     /// Begins a participation in the room. If one of our users is in it already, the join is instead
     /// received like any event, and may still be pending when this returns.
     pub async fn join(&self, answer: JoinAnswer) -> Result<()> {
-        let JoinAnswer { join, resident, via, state, members } = answer;
+        let JoinAnswer { join, resident, via, state, members, asked } = answer;
         let state = StateIds::Whole(state.into_iter().collect()).into();
         let state = match self.make_state(State::EMPTY, state).await? {
             Ok(state) => state,
             Err(_) => return Err(Error::invalid("the state at the join has unusable events")),
         };
-        self.writer.call(move |engine| engine.join(join, resident, via, state, members)).await
+        let join = move |engine: &mut Engine| {
+            engine.hurry_first_messages(asked);
+            engine.join(join, resident, via, state, members)
+        };
+        self.writer.call(join).await
     }
 
     /// [`Self::store_outliers`], and then adds the `listed` members to `members`.
@@ -374,10 +380,15 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
-    /// Says that a peer has served a missing event whose key we do not have. Finding it takes seconds
-    /// if its owner is silent, and later messages are shown meanwhile.
-    pub async fn pass_keyless_parent(&self, parent: OwnedEventId) -> Result<()> {
-        self.update(move |engine| engine.pass_keyless_parent(&parent)).await
+    /// Takes a witness's word that `servers` are in the room too. Full state needs nobody's word.
+    pub async fn add_listed_servers(&self, servers: Vec<OwnedServerName>) -> Result<()> {
+        self.update(move |engine| engine.add_listed_servers(&servers)).await
+    }
+
+    /// Says that a peer has served a missing event whose key we do not have. Later messages are shown
+    /// meanwhile. If the `search` has failed, we ask for the state before the event's children instead.
+    pub async fn report_keyless(&self, id: OwnedEventId, search: KeySearch) -> Result<()> {
+        self.update(move |engine| engine.report_keyless(&id, search)).await
     }
 
     /// Records that peers count the [unconfirmed](Status::unconfirmed) `event`.

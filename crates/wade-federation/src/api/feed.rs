@@ -3,10 +3,9 @@
 //! Nothing is kept between pages. Each is found by going through the few seconds of log since the
 //! join again, which also tells what the earlier ones have carried.
 
-use std::{collections::HashSet, io::Write, sync::Arc, time::Duration};
+use std::{collections::HashSet, io::Write, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
-use tokio::time;
 use wade_graph::{Event, EventIndex, Graph};
 use wade_http::{JsonStream, MatrixError};
 use wade_protocol::feed::{Page, Request};
@@ -15,14 +14,11 @@ use wade_rooms::{Display, JoinBoundary, LogIndex, Rooms, View};
 use super::{
     Streams,
     events::{as_seen_by, walk_back},
-    gate::{Result, read_as_member},
+    gate::{Result, await_join_of, read_as_member},
     large_answer::Length,
     peer::Peer,
     state::held,
 };
-
-/// The first request sets out together with `send_join`.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// About ten seconds of the busiest room. By then the join is no news.
 const MAX_ROWS: usize = 3000;
@@ -43,9 +39,9 @@ pub(crate) async fn feed(
     Peer(origin): Peer,
     Request { room_id, join, from, .. }: Request,
 ) -> wade_http::Result<JsonStream> {
-    if let Some(room) = rooms.get(&room_id).filter(|_| from == 0) {
-        let is_in = room.until(|status| status.destinations.contains(&origin));
-        time::timeout(JOIN_TIMEOUT, is_in).await.ok();
+    // The first request sets out together with `send_join`.
+    if from == 0 {
+        await_join_of(&rooms, &room_id, &origin).await;
     }
     // The turn comes first, so that pages do not pile up in memory while they wait for one.
     read_as_member(&rooms, &room_id, &origin, |_, _| Ok(())).await?;

@@ -4,11 +4,12 @@ mod confirmation;
 mod fast_join;
 mod feed;
 mod resume;
+mod server_list;
 mod sweep;
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use ruma::{
@@ -39,8 +40,8 @@ use crate::handshake_event;
 /// A resident that will not omit the members of a huge room needs minutes to gather them.
 const FIRST_BYTE: Duration = Duration::from_secs(300);
 
-/// A larger answer has more owners to ask for their keys.
-const KEY_TIMEOUT_PER_EVENT: Duration = Duration::from_micros(200);
+/// The owners of keys are asked about a hundred at a time, and each takes three round trips.
+const TIMEOUT_PER_KEY: Duration = Duration::from_millis(3);
 
 /// Without these a room seems more open than it is: a client would send its secrets in the clear.
 const VITAL: [StateEventType; 3] = [
@@ -119,7 +120,8 @@ impl Remote {
         tracing::debug!(room = %join.room, user = %join.user, "joining");
         self.greet(&via);
         let make = |server| self.make_join(&wish, server);
-        let conclude = |sent| self.enter(sent, &via);
+        let asked = Instant::now();
+        let conclude = |sent| self.enter(sent, &via, asked);
         let send = |join| {
             on_sending();
             self.send_join(join)
@@ -144,7 +146,7 @@ impl Remote {
         Ok(Sent { signed, answer, prefetch })
     }
 
-    async fn enter(&self, sent: Sent, via: &[OwnedServerName]) -> Result<()> {
+    async fn enter(&self, sent: Sent, via: &[OwnedServerName], asked: Instant) -> Result<()> {
         let Sent {
             signed: Signed { server: resident, version, event: join, .. },
             answer,
@@ -180,11 +182,14 @@ impl Remote {
             };
             let state = listed.iter().map(|listed| listed.hash).collect();
             let (join, resident, via) = (join.clone(), resident.clone(), via.to_vec());
-            Ok(room.join(JoinAnswer { join, resident, via, state, members }).await?)
+            Ok(room.join(JoinAnswer { join, resident, via, state, members, asked }).await?)
         };
         enter.await.map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
         spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
+        if room.status().state.is_partial() {
+            spawn(server_list::complete(self.peer_clients.clone(), room.clone(), resident.clone()));
+        }
         if let Some(feed) = feed {
             feed.pour_into(room.clone());
         } else if answer.index.servers.len() >= sweep::FEWEST_SERVERS {
@@ -286,7 +291,7 @@ async fn way_in(
             joined(keys).await;
             way.without_waiting()
         }
-        None => way.waiting_longer(KEY_TIMEOUT_PER_EVENT * answer.index.count() as u32),
+        None => way.waiting_longer(TIMEOUT_PER_KEY * answer.index.key_count() as u32),
     }
 }
 

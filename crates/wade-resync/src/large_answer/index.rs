@@ -115,6 +115,11 @@ impl Index {
         self.places.len()
     }
 
+    /// How many different keys have signed its events.
+    pub fn key_count(&self) -> usize {
+        self.key_count
+    }
+
     pub(crate) fn keys(&self) -> Vec<KeyNeed> {
         let keys =
             self.keys.iter().flat_map(|(server, ids)| ids.iter().map(move |id| (server, id)));

@@ -14,7 +14,7 @@ use wade_graph::{Body, Verified};
 use wade_keys::verify::{self, Refused};
 use wade_limits::sizes;
 use wade_net::{FederationRequest, Limits};
-use wade_rooms::{NeededAs, View};
+use wade_rooms::{KeySearch, NeededAs, View};
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -71,8 +71,8 @@ impl PeerClient {
                 let limits = Limits { max_bytes: sizes::EVENT_ANSWER as u64, ..LIMITS };
                 let request = get_event::v1::Request::new(id.clone());
                 let pdu = self.send_within(request, limits).await?.pdu;
-                self.report_if_keyless(&id, &pdu).await?;
-                asked_for = Some(id);
+                self.report_if_keyless(&id, &pdu, KeySearch::UnderWay).await?;
+                asked_for = Some((id, pdu.clone()));
                 (vec![pdu], copies)
             }
             Question::AuthChain(id) => {
@@ -86,21 +86,29 @@ impl PeerClient {
         };
         let size = pdus.len();
         let mut events = self.clients.verifier.sift(&self.way_in(), &self.room, pdus).await?;
+        if let Some((id, pdu)) = asked_for.as_ref().filter(|_| events.is_empty()) {
+            self.report_if_keyless(id, pdu, KeySearch::Failed).await?;
+        }
         events.retain(|event| copies == Copies::Any || event.body() == Body::Intact);
-        events.retain(|event| asked_for.as_ref().is_none_or(|id| id == event.id()));
+        events.retain(|event| asked_for.as_ref().is_none_or(|(id, _)| id == event.id()));
         Ok(Answer { size, events })
     }
 
-    /// Tells the room if `pdu` is a parent that it lacks, and that will have to wait for a key.
-    async fn report_if_keyless(&self, id: &EventId, pdu: &RawValue) -> Result<()> {
+    /// Tells the room if `pdu` is an event that it lacks, and that no key at hand verifies.
+    async fn report_if_keyless(
+        &self,
+        id: &EventId,
+        pdu: &RawValue,
+        search: KeySearch,
+    ) -> Result<()> {
         let needed_as = self.room.watch().borrow().missing.get(id).map(|it| it.needed_as);
-        if needed_as == Some(NeededAs::Parent)
+        if needed_as.is_some_and(|needed_as| needed_as != NeededAs::Hole)
             && let Ok(event) = verify::parse(self.room.version(), self.room.id(), pdu)
             && event.id() == id
             && let [Err(Refused::KeyUnavailable { .. })] =
                 self.clients.verifier.check(&self.way_in(), vec![event])[..]
         {
-            self.room.pass_keyless_parent(id.to_owned()).await?;
+            self.room.report_keyless(id.to_owned(), search).await?;
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ use self::{
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
         heads::RoomHeads, pending::Pending, resolve::Merges, sender_order::SenderOrder,
-        soft_failure::SoftFailures, tips::TipTracker,
+        soft_failure::SoftFailures, stalled_timeline::StalledMessages, tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -44,7 +44,7 @@ use self::{
 pub use self::{
     backfill::history::{Backfilled, Gap, History, Stop},
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
-    receive::intake::Arrival,
+    receive::{intake::Arrival, pending::KeySearch},
     send::{merge::is_dummy, removals::Removal},
 };
 pub(crate) use self::{
@@ -70,6 +70,7 @@ pub(crate) struct Engine {
     current: CurrentState,
     merges: Merges,
     early: EarlyMessages,
+    stalled: StalledMessages,
     soft_failures: Saved<SoftFailures>,
     sender_order: SenderOrder,
 
@@ -115,6 +116,7 @@ impl Engine {
             current,
             merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
+            stalled: StalledMessages::default(),
             soft_failures: Saved::load(&cache, "soft failures")?,
             sender_order: SenderOrder::load(&cache)?,
             join,
@@ -149,7 +151,7 @@ impl Engine {
     #[rustfmt::skip]
     fn save_parts(&mut self) {
         let Self {
-            version: _, identity: _, merges: _, early: _, announced: _, buffer,
+            version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
             departures, removals, confirmation, catching_up,
@@ -187,7 +189,10 @@ impl Engine {
 
     /// When there will be more to do without any new input, as of a turn that ended `now`.
     pub(crate) fn next_due(&self, now: Instant) -> Option<Instant> {
-        self.early.next_due().into_iter().chain(self.merges.next_due(now)).min()
+        [self.early.next_due(), self.stalled.next_due(), self.merges.next_due(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub(crate) fn edit_state(&mut self, state: State, edits: Edits) -> Result<State> {

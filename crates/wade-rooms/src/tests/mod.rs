@@ -23,6 +23,7 @@ mod removals;
 mod returns;
 mod server;
 mod soft_failure;
+mod stalled_timeline;
 mod state_unavailable;
 mod stories;
 mod synapse;

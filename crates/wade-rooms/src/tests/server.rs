@@ -126,8 +126,14 @@ impl Server {
 
     /// Lets the messages that are waiting for a state wait for as long as they may.
     pub(super) fn wait_a_moment(&mut self) {
-        self.engine.show_overdue_messages(Instant::now()).unwrap();
-        self.engine.show_overdue_messages(much_later()).unwrap();
+        self.wait_for(Duration::from_secs(1));
+    }
+
+    /// Lets the messages that are waiting do so for `time`.
+    pub(super) fn wait_for(&mut self, time: Duration) {
+        let now = Instant::now();
+        self.engine.show_overdue_messages(now).unwrap();
+        self.engine.show_overdue_messages(now + time).unwrap();
         self.run();
     }
 

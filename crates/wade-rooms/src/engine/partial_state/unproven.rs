@@ -25,6 +25,8 @@ impl Engine {
         if copy.body() == Body::Intact {
             self.buffer.restore(event, Pdu::clone(copy))?;
         }
+        // It may have been asked for as a parent, and no answer will bring it now that it is held.
+        self.pending.stored(copy.id());
         self.authenticate(event, Authenticity::Upheld)
     }
 

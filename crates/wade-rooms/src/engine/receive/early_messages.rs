@@ -9,9 +9,9 @@
 //! Nothing else follows from being shown early. The message is no head, and state events and
 //! redactions take effect only once they are authorized.
 //!
-//! A message does not pass a parent that is merely still on its way, since its sender's earlier
-//! messages would then be too late for the sync timeline. It does pass one whose key is still being
-//! sought, since later messages from that server need the key too.
+//! A message waits longer for an ancestor that is [missing](super::stalled_timeline), since that may
+//! be its sender's earlier message, which would then be too late for the sync timeline. That does not
+//! go for a parent whose key is still being sought: later messages from that server need the key too.
 
 use std::{
     collections::VecDeque,
@@ -59,15 +59,12 @@ impl Engine {
         }
     }
 
-    /// Lets messages pass a missing parent that we have been served and cannot verify yet.
-    pub(crate) fn pass_keyless_parent(&mut self, parent: &EventId) {
-        self.pending.mark_keyless(parent);
-    }
-
     /// Whether each parent of `event` is in the graph, or waits for nothing but a state or a key.
     pub(crate) fn lacks_only_state(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
-            if !self.pending.is_waiting_for_state(parent) && !self.pending.is_keyless(parent) {
+            if !self.pending.is_waiting_for_state(parent)
+                && self.pending.key_search(parent).is_none()
+            {
                 let found = self.buffer.find_meta(parent)?;
                 if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
                     return Ok(false);
@@ -79,16 +76,24 @@ impl Engine {
 
     /// Shows the messages that have waited long enough. Call it at the end of each turn.
     pub(crate) fn show_overdue_messages(&mut self, now: Instant) -> Result<()> {
+        self.pass_missing_events(now)?;
         while let Some(id) = self.early.pop_overdue(now) {
-            let Some(arrival) = self.arrival_of(&id) else { continue };
-            let Some((index, meta)) = self.buffer.find_meta(&id)? else { continue };
-            let event = self.buffer.event(index)?;
-            if meta.log_index.or(meta.shown_early).is_none()
-                && self.may_be_shown_early(&event)?
-                && self.display(&event, arrival)? == Display::Live
-            {
-                self.show_early(&event)?;
-            }
+            self.show_early_if_allowed(&id)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn show_early_if_allowed(&mut self, id: &EventId) -> Result<()> {
+        let Some(arrival) = self.arrival_of(id) else { return Ok(()) };
+        let Some((index, meta)) = self.buffer.find_meta(id)? else { return Ok(()) };
+        let event = self.buffer.event(index)?;
+        // If its sender's clock was put back, only its ancestors can tell which event is the later.
+        if meta.log_index.or(meta.shown_early).is_none()
+            && self.deeper_one_shown(&event)?.is_none()
+            && self.may_be_shown_early(&event)?
+            && self.display(&event, arrival)? == Display::Live
+        {
+            self.show_early(&event)?;
         }
         Ok(())
     }

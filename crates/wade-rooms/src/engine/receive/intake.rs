@@ -2,13 +2,13 @@
 
 use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 
-use ruma::{EventId, ServerName};
+use ruma::{EventId, OwnedEventId, ServerName};
 use wade_graph::{Body, Event, Graph, Pdu, Verified};
 
 use super::{
     authorize::{AuthMode, Basis},
     merge_queue::{Payer, Waiter},
-    pending::Waiting,
+    pending::{KeySearch, Waiting},
     quotas::{MISSING_WEIGHT, weight},
 };
 use crate::{
@@ -92,6 +92,13 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// See [`crate::Room::report_keyless`].
+    pub(crate) fn report_keyless(&mut self, id: &EventId, search: KeySearch) {
+        if self.pending.missing.contains_key(id) {
+            self.pending.mark_keyless(id, search);
+        }
     }
 
     /// How many of the events that `events` cite they will have to wait for.
@@ -231,6 +238,11 @@ impl Engine {
             Err(lacking) => {
                 let request = self.request(NeededAs::Auth, copy, origin);
                 lacking.iter().for_each(|id| self.pending.request(id, request.clone()));
+                if let Some(search) =
+                    lacking.iter().filter_map(|id| self.pending.key_search(id)).max()
+                {
+                    self.pending.mark_keyless(copy.id(), search);
+                }
                 Ok(None)
             }
         }
@@ -306,10 +318,18 @@ impl Engine {
             self.wait_for_state(event);
         } else {
             self.request_parents(event, origin)?;
+            // A parent that we cannot verify is as good as lost, and the room may have built on it.
+            let is_lost =
+                |id: &OwnedEventId| self.pending.key_search(id) == Some(KeySearch::Failed);
+            if event.prev_events().iter().any(is_lost) && self.lacks_only_state(event)? {
+                self.pending.boundary_events.insert(event.id().to_owned(), origin.to_owned());
+            }
             if self.pending.boundary_events.contains_key(event.id())
                 || self.lacks_only_state(event)?
             {
                 self.wait_for_state(event);
+            } else if arrival == Arrival::Pushed {
+                self.wait_for_missing_events(event);
             }
         }
         self.announce()

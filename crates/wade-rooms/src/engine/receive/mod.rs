@@ -14,5 +14,6 @@ mod quotas;
 pub(super) mod resolve;
 pub(super) mod sender_order;
 pub(super) mod soft_failure;
+pub(super) mod stalled_timeline;
 pub(super) mod tips;
 pub(super) mod trace;

@@ -1,6 +1,6 @@
 //! The events that wait for others, and what they wait for.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 use wade_graph::{Body, EventHash, Pdu, Verified};
@@ -29,11 +29,20 @@ pub(crate) struct Pending {
     /// Missing events that are sought though nothing waits for them, and whom each is charged to.
     holes: HashMap<OwnedEventId, MissingEvent>,
     hole_quota: FairList,
-    /// The missing events that a peer has served, and whose key we have yet to find.
-    keyless: HashSet<OwnedEventId>,
+    /// The events that a peer has served, and that cannot be stored for want of their own key or of
+    /// an auth event's.
+    keyless: HashMap<OwnedEventId, KeySearch>,
 
     pub(crate) missing: imbl::OrdMap<OwnedEventId, MissingEvent>,
     pub(crate) boundary_events: imbl::OrdMap<OwnedEventId, OwnedServerName>,
+}
+
+/// How far the search for an event's key has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeySearch {
+    UnderWay,
+    /// Its owner, the notaries and the witnesses have all had their time.
+    Failed,
 }
 
 pub(crate) struct Waiting {
@@ -47,6 +56,8 @@ pub(crate) struct Waiting {
     is_cited: bool,
     /// It has all its ancestors that are needed, and waits only for the state before one of them.
     is_waiting_for_state: bool,
+    /// It is on the list of [`super::stalled_timeline`], or has been.
+    is_stalled: bool,
     is_ready: bool,
     is_saved: bool,
 }
@@ -175,6 +186,7 @@ impl Pending {
                 is_needed: false,
                 is_cited: false,
                 is_waiting_for_state: false,
+                is_stalled: false,
                 is_ready: false,
                 is_saved: false,
             }
@@ -255,6 +267,7 @@ impl Pending {
 
     fn stop_seeking(&mut self, id: &EventId) {
         self.missing.remove(id);
+        self.keyless.remove(id);
         if let Some(hash) = self.holes.remove(id).and_then(|_| EventHash::of(id)) {
             self.hole_quota.remove(hash);
         }
@@ -338,16 +351,31 @@ impl Pending {
         is_news
     }
 
-    pub(crate) fn is_keyless(&self, id: &EventId) -> bool {
-        self.keyless.contains(id) && self.missing.contains_key(id)
+    /// Says whether that is news.
+    pub(crate) fn mark_stalled(&mut self, id: &EventId) -> bool {
+        self.events.get_mut(id).is_some_and(|it| !std::mem::replace(&mut it.is_stalled, true))
     }
 
-    pub(crate) fn mark_keyless(&mut self, id: &EventId) {
-        if self.keyless.len() > 2 * self.missing.len() {
-            self.keyless.retain(|id| self.missing.contains_key(id));
+    /// Whether `id` is pending, and so is an event that another server of the room answers for.
+    pub(crate) fn waits_with_other_servers(&self, id: &EventId) -> bool {
+        self.get(id).is_some_and(|it| self.quotas.has_charged_others_than(it.charge.payer()))
+    }
+
+    /// `None` unless the event is known to lack a key.
+    pub(crate) fn key_search(&self, id: &EventId) -> Option<KeySearch> {
+        self.keyless.get(id).copied()
+    }
+
+    /// Has whatever waits for the event looked at again, if this is news.
+    pub(crate) fn mark_keyless(&mut self, id: &EventId, search: KeySearch) {
+        if self.keyless.len() > 2 * self.waiters.len() {
+            self.keyless.retain(|id, _| self.waiters.contains_key(id));
         }
-        if self.missing.contains_key(id) && self.keyless.insert(id.to_owned()) {
-            self.children_of(id).iter().for_each(|(child, _)| self.look_again(child));
+        if self.key_search(id) < Some(search)
+            && let Some(waiters) = self.waiters.get(id).cloned()
+        {
+            self.keyless.insert(id.to_owned(), search);
+            waiters.iter().for_each(|waiter| self.look_again(waiter));
         }
     }
 

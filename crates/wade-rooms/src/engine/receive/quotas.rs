@@ -89,6 +89,10 @@ impl Quotas {
         quota.allows(own + weight, all + weight)
     }
 
+    pub(super) fn has_charged_others_than(&self, payer: &ServerName) -> bool {
+        self.members.in_all() > self.members.of(payer)
+    }
+
     pub(super) fn check_pushed(&self, origin: &ServerName, weight: usize) -> Result<()> {
         match self.in_room.contains(origin) {
             true => self.members.check(origin, weight),

@@ -85,17 +85,8 @@ impl Engine {
     /// Whether a later event of the same sender has been shown. Depth alone would not say: honest
     /// servers count on from their parents' depths, so one liar can pull everyone's down.
     pub(crate) fn is_overtaken(&mut self, event: &Pdu) -> Result<bool> {
-        let Some(skips) = self.sender_order.skips.filter(|skips| event.depth() < skips.deepest)
-        else {
-            return Ok(false);
-        };
-        let sender = SenderKey::of(event.sender());
-        let shown = match self.unflushed(skips)?.get(&sender) {
-            Some(&shown) => Some(shown),
-            None => self.cache().store.last_shown(self.cache().number, sender)?,
-        };
-        let LastShown { depth, time, .. } = last_shown(event, self.log.end());
-        let Some(shown) = shown.filter(|shown| shown.depth > depth) else { return Ok(false) };
+        let Some(shown) = self.deeper_one_shown(event)? else { return Ok(false) };
+        let time = last_shown(event, self.log.end()).time;
         if shown.time >= time {
             return Ok(true);
         }
@@ -104,6 +95,20 @@ impl Engine {
             !trace.is_broken
                 && trace.in_graph.iter().all(|&(log_index, _)| log_index != shown.log_index)
         }))
+    }
+
+    /// The last event of the same sender that was shown, if it is deeper than `event`.
+    pub(super) fn deeper_one_shown(&mut self, event: &Pdu) -> Result<Option<LastShown>> {
+        let Some(skips) = self.sender_order.skips.filter(|skips| event.depth() < skips.deepest)
+        else {
+            return Ok(None);
+        };
+        let sender = SenderKey::of(event.sender());
+        let shown = match self.unflushed(skips)?.get(&sender) {
+            Some(&shown) => Some(shown),
+            None => self.cache().store.last_shown(self.cache().number, sender)?,
+        };
+        Ok(shown.filter(|shown| shown.depth > event.depth()))
     }
 
     /// The row at `log_index` has put `event` into the sync timeline.

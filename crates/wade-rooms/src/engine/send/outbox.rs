@@ -108,6 +108,15 @@ impl Engine {
         Ok(())
     }
 
+    /// See [`crate::Room::add_listed_servers`]. They are owed what those on the resident's list are.
+    pub(crate) fn add_listed_servers(&mut self, servers: &[OwnedServerName]) {
+        for server in servers {
+            if self.join.is_partial() && !self.outbox.destinations.contains(server) {
+                self.entitle(server, Span { start: self.outbox.floor(), end: None });
+            }
+        }
+    }
+
     /// At the end of a resync: the servers that the resident did not list are owed everything
     /// that our users have sent since the join.
     pub(crate) fn complete_destinations(&mut self, at_join: State) -> Result<()> {

@@ -183,6 +183,23 @@ async fn a_list_cut_short_is_completed_by_a_plain_server_that_only_the_user_name
 }
 
 #[tokio::test]
+async fn a_server_that_the_resident_did_not_list_hears_the_newcomer_during_partial_state() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let unlisted = Puppet::new(&scene.world).await;
+    unlisted.join(&scene.room, scene.hub.name()).await;
+    converge(&scene.cleo, &scene.ada, &scene.room).await;
+    scene.ada.say(&scene.room, "Nothing to see").await;
+    scene.liar.falsify("/send_join/", |answer| answer["servers_in_room"] = json!([]));
+    [&scene.liar, &scene.witness].into_iter().for_each(|gate| gate.hold("/state"));
+
+    scene.bob.join(&scene.room, &format!("{}&via={}", scene.hub.name(), scene.honest.name())).await;
+    scene.bob.say(&scene.room, "Hello").await;
+
+    unlisted.is_pushed(|event| event["content"]["body"] == "Hello").await;
+    assert!(!scene.newcomer.log().contains("the room has full state"));
+}
+
+#[tokio::test]
 async fn a_resident_that_claims_to_have_sent_every_member_is_checked_all_the_same() {
     let scene = Scene::new(Speaks::Wade).await;
     scene.lie(Vec::new(), Vec::new()).await;

@@ -26,7 +26,7 @@ use ruma::{
 };
 use serde_json::{Value, json};
 use wade_graph::Verified;
-use wade_protocol::{chunk, delegation, feed, gossip, heads, missed, states};
+use wade_protocol::{chunk, delegation, feed, gossip, heads, missed, servers, states};
 
 use self::Conduct::{Acts, Flagged, Refused, Same};
 use super::{Pen, converge, is_partial, pdu, promote, public_room, push};
@@ -304,6 +304,9 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
         }
         "POST /org.riverbendcommons.feed" => {
             (Same, peer.ask(us, feed::Request::new(room, id, 0)).await)
+        }
+        "GET /org.riverbendcommons.servers" => {
+            (Refused, peer.ask(us, servers::Request::new(room)).await)
         }
         "POST /org.riverbendcommons.states" => {
             let landmark = json!({ "event": id, "digest": "A".repeat(43) });

@@ -166,6 +166,7 @@ impl Scene {
                 Some(json!({ "heads": [] })),
                 last,
             ),
+            way("GET /unstable/org.riverbendcommons.servers/{}", &[room], "", None, "servers"),
             way("POST /unstable/org.riverbendcommons.states/{}", &[room], "", Some(states), last),
             way(
                 "POST /unstable/org.riverbendcommons.feed/{}",

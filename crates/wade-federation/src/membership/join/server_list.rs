@@ -1,0 +1,54 @@
+//! Checking the resident's list of the room's servers with the witnesses.
+//!
+//! Until the state is full, our users' events go only to the servers on that list. A resident that
+//! leaves one out, or has not heard of it, would keep it from hearing them for minutes.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use ruma::OwnedServerName;
+use wade_keys::Witnesses;
+use wade_limits::sizes;
+use wade_net::Limits;
+use wade_protocol::servers::{MAX_SERVERS, Request};
+use wade_resync::{
+    failure::{Failure, Result},
+    peer_client::PeerClients,
+};
+use wade_rooms::Room;
+
+/// One honest answer is enough, and the resync makes up for it if none comes.
+const ASKED: usize = 3;
+const LIMITS: Limits =
+    Limits { timeout: Duration::from_secs(10), max_bytes: sizes::SERVER_LIST as u64 };
+
+/// Only Wade witnesses are asked, since a plain one could answer only with the whole state.
+pub(super) async fn complete(clients: PeerClients, room: Room, resident: OwnedServerName) {
+    let Ok(witnesses) = Witnesses::of(&room).await else { return };
+    let ask = async |witness| {
+        if let Err(failure) = add_servers_of(witness, &clients, &room).await {
+            tracing::debug!(room = %room.id(), "a witness did not list the servers: {failure}");
+        }
+    };
+    join_all(witnesses.with_digests(&clients.keys, &resident).into_iter().take(ASKED).map(ask))
+        .await;
+}
+
+async fn add_servers_of(
+    witness: &OwnedServerName,
+    clients: &PeerClients,
+    room: &Room,
+) -> Result<()> {
+    let request = Request::new(room.id().to_owned());
+    let answer = clients.transport.send_within(witness, request, LIMITS).await;
+    let listed = answer.map_err(Failure::at(witness))?.servers.into_iter().take(MAX_SERVERS);
+    let status = room.status();
+    let is_new =
+        |server: &OwnedServerName| *server != status.us && !status.destinations.contains(server);
+    let new = Vec::from_iter(listed.chain([witness.clone()]).filter(is_new));
+    if !new.is_empty() {
+        tracing::info!(room = %room.id(), %witness, count = new.len(), "a witness knows more servers");
+        room.add_listed_servers(new).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,103 @@
+//! Going on with the timeline when events are missing (journal/never-kept-waiting.md).
+//!
+//! In a busy room every new message soon descends from any event that we lack, and there is no end
+//! to the reasons why one can be late: its server or its key is out of reach, it is one of a long
+//! backlog, or a peer withholds it. So a message that has waited too long is [shown
+//! early](super::early_messages) whatever it waits for, after those of its ancestors that we hold.
+//!
+//! That has a price. If its sender's earlier messages are among the missing, they go only into
+//! `/messages`. So nothing is passed while all that waits came from one server, as in a
+//! conversation between two: the price would then be paid to show what it hides.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use ruma::{EventId, OwnedEventId};
+use wade_graph::Event;
+
+use crate::{Result, engine::Engine};
+
+/// Time to fetch a few hundred events. It leaves half of the promised 3 s for the message's journey
+/// and for fetching its sender's key and membership.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+
+/// A user who has asked to join has been waiting since then, so the first messages wait only until
+/// this long after that.
+const FIRST_MESSAGE_BY: Duration = Duration::from_millis(2200);
+/// Even those give a parent that they have overtaken this long to arrive.
+const SHORTEST_WAIT: Duration = Duration::from_millis(200);
+
+/// The pushed messages that wait for a missing event, in the order in which they came.
+#[derive(Default)]
+pub(crate) struct StalledMessages {
+    /// Those that began to wait in this turn.
+    new: Vec<OwnedEventId>,
+    /// The rest, each with the time until which it may wait.
+    waiting: VecDeque<(Instant, OwnedEventId)>,
+    asked_to_join: Option<Instant>,
+}
+
+impl StalledMessages {
+    pub(crate) fn next_due(&self) -> Option<Instant> {
+        self.waiting.front().map(|&(due, _)| due)
+    }
+
+    fn due(&self, now: Instant) -> Instant {
+        let first_due = self.asked_to_join.map(|asked| asked + FIRST_MESSAGE_BY);
+        match first_due.filter(|&due| now < due + LONGEST_WAIT / 2) {
+            Some(due) => due.clamp(now + SHORTEST_WAIT, now + LONGEST_WAIT),
+            None => now + LONGEST_WAIT,
+        }
+    }
+
+    fn pop_overdue(&mut self, now: Instant) -> Option<OwnedEventId> {
+        let due = self.due(now);
+        self.waiting.extend(self.new.drain(..).map(|id| (due, id)));
+        self.waiting.pop_front_if(|(due, _)| *due <= now).map(|(_, id)| id)
+    }
+}
+
+impl Engine {
+    /// Records when the user asked for the join that begins this participation.
+    pub(crate) fn hurry_first_messages(&mut self, asked_to_join: Instant) {
+        self.stalled.asked_to_join = Some(asked_to_join);
+    }
+
+    /// Records that a pending event waits for an ancestor that is not here, or not stored yet.
+    pub(super) fn wait_for_missing_events(&mut self, event: &Event) {
+        if event.state_key().is_none() && self.pending.mark_stalled(event.id()) {
+            self.stalled.new.push(event.id().to_owned());
+        }
+    }
+
+    pub(super) fn pass_missing_events(&mut self, now: Instant) -> Result<()> {
+        while let Some(message) = self.stalled.pop_overdue(now) {
+            if self.pending.waits_with_other_servers(&message) {
+                for id in self.give_up_waiting(&message) {
+                    self.show_early_if_allowed(&id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts `message` and its pending ancestors as waiting only for a state, so that later messages
+    /// pass them too. Returns those for which that is news, parents first.
+    fn give_up_waiting(&mut self, message: &EventId) -> Vec<OwnedEventId> {
+        let (mut passed, mut path) = (Vec::new(), Vec::new());
+        if self.pending.mark_waiting_for_state(message) {
+            path.push(message.to_owned());
+        }
+        while let Some(last) = path.last() {
+            let event = self.pending.get(last).map(|waiting| waiting.event.clone());
+            let mut parents = event.iter().flat_map(|event| event.prev_events());
+            match parents.find(|parent| self.pending.mark_waiting_for_state(parent)) {
+                Some(parent) => path.push(parent.clone()),
+                None => passed.extend(path.pop()),
+            }
+        }
+        passed
+    }
+}

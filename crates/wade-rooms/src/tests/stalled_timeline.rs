@@ -1,0 +1,118 @@
+//! A timeline goes on although events are missing.
+
+use std::time::{Duration, Instant};
+
+use ruma::OwnedEventId;
+
+use super::{
+    latecomers::{MALLORY, ada_joins, chatter, follow, room},
+    model::{FOUNDER, Model, member, message},
+    server::Server,
+};
+use crate::{Display, JoinBoundary, KeySearch, LaggingPeer, LogIndex};
+
+const TOO_LONG: Duration = Duration::from_secs(2);
+
+/// Ada's server has full state.
+fn in_a_conversation() -> (Server, Model) {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    (server, model)
+}
+
+fn said<const N: usize>(model: &mut Model, senders: [&str; N]) -> [OwnedEventId; N] {
+    senders.map(|sender| model.add(message(sender, "hello")))
+}
+
+#[test]
+fn messages_pass_missing_ones_which_come_later_unless_their_own_sender_has_passed_them() {
+    let (mut server, mut model) = in_a_conversation();
+    let start = model.order.len();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    follow(&mut server, &model, start);
+    let [overtaken, late, first, second] = said(&mut model, [FOUNDER, "@bo:far", FOUNDER, MALLORY]);
+    [&second, &first].into_iter().for_each(|id| server.push(&model, id));
+
+    server.wait_for(TOO_LONG);
+    assert!(server.shown(Display::Live).ends_with(&[first.clone(), second.clone()]));
+    let [third] = said(&mut model, [MALLORY]);
+    server.push(&model, &third);
+    server.wait_a_moment();
+    server.resync(&model);
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Live).ends_with(&[first, second, third, late]));
+    assert!(server.shown(Display::Quiet).contains(&overtaken));
+}
+
+#[test]
+fn in_a_conversation_with_one_server_nothing_passes_its_backlog() {
+    let (mut server, mut model) = in_a_conversation();
+    let backlog = said(&mut model, [FOUNDER; 3]);
+    server.push(&model, &backlog[2]);
+
+    server.wait_for(TOO_LONG);
+    server.resync(&model);
+
+    assert!(server.shown(Display::Live).ends_with(&backlog));
+}
+
+#[test]
+fn after_a_slow_join_the_first_messages_wait_less() {
+    let (mut server, mut model) = in_a_conversation();
+    let [_, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);
+    [&first, &second].into_iter().for_each(|id| server.push(&model, id));
+
+    server.engine.hurry_first_messages(Instant::now() - Duration::from_secs(2));
+    server.wait_for(Duration::from_millis(300));
+
+    assert!(server.shown(Display::Live).ends_with(&[first, second]));
+}
+
+#[test]
+fn the_state_is_asked_for_before_each_child_of_a_parent_whose_key_nobody_has() {
+    let mut model = room();
+    let old = model.add(message(MALLORY, "long ago"));
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let mut cite_it = |server: &mut Server| {
+        let parents = [model.heads(), vec![old.clone()]].concat();
+        let child = model.add_after(message(FOUNDER, "remember that?"), &parents, &[]);
+        server.push(&model, &child);
+        child
+    };
+    let first = cite_it(&mut server);
+    server.engine.report_keyless(&old, KeySearch::UnderWay);
+    server.run();
+    assert!(server.engine.status().boundary_events.is_empty());
+
+    server.engine.report_keyless(&old, KeySearch::Failed);
+    let second = cite_it(&mut server);
+
+    for child in [&first, &second] {
+        assert!(server.engine.status().boundary_events.contains_key(child));
+        server.supply_state(&model, child);
+    }
+    assert!(server.shown(Display::Live).ends_with(&[first, second]));
+    // The parent is still sought, in case its key turns up.
+    server.resync(&model);
+    server.assert_agrees(&model);
+}
+
+#[test]
+fn a_backlog_has_the_rejected_events_that_the_room_has_built_on_and_no_others() {
+    let (mut server, mut model) = in_a_conversation();
+    let (known, start) = (model.heads(), model.order.len());
+    let mut trespass = |text| model.add_after(message("@eve:rogue", text), &known, &[]);
+    let (cited, _) = (trespass("cited"), trespass("ignored"));
+    let child = model.add_after(message(FOUNDER, "who?"), std::slice::from_ref(&cited), &[]);
+    follow(&mut server, &model, start);
+
+    let (hub, join_boundary) = (ruma::server_name!("hub"), JoinBoundary::default());
+    let peer = LaggingPeer { server: hub, known: &known, join_boundary };
+    let missed = server.view().missed_by(&peer, LogIndex::MIN..LogIndex::MAX, 10).unwrap();
+
+    assert_eq!(Vec::from_iter(missed.events.iter().map(|it| it.id().to_owned())), [cited, child]);
+}

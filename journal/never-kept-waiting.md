@@ -1,0 +1,34 @@
+# Nobody waits for a third server
+
+## The problem
+
+The lab's scenario [`wild`](../docs/lab.md#wild) draws a room, its servers and its faults from a seed, and fails any wait of over
+3 s between servers that are up and connected. On quiet machines 19 of its first 30 seeds passed (`0a5b72e`). The other eleven
+lost nothing and ended in the right state, but somebody waited: for live messages, to be heard after a join, or to read after one.
+
+Each wait that we traced was between two servers that could reach each other, on account of a third that was slow, silent or lying.
+The rule is that **a third server may delay only its own events.**
+
+## Where the rule was broken
+
+| who waited | for which third server | now |
+|---|---|---|
+| every reader | one that had an ancestor of the next message, or the key to it | A message is [shown early](showing-messages-early.md) after 1.5 s, whatever it waits for. |
+| every change of state | a dead one, whose event the room had built on and whose key nobody had | Once the search for the key has failed, we ask for the state before the event's children. |
+| a newcomer's first words | a neighbour or a delegate that did not pass them on | During partial state we push to each server ourselves, if there are no more than 256. |
+| the same | a resident that left servers off its list | Up to three Wade witnesses are [asked for theirs](../docs/extensions.md). |
+| an event that we push ourselves | a delegate that had the peer's earlier events, and reports only when its slowest peer has answered | We take those back, and push them too. |
+| a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
+
+## Passing a missing event
+
+This one has a price. If the missing event is an earlier message of the same sender, it is too late for the sync timeline when it
+comes, and goes only into `/messages` (limit 7 of [the design](../docs/design.md)).
+
+| option | |
+|---|---|
+| Never pass a missing parent | What we had. One event that a peer withholds stops a whole timeline for a minute. |
+| Pass it after the 700 ms that a state gets | Tried before, and [given up](showing-messages-early.md#what-failed): a short backlog is still on its way by then. |
+| Pass it after 1.5 s, but not while all that waits came from one server | Chosen. A few hundred events can be fetched in that time, and a conversation between two servers keeps every message. |
+
+A newcomer has spent part of its 3 s on the join, so its first messages wait only until 2.2 s after the user asked to join.
