@@ -61,6 +61,10 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 
 - [Device lists across a partial join](device-lists.md)
 
+## Operating
+
+- [A purged room is erased after a restart](moderation.md)
+
 ## Testing
 
 - [The lab](the-lab.md)

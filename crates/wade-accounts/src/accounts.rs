@@ -77,7 +77,7 @@ impl Accounts {
         Ok(self.store.read(move |store| store.is_admin_token_spent(token)).await?)
     }
 
-    async fn create_in(
+    pub(crate) async fn create_in(
         &self,
         mut batch: Batch,
         user_id: &UserId,
@@ -135,6 +135,19 @@ impl Accounts {
     pub async fn deactivate(&self, user_id: &UserId) -> Result<()> {
         let mut batch = Batch::default();
         batch.deactivate_account(user_id);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    /// The account has no password until it is given one.
+    pub async fn reactivate(&self, user_id: &UserId) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.reactivate_account(user_id);
+        Ok(self.store.commit(batch).await.map(drop)?)
+    }
+
+    pub async fn set_role(&self, user_id: &UserId, role: Role) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_admin(user_id, role == Role::Admin);
         Ok(self.store.commit(batch).await.map(drop)?)
     }
 

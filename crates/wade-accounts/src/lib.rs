@@ -5,12 +5,14 @@
 mod accounts;
 mod openid;
 mod passwords;
+mod registration_tokens;
 mod sessions;
 mod tokens;
 
 pub use self::{
     accounts::{Accounts, PasswordProof, Role},
     openid::OpenIdTokens,
-    sessions::{NewSession, Sessions, Started},
+    registration_tokens::{RegistrationTokens, TokenLimits},
+    sessions::{Authenticated, NewSession, Sessions, Started},
     tokens::Tokens,
 };

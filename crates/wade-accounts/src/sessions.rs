@@ -39,6 +39,14 @@ pub struct Started {
     pub tokens: Tokens,
 }
 
+/// Whom an access token stands for.
+#[derive(Clone, Debug)]
+pub struct Authenticated {
+    pub user_id: OwnedUserId,
+    pub device_id: OwnedDeviceId,
+    pub is_suspended: bool,
+}
+
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Sessions {
@@ -86,11 +94,7 @@ impl Sessions {
     }
 
     /// The device that an access token stands for.
-    pub async fn authenticate(
-        &self,
-        token: &str,
-        address: Address,
-    ) -> Result<(OwnedUserId, OwnedDeviceId)> {
+    pub async fn authenticate(&self, token: &str, address: Address) -> Result<Authenticated> {
         let (hash, now) = (hash(token), now());
         let device = self.find(hash).await?.ok_or_else(|| unknown_token(false))?;
         if device.token_expiry.is_some_and(|expiry| expiry <= now) {
@@ -110,7 +114,8 @@ impl Sessions {
                 recording.await.ok();
             }
         }
-        Ok((device.user_id, device.device_id))
+        let Device { user_id, device_id, is_suspended, .. } = device;
+        Ok(Authenticated { user_id, device_id, is_suspended })
     }
 
     async fn find(&self, hash: TokenHash) -> Result<Option<Device>> {
@@ -164,6 +169,13 @@ impl Sessions {
         for device in self.devices(user).await?.iter().filter(|device| chosen(&device.device_id)) {
             remove(&mut batch, device);
         }
+        self.commit(user, batch).await
+    }
+
+    /// It holds for all of the user's sessions at once, and for later ones.
+    pub async fn set_suspended(&self, user: &UserId, is_suspended: bool) -> Result<()> {
+        let mut batch = Batch::default();
+        batch.set_suspended(user, is_suspended);
         self.commit(user, batch).await
     }
 

@@ -3,25 +3,41 @@
 use axum::extract::FromRef;
 use http::StatusCode;
 use ruma::{
-    OwnedUserId,
+    OwnedUserId, ServerName, UserId,
     api::{
         auth_scheme::{AccessToken, AuthScheme},
         error::ErrorCode,
     },
 };
+use subtle::ConstantTimeEq;
 use wade_accounts::{Accounts, Role, Sessions};
 use wade_http::{Caller, Incoming, MatrixError, Result};
 use wade_limits::{Payer, sizes};
 
-/// A caller with a valid access token, whose account has [`Role::Admin`] at this moment.
+/// The [`Operator`], or a user whose account has [`Role::Admin`] at this moment and is not suspended.
 #[derive(Clone, Debug)]
 pub(crate) struct Admin {
     pub user_id: OwnedUserId,
 }
 
+/// Whoever can read the token in the data folder, as the command line does. They have no account.
+#[derive(Clone)]
+pub struct Operator {
+    token: String,
+    /// For the log and for limits. Nobody can register it, since it has a capital letter.
+    user_id: OwnedUserId,
+}
+
+impl Operator {
+    pub fn new(server_name: &ServerName, token: String) -> Self {
+        let user_id = UserId::parse_with_server_name("Operator", server_name);
+        Self { token, user_id: user_id.expect("the server's name leaves room for users") }
+    }
+}
+
 impl<S: Sync> Caller<S> for Admin
 where
-    (Sessions, Accounts): FromRef<S>,
+    (Operator, Sessions, Accounts): FromRef<S>,
 {
     const NEEDS_BODY: bool = false;
     const BODY_LIMIT: usize = sizes::USER_REQUEST;
@@ -30,15 +46,26 @@ where
         let token = AccessToken::extract_authentication(request.http()).map_err(|error| {
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
         })?;
-        let (sessions, accounts) = <(Sessions, Accounts)>::from_ref(services);
-        let (user_id, _) = sessions.authenticate(&token, request.address()).await?;
-        match accounts.role(&user_id).await? {
-            Role::Admin => Ok(Self { user_id }),
-            Role::User => Err(MatrixError::forbidden("You are not an admin of this server")),
+        let (operator, sessions, accounts) = FromRef::from_ref(services);
+        let Operator { token: operators, user_id } = operator;
+        if operators.as_bytes().ct_eq(token.as_bytes()).into() {
+            return Ok(Self { user_id });
+        }
+        let session = Sessions::authenticate(&sessions, &token, request.address()).await?;
+        match Accounts::role(&accounts, &session.user_id).await? {
+            Role::Admin if !session.is_suspended => Ok(Self { user_id: session.user_id }),
+            _ => Err(MatrixError::forbidden("You are not an admin of this server")),
         }
     }
 
     fn payer(&self, _: &S) -> Option<Payer> {
         Some(Payer::User(self.user_id.clone()))
+    }
+}
+
+impl Admin {
+    /// Leaves a line in the log, so that admins can see what each other have done.
+    pub(crate) fn did(&self, what: impl std::fmt::Display) {
+        tracing::info!("{} {what}", self.user_id);
     }
 }

@@ -4,14 +4,24 @@
 //! anything about a room: it asks the crates that do.
 
 mod admin;
+mod history;
+mod media;
+mod page;
+mod redaction;
+mod reports;
+mod rooms;
 mod routes;
 mod server;
 mod services;
 mod status;
+mod tokens;
+mod users;
 
 use axum::Router;
 
 pub use self::{
+    admin::Operator,
+    redaction::Redactions,
     services::Services,
     status::{Activity, Monitor, disk::free_bytes},
 };

@@ -6,13 +6,49 @@
 use http::Method;
 use wade_http::Routes;
 
-use crate::{server, services::Services, status};
+use crate::{media, redaction, reports, rooms, server, services::Services, status, tokens, users};
 
 type Api = Routes<Services>;
 
 pub(crate) fn all(services: Services) -> Api {
-    let modules = [server, status];
+    let modules = [media, reports, rooms, server, status, tokens, users];
     modules.into_iter().fold(Routes::new(services), |routes, module| module(routes))
+}
+
+#[rustfmt::skip]
+fn media(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_synapse/admin/v1/users/{user_id}/media", media::of_user)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/room/{room_id}/media", media::in_room)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/media/quarantine/{server_name}/{media_id}", media::quarantine)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/media/unquarantine/{server_name}/{media_id}", media::unquarantine)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/user/{user_id}/media/quarantine", media::quarantine_of_user)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/room/{room_id}/media/quarantine", media::quarantine_in_room)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/media/{server_name}/{media_id}", media::delete)
+}
+
+#[rustfmt::skip]
+fn reports(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_synapse/admin/v1/event_reports", reports::of_events)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/event_reports/{id}", reports::get)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/event_reports/{id}", reports::delete)
+        .serve_raw(Method::GET, "/_wade/admin/v1/reports", reports::all)
+}
+
+#[rustfmt::skip]
+fn rooms(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_synapse/admin/v1/rooms", rooms::list::all)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}", rooms::list::one)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/members", rooms::state::members)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/state", rooms::state::all)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/rooms/{room_id}/block", rooms::block::get)
+        .serve_raw(Method::PUT, "/_synapse/admin/v1/rooms/{room_id}/block", rooms::block::set)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/rooms/{room_id}", rooms::delete::delete)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v2/rooms/{room_id}", rooms::delete::delete)
+        .serve_raw(Method::GET, "/_synapse/admin/v2/rooms/{room_id}/delete_status", rooms::delete::statuses)
+        .serve_raw(Method::GET, "/_synapse/admin/v2/rooms/delete_status/{room_id}", rooms::delete::status)
 }
 
 fn server(routes: Api) -> Api {
@@ -25,4 +61,30 @@ fn status(routes: Api) -> Api {
         .serve_raw(Method::GET, "/_wade/admin/v1/disk", status::disk::disk)
         .serve_raw(Method::GET, "/_wade/status", status::page::file)
         .serve_raw(Method::GET, "/_wade/status/{file}", status::page::file)
+}
+
+#[rustfmt::skip]
+fn tokens(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_synapse/admin/v1/registration_tokens", tokens::list)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/registration_tokens/new", tokens::create)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/registration_tokens/{token}", tokens::get)
+        .serve_raw(Method::PUT, "/_synapse/admin/v1/registration_tokens/{token}", tokens::change)
+        .serve_raw(Method::DELETE, "/_synapse/admin/v1/registration_tokens/{token}", tokens::delete)
+}
+
+#[rustfmt::skip]
+fn users(routes: Api) -> Api {
+    routes
+        .serve_raw(Method::GET, "/_synapse/admin/v2/users", users::list::all)
+        .serve_raw(Method::GET, "/_synapse/admin/v2/users/{user_id}", users::list::one)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/users/{user_id}/joined_rooms", users::list::joined_rooms)
+        .serve_raw(Method::PUT, "/_synapse/admin/v2/users/{user_id}", users::change::put)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/reset_password/{user_id}", users::change::reset_password)
+        .serve_raw(Method::PUT, "/_synapse/admin/v1/suspend/{user_id}", users::change::suspend)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/deactivate/{user_id}", users::change::deactivate)
+        .serve_raw(Method::GET, "/_synapse/admin/v2/users/{user_id}/devices", users::devices::list)
+        .serve_raw(Method::POST, "/_synapse/admin/v2/users/{user_id}/delete_devices", users::devices::delete)
+        .serve_raw(Method::POST, "/_synapse/admin/v1/user/{user_id}/redact", redaction::start)
+        .serve_raw(Method::GET, "/_synapse/admin/v1/user/redact_status/{id}", redaction::status)
 }

@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use axum::extract::FromRef;
-use wade_accounts::{Accounts, Sessions};
+use wade_accounts::{Accounts, RegistrationTokens, Sessions};
+use wade_client::{Memberships, Profiles};
+use wade_media::Media;
+use wade_rooms::Rooms;
+use wade_store::Store;
 
-use crate::status::Monitor;
+use crate::{admin::Operator, redaction::Redactions, status::Monitor};
 
 macro_rules! services {
     ($($name:ident: $part:ty,)*) => {
@@ -25,8 +29,16 @@ macro_rules! services {
 
 services! {
     accounts: Accounts,
+    media: Media,
+    memberships: Memberships,
     monitor: Arc<Monitor>,
+    operator: Operator,
+    profiles: Profiles,
+    redactions: Redactions,
+    registration_tokens: RegistrationTokens,
+    rooms: Rooms,
     sessions: Sessions,
+    store: Store,
 }
 
 macro_rules! tuples {
@@ -39,7 +51,7 @@ macro_rules! tuples {
     )*};
 }
 
-tuples! { (A, B) (A, B, C) (A, B, C, D) }
+tuples! { (A, B) (A, B, C) (A, B, C, D) (A, B, C, D, E) }
 
 impl FromRef<Services> for () {
     fn from_ref(_: &Services) {}

@@ -24,6 +24,7 @@ mod routes;
 mod services;
 mod session;
 mod settings;
+mod suspension;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ mod typing;
 mod voip;
 
 use axum::{Router, extract::FromRef};
-use wade_accounts::{Accounts, Sessions};
+use wade_accounts::{Accounts, RegistrationTokens, Sessions};
 pub use wade_ephemeral::PresenceMode;
 use wade_federation::{Features, Remote};
 use wade_net::WebClient;
@@ -40,12 +41,19 @@ use wade_rooms::Rooms;
 use wade_store::Store;
 
 use self::services::Services;
-pub use self::settings::{Registration, Settings, Turn};
+pub use self::{
+    profile::Profiles,
+    rooms::Memberships,
+    settings::{Registration, Settings, Turn},
+};
 
 /// The client API, and the parts of it that the admin API shares.
 pub struct ClientApi {
     pub router: Router,
     pub accounts: Accounts,
+    pub memberships: Memberships,
+    pub profiles: Profiles,
+    pub registration_tokens: RegistrationTokens,
     pub sessions: Sessions,
 }
 
@@ -61,6 +69,9 @@ impl ClientApi {
         let services = Services::new(settings, store, rooms, remote, features, push_gateways);
         Self {
             accounts: FromRef::from_ref(&services),
+            memberships: FromRef::from_ref(&services),
+            profiles: FromRef::from_ref(&services),
+            registration_tokens: FromRef::from_ref(&services),
             sessions: FromRef::from_ref(&services),
             router: routes::all(services).into_router(),
         }

@@ -24,8 +24,9 @@ use crate::{
 const MAX_DISPLAYNAME_CHARS: usize = 256;
 const MAX_AVATAR_URL_BYTES: usize = 1000;
 
+/// Reads and changes profiles. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Profiles {
+pub struct Profiles {
     server_name: OwnedServerName,
     store: Store,
     lookups: Lookups,
@@ -45,7 +46,7 @@ impl Profiles {
         profile.ok_or_else(|| MatrixError::not_found("No such user"))
     }
 
-    pub(crate) async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
+    pub async fn change(&self, user_id: &UserId, change: ProfileChange) -> Result<()> {
         let too_long = match &change {
             ProfileChange::Displayname(name) => {
                 name.as_ref().is_some_and(|name| name.chars().count() > MAX_DISPLAYNAME_CHARS)

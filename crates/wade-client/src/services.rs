@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::FromRef;
 use wade_account_data::AccountData;
-use wade_accounts::{Accounts, OpenIdTokens, Sessions};
+use wade_accounts::{Accounts, OpenIdTokens, RegistrationTokens, Sessions};
 use wade_directory::{Directory, UserDirectory};
 use wade_encryption::{Backups, DeviceLists, IdentityKeys, OneTimeKeys, ToDevice};
 use wade_ephemeral::{Ephemeral, Presence, Receipts, Typing};
@@ -68,6 +68,7 @@ services! {
     push_rules: PushRules,
     pushers: Pushers,
     receipts: Receipts,
+    registration_tokens: RegistrationTokens,
     remote: Remote,
     rooms: Rooms,
     searches: Searches,
@@ -132,6 +133,7 @@ impl Services {
             push_rules: PushRules::new(account_data.clone()),
             account_data,
             password_stage: PasswordStage::new(accounts.clone(), limiters.clone()),
+            registration_tokens: RegistrationTokens::new(store.clone(), accounts.clone()),
             accounts,
             aliases: Aliases::new(us.clone(), store.clone(), rooms.clone(), lookups.clone()),
             backups: encryption.backups,

@@ -11,17 +11,18 @@ use ruma::{
         error::ErrorCode,
     },
 };
-use wade_accounts::Sessions;
+use wade_accounts::{Authenticated, Sessions};
 use wade_http::{Caller, Incoming, MatrixError, Result, Satisfies, is_read_only};
 use wade_limits::{Payer, sizes};
 
-use crate::rate_limit::Limiters;
+use crate::{rate_limit::Limiters, suspension};
 
 /// A caller with a valid access token.
 #[derive(Clone, Debug)]
 pub(crate) struct Session {
     pub user_id: OwnedUserId,
     pub device_id: OwnedDeviceId,
+    pub is_suspended: bool,
 }
 
 impl Session {
@@ -47,9 +48,13 @@ where
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
         })?;
         let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
-        let (user_id, device_id) = sessions.authenticate(&token, request.address()).await?;
-        let session = Self { user_id, device_id };
+        let Authenticated { user_id, device_id, is_suspended } =
+            sessions.authenticate(&token, request.address()).await?;
+        let session = Self { user_id, device_id, is_suspended };
         if !is_read_only(request.http().method(), request.http().uri().path()) {
+            if is_suspended && !suspension::permits(request.http().uri().path()) {
+                return Err(suspension::refusal());
+            }
             limiters.changes.admit(&session.user_id)?;
         }
         Ok(session)

@@ -47,6 +47,13 @@ impl Draft {
     }
 
     /// Where the event would go in the state, if it is a state event.
+    /// `None` unless it is a member event.
+    pub fn stated_membership(&self) -> Option<Membership> {
+        let stated =
+            self.content.get("membership").filter(|_| self.kind == TimelineEventType::RoomMember);
+        Membership::named(stated?.as_str()?)
+    }
+
     pub fn slot(&self) -> Option<Slot> {
         Some(Slot::new(&self.kind.to_string(), self.state_key.as_deref()?))
     }

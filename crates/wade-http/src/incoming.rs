@@ -1,8 +1,8 @@
 //! A request that has arrived in full, and its parsing.
 
-use std::net::IpAddr;
+use std::{fmt::Display, net::IpAddr, str::FromStr};
 
-use axum::extract::{FromRequestParts, RawPathParams};
+use axum::extract::{FromRequestParts, Query, RawPathParams};
 use bytes::Bytes;
 use http::{Method, header, request::Parts};
 use ruma::api::{IncomingRequest, error::DeserializationError};
@@ -100,6 +100,16 @@ impl Incoming {
             *self.http.uri_mut() = uri.parse().map_err(MatrixError::invalid_param)?;
         }
         Ok(self)
+    }
+
+    /// Parses the query alone.
+    pub fn query<T: DeserializeOwned>(&self) -> Result<T> {
+        Ok(Query::try_from_uri(self.http.uri()).map_err(MatrixError::invalid_param)?.0)
+    }
+
+    /// Parses the path's argument at `position`, counting from 0.
+    pub fn path_arg<T: FromStr<Err: Display>>(&self, position: usize) -> Result<T> {
+        self.path_args[position].parse().map_err(MatrixError::invalid_param)
     }
 
     /// Parses the body alone.

@@ -64,6 +64,18 @@ impl Cache {
         adding.await.map_err(MatrixError::internal)?
     }
 
+    /// Removes files, whether or not they are in the cache.
+    pub(crate) async fn remove(&self, records: &[MediaRecord]) -> Result<()> {
+        let (mut count, mut batch) = (self.used.lock().await, Batch::default());
+        *count = None;
+        records.iter().for_each(|record| batch.remove_media(&record.key));
+        self.store.commit(batch).await?;
+        for record in records {
+            self.folder.remove(record).await;
+        }
+        Ok(())
+    }
+
     async fn record_use(&self, record: &MediaRecord) {
         let (mut batch, now) = (Batch::default(), now_ms());
         if now > record.last_used + USE_RECORDED_EVERY_MS {

@@ -10,6 +10,7 @@ mod answer;
 mod cache;
 mod folder;
 mod labels;
+mod moderation;
 mod multipart;
 mod remote;
 mod thumbnail;
@@ -66,6 +67,7 @@ pub struct Media(Arc<Shared>);
 struct Shared {
     server_name: OwnedServerName,
     settings: Settings,
+    store: Store,
     uploads: Uploads,
     cache: Cache,
     fetcher: Fetcher,
@@ -83,11 +85,12 @@ impl Media {
         let quota = settings.user_quota_bytes;
         Self(Arc::new(Shared {
             uploads: Uploads::new(server_name.clone(), store.clone(), folder.clone(), quota),
-            cache: Cache::new(store, folder.clone(), settings.cache_bytes),
+            cache: Cache::new(store.clone(), folder.clone(), settings.cache_bytes),
             fetcher: Fetcher::new(transport, folder.clone(), settings.rate_limits),
             thumbnailer: Thumbnailer::new(folder),
             server_name,
             settings,
+            store,
         }))
     }
 
@@ -106,6 +109,9 @@ impl Media {
     /// A file or its thumbnail. Only one of our own users can ask for another server's.
     pub async fn get(&self, wanted: Wanted, user: Option<&UserId>) -> Result<MediaFile> {
         if user.is_none() && wanted.uri.server_name() != self.0.server_name {
+            return Err(not_found());
+        }
+        if self.is_quarantined(&wanted.uri).await? {
             return Err(not_found());
         }
         let Some(size) = wanted.thumbnail else { return self.original(&wanted, user).await };

@@ -7,7 +7,7 @@ use wade_limits::media::LABEL_BYTES;
 use wade_store::media::MediaKey;
 
 /// An `mxc://` URI whose media ID is safe in a URL. It never becomes part of a file's path.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MediaUri {
     server_name: OwnedServerName,
     media_id: String,
@@ -24,6 +24,12 @@ impl MediaUri {
         Ok(Self { server_name, media_id })
     }
 
+    /// `None` unless `text` is an `mxc://` URI.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (server_name, media_id) = text.strip_prefix("mxc://")?.split_once('/')?;
+        Self::new(server_name.try_into().ok()?, media_id.to_owned()).ok()
+    }
+
     /// Any user who knows the ID may download the file, so it cannot be guessed.
     pub(crate) fn random(server_name: OwnedServerName) -> Self {
         Self { server_name, media_id: Alphanumeric.sample_string(&mut rand::rng(), 24) }
@@ -33,7 +39,7 @@ impl MediaUri {
         format!("mxc://{}/{}", self.server_name, self.media_id).into()
     }
 
-    pub(crate) fn server_name(&self) -> &ServerName {
+    pub fn server_name(&self) -> &ServerName {
         &self.server_name
     }
 

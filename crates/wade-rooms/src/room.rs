@@ -15,7 +15,7 @@ use wade_store::rooms::ClientTransaction;
 use crate::full_state::full;
 use crate::{
     Arrival, Authenticity, Backfilled, CatchingUp, Error, History, KeySearch, Lacking, Members,
-    Result, StateIds, Status, View,
+    Result, StateIds, Status, View, blocking,
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
     notifier::Notifier,
@@ -150,6 +150,7 @@ impl Room {
         draft: Draft,
         transaction: Option<ClientTransaction>,
     ) -> Result<OwnedEventId> {
+        blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
@@ -165,6 +166,7 @@ impl Room {
     /// Makes an authorized event and does not save it: a template for a peer, or an invite that
     /// the invited server must sign first. It carries our signature, whoever the sender is.
     pub async fn build(&self, draft: Draft) -> Result<Verified> {
+        blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
         self.writer
             .call(move |engine| engine.build(&draft, MilliSecondsSinceUnixEpoch::now()))

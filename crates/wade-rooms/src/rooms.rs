@@ -14,7 +14,7 @@ use wade_store::{
 };
 
 use crate::{
-    Error, Result, Room,
+    Error, Result, Room, blocking,
     cache::{Caches, ReadCache},
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
@@ -58,8 +58,17 @@ impl Rooms {
             by_number: RwLock::default(),
             adding: parking_lot::Mutex::default(),
         }));
+        // A full disk must not keep the server from starting.
+        if let Err(error) = rooms.0.store.read(Store::unlist_purged_rooms).await {
+            tracing::warn!("purged rooms stay until the next start: {error}");
+        }
         rooms.blocking(Shared::load_the_rest).await?;
         Ok(rooms)
+    }
+
+    /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.
+    pub async fn check_not_blocked(&self, id: &RoomId) -> Result<()> {
+        blocking::check(&self.0.store, id, Some(Membership::Join)).await
     }
 
     /// A room that was created, imported or joined here, even if all our users have left it.
@@ -162,6 +171,7 @@ impl Rooms {
         let (Some(membership), Some(user)) = (membership, user) else {
             return Err(Error::invalid("that is not an invite, knock or leave of a user here"));
         };
+        blocking::check(&self.0.store, pdu.room_id(), Some(membership)).await?;
         let (who, room) = (user.to_owned(), pdu.room_id().to_owned());
         let earlier = self.0.store.read(move |store| store.membership(&who, &room)).await?;
         let mut declined_at = earlier.and_then(|record| record.outside?.declined_at);

@@ -1,6 +1,6 @@
 //! This server's name, and its users with their profiles and filters.
 
-use ruma::{OwnedMxcUri, OwnedServerName, ServerName, UserId};
+use ruma::{OwnedMxcUri, OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::Serialize;
 
 use crate::{Batch, Result, Store, devices::TokenHash, value::params};
@@ -27,6 +27,18 @@ pub struct Account {
     pub is_deactivated: bool,
 }
 
+/// All about an account that an admin is shown.
+#[derive(Clone, Debug)]
+pub struct AccountSummary {
+    pub user_id: OwnedUserId,
+    pub profile: Profile,
+    pub is_admin: bool,
+    pub is_deactivated: bool,
+    pub is_suspended: bool,
+    /// When one of its devices was last used, in milliseconds since 1970.
+    pub last_seen: Option<u64>,
+}
+
 impl Store {
     /// The server name that this database was made for, unless it is new.
     pub fn owner(&self) -> Result<Option<OwnedServerName>> {
@@ -50,6 +62,32 @@ impl Store {
         Ok(self.row(sql, params![user])?.map(account))
     }
 
+    /// Every account in the order of their IDs, or only that of `user`.
+    pub fn account_summaries(&self, user: Option<&UserId>) -> Result<Vec<AccountSummary>> {
+        let sql = "SELECT user_id, displayname, avatar_url, is_admin, is_deactivated, is_suspended,
+                      (SELECT MAX(last_seen) FROM devices WHERE devices.user_id = accounts.user_id)
+                   FROM accounts WHERE user_id = ?1 OR ?1 = '' ORDER BY user_id";
+        let summary =
+            |(user_id, displayname, url, is_admin, is_deactivated, is_suspended, last_seen)| {
+                let profile =
+                    Profile { displayname, avatar_url: Option::<String>::map(url, Into::into) };
+                AccountSummary {
+                    user_id,
+                    profile,
+                    is_admin,
+                    is_deactivated,
+                    is_suspended,
+                    last_seen,
+                }
+            };
+        let rows = self.rows(sql, params![user.map_or("", UserId::as_str)])?;
+        Ok(rows.into_iter().map(summary).collect())
+    }
+
+    pub fn admins(&self) -> Result<Vec<OwnedUserId>> {
+        self.values("SELECT user_id FROM accounts WHERE is_admin = 1 ORDER BY user_id", params![])
+    }
+
     pub fn is_admin_token_spent(&self, token: TokenHash) -> Result<bool> {
         let sql = "SELECT 1 FROM spent_admin_tokens WHERE token_hash = ?1";
         Ok(self.value::<i64>(sql, params![&token.0[..]])?.is_some())
@@ -70,7 +108,24 @@ impl Batch {
     pub fn add_account(&mut self, user: &UserId, account: Account, displayname: &str) {
         let Account { password_hash, is_admin, is_deactivated } = account;
         let params = params![user, password_hash, displayname, is_admin, is_deactivated];
-        self.push("INSERT INTO accounts VALUES (?1, ?2, ?3, NULL, ?4, ?5)", params);
+        let sql =
+            "INSERT INTO accounts (user_id, password_hash, displayname, is_admin, is_deactivated)
+                   VALUES (?1, ?2, ?3, ?4, ?5)";
+        self.push(sql, params);
+    }
+
+    pub fn set_admin(&mut self, user: &UserId, is_admin: bool) {
+        let sql = "UPDATE accounts SET is_admin = ?2 WHERE user_id = ?1 AND is_deactivated = 0";
+        self.push(sql, params![user, is_admin]);
+    }
+
+    pub fn set_suspended(&mut self, user: &UserId, is_suspended: bool) {
+        let sql = "UPDATE accounts SET is_suspended = ?2 WHERE user_id = ?1";
+        self.push(sql, params![user, is_suspended]);
+    }
+
+    pub fn reactivate_account(&mut self, user: &UserId) {
+        self.push("UPDATE accounts SET is_deactivated = 0 WHERE user_id = ?1", params![user]);
     }
 
     /// The batch ends in a conflict if the token is spent already.

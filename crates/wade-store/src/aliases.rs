@@ -34,4 +34,8 @@ impl Batch {
     pub fn remove_alias(&mut self, alias: &RoomAliasId) {
         self.push("DELETE FROM aliases WHERE alias = ?1", params![alias]);
     }
+
+    pub fn remove_aliases_of(&mut self, room: &RoomId) {
+        self.push("DELETE FROM aliases WHERE room_id = ?1", params![room]);
+    }
 }

@@ -25,6 +25,8 @@ pub struct Device {
     pub token_expiry: Option<u64>,
     /// Whether the tokens came from a refresh, and have not been used since.
     pub has_unused_tokens: bool,
+    /// Whether its account is.
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,11 +44,20 @@ type Columns = (
     Option<String>,
     Option<u64>,
     Option<TokenHash>,
+    bool,
 );
 
 fn device(columns: Columns) -> Device {
-    let (user_id, device_id, display_name, last_seen, last_address, token_expiry, previous) =
-        columns;
+    let (
+        user_id,
+        device_id,
+        display_name,
+        last_seen,
+        last_address,
+        token_expiry,
+        previous,
+        is_suspended,
+    ) = columns;
     Device {
         user_id,
         device_id,
@@ -55,6 +66,7 @@ fn device(columns: Columns) -> Device {
         last_address,
         token_expiry,
         has_unused_tokens: previous.is_some(),
+        is_suspended,
     }
 }
 
@@ -62,13 +74,15 @@ impl Store {
     /// Those that were seen most recently come first.
     pub fn devices(&self, user: &UserId) -> Result<Vec<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash FROM devices WHERE user_id = ?1 ORDER BY last_seen DESC";
+                   previous_refresh_hash, is_suspended FROM devices JOIN accounts USING (user_id)
+                   WHERE user_id = ?1 ORDER BY last_seen DESC";
         Ok(self.rows(sql, params![user])?.into_iter().map(device).collect())
     }
 
     pub fn device_with_token(&self, token: TokenHash) -> Result<Option<Device>> {
         let sql = "SELECT user_id, device_id, display_name, last_seen, last_address, token_expiry,
-                   previous_refresh_hash FROM devices WHERE token_hash = ?1";
+                   previous_refresh_hash, is_suspended FROM devices JOIN accounts USING (user_id)
+                   WHERE token_hash = ?1";
         Ok(self.row(sql, params![token])?.map(device))
     }
 

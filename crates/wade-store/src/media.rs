@@ -72,6 +72,28 @@ impl Store {
         Ok(self.rows(sql, params![limit])?.into_iter().map(record).collect())
     }
 
+    /// The original, if it is here, and its thumbnails.
+    pub fn media_variants(&self, key: &MediaKey) -> Result<Vec<MediaRecord>> {
+        let sql =
+            "SELECT server_name, media_id, variant, file, size, content_type, filename, last_used
+                   FROM media WHERE server_name = ?1 AND media_id = ?2";
+        let rows = self.rows(sql, params![&*key.server_name, &*key.media_id])?;
+        Ok(rows.into_iter().map(record).collect())
+    }
+
+    /// The newest first.
+    pub fn uploads_of(&self, user: &UserId) -> Result<Vec<MediaRecord>> {
+        let sql =
+            "SELECT server_name, media_id, variant, file, size, content_type, filename, last_used
+                   FROM media WHERE uploader = ?1 ORDER BY last_used DESC";
+        Ok(self.rows(sql, params![user])?.into_iter().map(record).collect())
+    }
+
+    pub fn is_quarantined(&self, key: &MediaKey) -> Result<bool> {
+        let sql = "SELECT 1 FROM quarantined_media WHERE server_name = ?1 AND media_id = ?2";
+        Ok(self.value::<i64>(sql, params![&*key.server_name, &*key.media_id])?.is_some())
+    }
+
     /// Who may upload to `media_id`.
     pub fn media_reserver(&self, media_id: &str, now: u64) -> Result<Option<OwnedUserId>> {
         let sql = "SELECT user_id FROM media_reservations WHERE media_id = ?1 AND expires > ?2";
@@ -118,6 +140,14 @@ impl Batch {
             "DELETE FROM media WHERE server_name = ?1 AND media_id = ?2 AND variant = ?3",
             params![&*key.server_name, &*key.media_id, &*key.variant],
         );
+    }
+
+    pub fn set_quarantined(&mut self, key: &MediaKey, is_quarantined: bool) {
+        let sql = match is_quarantined {
+            true => "INSERT INTO quarantined_media VALUES (?1, ?2) ON CONFLICT DO NOTHING",
+            false => "DELETE FROM quarantined_media WHERE server_name = ?1 AND media_id = ?2",
+        };
+        self.push(sql, params![&*key.server_name, &*key.media_id]);
     }
 
     /// It also removes the user's expired reservations.

@@ -22,20 +22,20 @@ pub struct Report {
 }
 
 impl Store {
-    /// The newest first.
-    pub fn reports(&self, offset: u64, limit: u64) -> Result<Vec<Report>> {
-        let sql = "SELECT reporter, room_id, event_id, user_id, reason, time FROM reports
-                   ORDER BY time DESC LIMIT ?2 OFFSET ?1";
-        let report =
-            |(reporter, room, event, user, reason, time): (_, String, String, String, _, _)| {
-                let subject = Reported {
-                    room_id: room.try_into().ok(),
-                    event_id: event.try_into().ok(),
-                    user_id: user.try_into().ok(),
-                };
-                Report { reporter, subject, reason, time }
+    /// Each with its ID, the newest first.
+    pub fn reports(&self) -> Result<Vec<(u64, Report)>> {
+        let sql = "SELECT id, reporter, room_id, event_id, user_id, reason, time FROM reports
+                   ORDER BY id DESC";
+        type Row = (u64, OwnedUserId, String, String, String, String, u64);
+        let report = |(id, reporter, room, event, user, reason, time): Row| {
+            let subject = Reported {
+                room_id: room.try_into().ok(),
+                event_id: event.try_into().ok(),
+                user_id: user.try_into().ok(),
             };
-        Ok(self.rows(sql, params![offset, limit])?.into_iter().map(report).collect())
+            (id, Report { reporter, subject, reason, time })
+        };
+        Ok(self.rows(sql, params![])?.into_iter().map(report).collect())
     }
 
     pub fn count_reports_by(&self, reporter: &UserId) -> Result<u64> {
@@ -51,11 +51,15 @@ impl Batch {
         let ids =
             [room_id.map(String::from), event_id.map(String::from), user_id.map(String::from)];
         let [room, event, user] = ids.map(Option::unwrap_or_default);
-        self.push(
-            "INSERT INTO reports VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+        self.push_at_position(
+            "INSERT INTO reports VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
              ON CONFLICT (reporter, room_id, event_id, user_id)
              DO UPDATE SET reason = excluded.reason, time = excluded.time",
             params![reporter, room, event, user, reason, time],
         );
+    }
+
+    pub fn remove_report(&mut self, id: u64) {
+        self.push("DELETE FROM reports WHERE id = ?1", params![id]);
     }
 }

@@ -4,14 +4,16 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
-use wade_admin::{Activity, Monitor};
+use wade_admin::{Activity, Monitor, Operator, Redactions};
 use wade_client::{ClientApi, Registration};
 use wade_federation::{Features, Federation};
 use wade_net::{Transport, WebClient};
 use wade_rooms::Rooms;
+use wade_store::Store;
+use wade_tasks::spawn;
 
 use crate::{
-    data_dir::{ADMIN_TOKEN_FILE, REGISTRATION_TOKEN_FILE},
+    data_dir::{ADMIN_TOKEN_FILE, OPERATOR_TOKEN_FILE, REGISTRATION_TOKEN_FILE},
     home::Home,
     secrets::new_token,
     settings::{self, RegistrationMode, Settings},
@@ -33,6 +35,7 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     let transport = Transport::new(identity.clone(), outgoing)?;
     let rooms =
         Rooms::open(store.clone(), identity.clone()).await.with_context(|| storage.cannot_use())?;
+    spawn(erase_purged_rooms(store.clone()));
     let features =
         Features::start(&identity.server_name, store, &rooms, &transport, settings.media).await;
     let features = features.with_context(|| storage.cannot_use())?;
@@ -71,19 +74,42 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
         presence: settings.presence,
         rate_limits: settings.rate_limits,
     };
-    let ClientApi { router, accounts, sessions } = ClientApi::start(
-        client_settings,
-        store.clone(),
+    let media = features.media.clone();
+    let ClientApi { router, accounts, memberships, profiles, registration_tokens, sessions } =
+        ClientApi::start(
+            client_settings,
+            store.clone(),
+            rooms.clone(),
+            federation.remote(),
+            features,
+            gateways,
+        );
+    let admin_services = wade_admin::Services {
+        accounts,
+        media,
+        memberships,
+        monitor: monitor.clone(),
+        operator: Operator::new(
+            &identity.server_name,
+            storage.folder.secret(OPERATOR_TOKEN_FILE, new_token)?,
+        ),
+        profiles,
+        redactions: Redactions::default(),
+        registration_tokens,
         rooms,
-        federation.remote(),
-        features,
-        gateways,
-    );
-    let admin_services = wade_admin::Services { accounts, monitor: monitor.clone(), sessions };
+        sessions,
+        store: store.clone(),
+    };
     let client_api = wade_http::allow_browsers(wade_admin::router(admin_services, router));
     let [client_api, federation_api] =
         [client_api, federation.router()].map(|api| activity.observe(api));
     Ok(Assembled { client_api, federation_api, monitor })
+}
+
+async fn erase_purged_rooms(store: Store) {
+    if let Err(error) = store.erase_unlisted_rooms().await {
+        tracing::warn!("erasing purged rooms will go on after the next start: {error}");
+    }
 }
 
 fn registration(settings: &settings::Registration, storage: &Storage) -> Result<Registration> {

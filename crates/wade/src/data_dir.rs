@@ -3,11 +3,12 @@
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
     io,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail};
+use rustix::process::geteuid;
 
 /// Says that the database has been put back to an earlier copy. The next start removes it.
 pub(crate) const RESTORED_FILE: &str = "restored";
@@ -15,6 +16,8 @@ pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
 pub(crate) const REGISTRATION_TOKEN_FILE: &str = "registration.token";
 /// A registration token that makes one admin. Deleting the file gets a new one at the next start.
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
+/// What the command line shows to the admin API. Deleting the file gets a new one at the next start.
+pub(crate) const OPERATOR_TOKEN_FILE: &str = "operator.token";
 
 /// A data folder that no other process is using, for as long as this value lives.
 pub(crate) struct DataDir {
@@ -70,6 +73,10 @@ impl DataDir {
         let create = || -> Result<()> {
             let file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            // Root may be running a command for a server that has a user of its own.
+            if geteuid().is_root() {
+                fchown(&file, Some(self.locked.metadata()?.uid()), None).ok();
+            }
             fill(&draft)?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;

@@ -20,8 +20,10 @@ mod listener;
 mod log;
 mod metrics;
 mod migrate;
+mod moderation;
 mod one_port;
 mod process;
+mod rotate_key;
 mod secrets;
 mod serve;
 mod settings;
@@ -64,6 +66,10 @@ enum Configured {
     Serve,
     /// Check DNS, well-known, the certificate, the clock, the disk and reachability.
     Doctor(doctor::Doctor),
+    #[command(flatten)]
+    Moderate(moderation::Command),
+    /// Give a stopped server a new signing key, and retire the old one.
+    RotateKey,
     /// Load a room into a stopped server.
     Import {
         /// The room's signed events, one a line, each after its auth events.
@@ -109,6 +115,8 @@ fn run_with(settings: Settings, command: Configured) -> Result<()> {
     let outcome = match command {
         Configured::Serve => runtime.block_on(serve::serve(settings)),
         Configured::Doctor(doctor) => runtime.block_on(doctor.run(&settings)),
+        Configured::Moderate(command) => runtime.block_on(command.run(&settings)),
+        Configured::RotateKey => rotate_key::rotate_key(&settings),
         Configured::Import { events } => runtime.block_on(import::import(settings, &events)),
         Configured::Backup { folder } => backup::backup(&settings, &folder),
         Configured::Restore { folder } => backup::restore(&settings, &folder)

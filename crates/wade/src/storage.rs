@@ -86,6 +86,14 @@ impl Storage {
         }
     }
 
+    /// The database comes first, since its copy is the one that counts.
+    pub(crate) fn replace_secret(&self, name: &str, secret: &str) -> Result<()> {
+        if let Some(postgres) = &self.postgres {
+            postgres.set_secret(name, secret).with_context(|| self.cannot_use())?;
+        }
+        self.folder.create(name, |draft| Ok(std::fs::write(draft, format!("{secret}\n"))?))
+    }
+
     fn shared_secret(&self, name: &str) -> Result<Option<String>> {
         let secret = self.postgres.as_ref().map_or(Ok(None), |postgres| postgres.secret(name));
         secret.with_context(|| self.cannot_use())

@@ -1,4 +1,4 @@
-//! Installs Synapse, three client libraries and a client under `target/`, and an ACME authority.
+//! Installs Synapse, `synadm`, three client libraries and a client under `target/`, and an ACME authority.
 //! Then it runs the tests that use them.
 
 use std::{
@@ -13,6 +13,7 @@ use crate::shell::{cargo, command, root, run, succeeds, target_dir, try_to_insta
 
 /// What pins the versions, in the tests' own folder.
 const MANIFESTS: &str = "crates/wade/tests/interop";
+const SYNADM: &str = "synadm-requirements.txt";
 
 pub(crate) fn test(filters: &[String]) -> Result<()> {
     install()?;
@@ -26,7 +27,8 @@ pub(crate) fn test(filters: &[String]) -> Result<()> {
 pub(crate) fn install() -> Result<()> {
     let sources = ["rust-sdk/Cargo.toml", "rust-sdk/Cargo.lock", "rust-sdk/src/main.rs"];
     install_once("rust", &sources, rust_sdk_client)?;
-    install_once("python", &["requirements.txt"], python_packages)?;
+    install_once("python", &["requirements.txt"], |it| python_packages(it, "requirements.txt"))?;
+    install_once("synadm", &[SYNADM], |it| python_packages(it, SYNADM))?;
     install_once("node", &["package.json", "package-lock.json"], node_packages)?;
     install_pebble()?;
     link_chromium()
@@ -93,7 +95,7 @@ fn rust_sdk_client(folder: &Path) -> Result<()> {
     Ok(fs::remove_dir_all(sources)?)
 }
 
-fn python_packages(folder: &Path) -> Result<()> {
+fn python_packages(folder: &Path, manifest: &str) -> Result<()> {
     let check = "import ensurepip, sys, venv; sys.exit(sys.version_info < (3, 10))";
     ensure!(
         succeeds(command("python3", "-c").arg(check)),
@@ -101,8 +103,8 @@ fn python_packages(folder: &Path) -> Result<()> {
          (on Debian: apt-get install python3 python3-venv)"
     );
     run(command("python3", "-m venv .").current_dir(folder))?;
-    let pip = "-m pip install --quiet --disable-pip-version-check --requirement requirements.txt";
-    run(command(folder.join("bin/python"), pip).current_dir(folder))
+    let pip = "-m pip install --quiet --disable-pip-version-check --requirement";
+    run(command(folder.join("bin/python"), pip).arg(manifest).current_dir(folder))
 }
 
 fn node_packages(folder: &Path) -> Result<()> {

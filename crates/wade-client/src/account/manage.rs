@@ -15,7 +15,7 @@ use crate::{rooms::Memberships, session::Session};
 
 pub(crate) async fn change_password(
     (stage, accounts, sessions): (PasswordStage, Accounts, Sessions),
-    Session { user_id, device_id }: Session,
+    Session { user_id, device_id, .. }: Session,
     change_password::Request { auth, new_password, logout_devices, .. }: change_password::Request,
 ) -> Result<Interactive<change_password::Response>> {
     let change = async {

@@ -11,7 +11,7 @@ use ruma::api::client::{
     uiaa::{AuthData, AuthType},
 };
 use subtle::ConstantTimeEq;
-use wade_accounts::{Accounts, NewSession, Role, Sessions};
+use wade_accounts::{Accounts, NewSession, RegistrationTokens, Role, Sessions};
 use wade_http::{Anyone, MatrixError, Result};
 use wade_limits::Address;
 
@@ -33,9 +33,12 @@ impl Registration {
         &self,
         auth: &'a AuthData,
         accounts: &Accounts,
+        tokens: &RegistrationTokens,
     ) -> Result<Option<Admitted<'a>>> {
         match auth {
-            AuthData::RegistrationToken(auth) => self.admit_token(&auth.token, accounts).await,
+            AuthData::RegistrationToken(auth) => {
+                self.admit_token(&auth.token, accounts, tokens).await
+            }
             AuthData::Dummy(_) => Ok(matches!(self, Self::Open).then_some(Admitted::User)),
             _ => Ok(None),
         }
@@ -45,23 +48,43 @@ impl Registration {
         &self,
         token: &'a str,
         accounts: &Accounts,
+        tokens: &RegistrationTokens,
     ) -> Result<Option<Admitted<'a>>> {
         let Self::Token { for_users, for_admin } = self else { return Ok(None) };
         let is = |known: &str| bool::from(known.as_bytes().ct_eq(token.as_bytes()));
         if is(for_admin) && !accounts.is_admin_token_spent(token).await? {
             return Ok(Some(Admitted::Admin { token }));
         }
-        Ok(is(for_users).then_some(Admitted::User))
+        if is(for_users) {
+            return Ok(Some(Admitted::User));
+        }
+        Ok(tokens
+            .find(token)
+            .await?
+            .filter(RegistrationTokens::is_valid)
+            .map(|_| Admitted::Counted { token }))
     }
 }
 
 enum Admitted<'a> {
     User,
-    Admin { token: &'a str },
+    /// A user with a token that an admin has made.
+    Counted {
+        token: &'a str,
+    },
+    Admin {
+        token: &'a str,
+    },
 }
 
 pub(crate) async fn register(
-    (settings, accounts, sessions, limiters): (Arc<Settings>, Accounts, Sessions, Arc<Limiters>),
+    (settings, accounts, tokens, sessions, limiters): (
+        Arc<Settings>,
+        Accounts,
+        RegistrationTokens,
+        Sessions,
+        Arc<Limiters>,
+    ),
     address: Address,
     request: register::Request,
 ) -> Result<Interactive<register::Response>> {
@@ -73,11 +96,14 @@ pub(crate) async fn register(
     // Before the challenge, so that nobody passes it only to learn that the name is taken.
     let user_id = accounts.available(&request.username.unwrap_or_else(random_word)).await?;
     let admitted = match &request.auth {
-        Some(auth) => settings.registration.admit(auth, &accounts).await?,
+        Some(auth) => settings.registration.admit(auth, &accounts, &tokens).await?,
         None => None,
     };
     match admitted {
         Some(Admitted::User) => accounts.create(&user_id, request.password, Role::User).await?,
+        Some(Admitted::Counted { token }) => {
+            tokens.redeem(token, &user_id, request.password).await?
+        }
         Some(Admitted::Admin { token }) => {
             accounts.create_admin(&user_id, request.password, token).await?;
         }
@@ -111,12 +137,17 @@ pub(crate) async fn availability(
 }
 
 pub(crate) async fn check_token(
-    (settings, accounts, limiters): (Arc<Settings>, Accounts, Arc<Limiters>),
+    (settings, accounts, tokens, limiters): (
+        Arc<Settings>,
+        Accounts,
+        RegistrationTokens,
+        Arc<Limiters>,
+    ),
     address: Address,
     request: check_token::Request,
 ) -> Result<check_token::Response> {
     settings.registration.stage()?;
     limiters.registrations.admit(&address)?;
-    let admitted = settings.registration.admit_token(&request.token, &accounts).await?;
+    let admitted = settings.registration.admit_token(&request.token, &accounts, &tokens).await?;
     Ok(check_token::Response::new(admitted.is_some()))
 }

@@ -16,7 +16,7 @@ use crate::{reading::Token, session::Session};
 
 pub(crate) async fn upload(
     (identity_keys, one_time_keys): (IdentityKeys, OneTimeKeys),
-    Session { user_id, device_id }: Session,
+    Session { user_id, device_id, .. }: Session,
     request: upload::Request,
 ) -> Result<Json<Value>> {
     if let Some(keys) = &request.device_keys {

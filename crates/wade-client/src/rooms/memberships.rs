@@ -13,8 +13,9 @@ use wade_store::{Batch, Store};
 
 use super::{Patience, not_in_room, texts};
 
+/// Changes our users' memberships. Cheap to clone.
 #[derive(Clone)]
-pub(crate) struct Memberships {
+pub struct Memberships {
     store: Store,
     rooms: Rooms,
     remote: Remote,
@@ -80,12 +81,7 @@ impl Memberships {
     }
 
     /// Also rejects an invite or takes back a knock.
-    pub(super) async fn leave(
-        &self,
-        id: &RoomId,
-        user: &UserId,
-        reason: Option<String>,
-    ) -> Result<()> {
+    pub async fn leave(&self, id: &RoomId, user: &UserId, reason: Option<String>) -> Result<()> {
         if let Some(room) = self.rooms.caught_up(id).await {
             self.patience.recognize(&room, user).await?;
         }
@@ -104,7 +100,7 @@ impl Memberships {
     }
 
     /// Leaves each of the user's rooms, and ends their invites and knocks.
-    pub(crate) async fn leave_all(&self, user: &UserId) -> Result<()> {
+    pub async fn leave_all(&self, user: &UserId) -> Result<()> {
         let owner = user.to_owned();
         for MembershipRecord { room_id, .. } in
             self.store.read(move |store| store.memberships(&owner)).await?
@@ -171,7 +167,7 @@ impl Memberships {
     }
 
     /// Brings the user's member event in each of their rooms up to date with their profile.
-    pub(crate) async fn announce_profile(&self, user: &UserId) -> Result<()> {
+    pub async fn announce_profile(&self, user: &UserId) -> Result<()> {
         for id in self.joined_rooms(user).await? {
             let Some(room) = self.rooms.caught_up(&id).await else { continue };
             // One room's rules must not keep the new name from the others.
@@ -200,7 +196,7 @@ impl Memberships {
         }
     }
 
-    pub(super) async fn joined_rooms(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
+    pub async fn joined_rooms(&self, user: &UserId) -> Result<Vec<OwnedRoomId>> {
         let user = user.to_owned();
         let records = self.store.read(move |store| store.memberships(&user)).await?;
         let joined = records.into_iter().filter(|record| record.membership == Membership::Join);

@@ -24,9 +24,8 @@ use wade_http::{MatrixError, Result};
 use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
-pub(crate) use self::{
-    aliases::Aliases, memberships::Memberships, patience::Patience, successors::Successors,
-};
+pub use self::memberships::Memberships;
+pub(crate) use self::{aliases::Aliases, patience::Patience, successors::Successors};
 use crate::{reading::Viewer, session::Session};
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.

@@ -15,7 +15,7 @@ use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
 use super::{Aliases, Memberships, Patience, content_from, find, relations, texts};
-use crate::session::Session;
+use crate::{session::Session, suspension};
 
 pub(crate) async fn send_message(
     (rooms, patience, remote, indexer): (Rooms, Patience, Remote, Indexer),
@@ -38,6 +38,12 @@ pub(crate) async fn redact(
     session: Session,
     request: redact::Request,
 ) -> Result<redact::Response> {
+    let room = find(&rooms, &request.room_id).await?;
+    if session.is_suspended {
+        let target = request.event_id.clone();
+        let target = room.read(move |view| view.find(&target)).await?;
+        target.filter(|it| it.sender() == session.user_id).ok_or_else(suspension::refusal)?;
+    }
     let transaction = transaction(&session, format!("redact/{}", request.event_id), request.txn_id);
     let draft = Draft {
         sender: session.user_id,
@@ -45,7 +51,6 @@ pub(crate) async fn redact(
         state_key: None,
         content: texts([("redacts", Some(request.event_id.into())), ("reason", request.reason)]),
     };
-    let room = find(&rooms, &request.room_id).await?;
     Ok(redact::Response::new(send(patience, &room, draft, transaction).await?))
 }
 
@@ -100,7 +105,7 @@ fn check_levels(view: &View, draft: &Draft) -> Result<()> {
 }
 
 fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> ClientTransaction {
-    let Session { user_id: user, device_id: device } = session.clone();
+    let Session { user_id: user, device_id: device, .. } = session.clone();
     ClientTransaction { user, device, scope, id }
 }
 

@@ -111,6 +111,7 @@ impl Remote {
 
     /// The caller holds the room's turn.
     pub(super) async fn shake_hands(&self, join: &BegunJoin, on_sending: impl Fn()) -> Result<()> {
+        self.rooms.check_not_blocked(&join.room).await?;
         let wish =
             MembershipRequest::new(&join.room, &join.user, Membership::Join, join.content.clone());
         let servers = self.servers_for(&wish, &join.via).await?;

@@ -26,6 +26,7 @@ impl Remote {
         via: &[OwnedServerName],
         content: CanonicalJsonObject,
     ) -> Result<(), RemoteError> {
+        self.rooms.check_not_blocked(room).await?;
         let (wish, transport) = (
             MembershipRequest::new(room, user, Membership::Knock, content),
             &self.peer_clients.transport,

@@ -69,12 +69,14 @@ impl Store {
         Ok(keys.into_iter().map(|key| (RoomNumber::of_key(key), index_of(key))).collect())
     }
 
-    /// The highest number of a room that is listed or has any events.
+    /// The highest number of a room that is listed, has any events or has been purged.
     pub(crate) fn highest_room_in_use(&self) -> Result<Option<RoomNumber>> {
         let highest = |sql| self.value::<Option<u64>>(sql, params![]).map(Option::flatten);
         let unflushed = self.remembered(|memory| memory.ids.highest_room())?;
         let flushed = highest("SELECT MAX(key) FROM events")?.map(RoomNumber::of_key);
         let listed = highest("SELECT MAX(room) FROM rooms")?.map(|room| RoomNumber(room as u32));
-        Ok(unflushed.max(flushed).max(listed))
+        let purged =
+            highest("SELECT MAX(room) FROM purged_rooms")?.map(|room| RoomNumber(room as u32));
+        Ok(unflushed.max(flushed).max(listed).max(purged))
     }
 }

@@ -1,7 +1,7 @@
 //! Which rooms each of our own users has to do with.
 
 use ruma::{
-    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, RoomId, UserId,
+    EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId,
     events::AnyStrippedStateEvent, serde::Raw,
 };
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,13 @@ impl Store {
                    FROM memberships WHERE user_id = ?1 AND room_id = ?2";
         Ok(self.row(sql, params![user, room])?.map(|row| self.membership_record(row)))
     }
+
+    /// Those of our users who have had to do with a room. No index serves this.
+    pub fn users_in(&self, room: &RoomId) -> Result<Vec<(OwnedUserId, Membership)>> {
+        let sql = "SELECT user_id, membership FROM memberships WHERE room_id = ?1";
+        let rows = self.rows(sql, params![room])?;
+        Ok(rows.into_iter().map(|(user, Packed(membership))| (user, membership)).collect())
+    }
 }
 
 impl Batch {
@@ -112,6 +119,16 @@ impl Batch {
     pub fn forget_membership(&mut self, user: &UserId, room: &RoomId, position: StreamPosition) {
         let sql = "UPDATE memberships SET forgotten = ?3 WHERE user_id = ?1 AND room_id = ?2";
         self.push(sql, params![user, room, position]);
+        self.touch(user, Kind::Memberships);
+    }
+
+    /// Lets a membership that has ended outlive the room's graph, and ends the right to its history.
+    pub fn detach_membership(&mut self, user: &UserId, room: &RoomId, outside: Outside) {
+        self.push(
+            "UPDATE memberships SET outside = ?3, departure = NULL
+             WHERE user_id = ?1 AND room_id = ?2 AND membership <> ?4",
+            params![user, room, outside, Packed(Membership::Join)],
+        );
         self.touch(user, Kind::Memberships);
     }
 

@@ -6,6 +6,7 @@ mod log;
 mod memberships;
 mod outbox;
 mod pending;
+mod purge;
 mod record;
 mod sender_order;
 mod size;
@@ -22,6 +23,7 @@ pub use self::{
     memberships::{MembershipRecord, Outside},
     outbox::{OutboxIndex, Span},
     pending::PendingRecord,
+    purge::Purge,
     record::{PackedEvent, Summary},
     sender_order::{LastShown, SenderKey},
     size::RoomSize,

@@ -4,7 +4,7 @@ use crate::{Database, Error, Result, value::Row};
 
 /// Only ever added to: a released script has already run on somebody's disk. The end-to-end tests in
 /// `operating/upgrading.rs` open the databases of earlier builds.
-const SCRIPTS: &[&str] = &[
+pub(crate) const SCRIPTS: &[&str] = &[
     // One script a line, in the order in which they run.
     include_str!("stream.sql"),
     include_str!("accounts.sql"),
@@ -30,6 +30,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("reports.sql"),
     include_str!("admin_tokens.sql"),
     include_str!("checked_rooms.sql"),
+    include_str!("moderation.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -18,6 +18,7 @@ mod importing;
 mod interop;
 mod joining;
 mod media;
+mod moderating;
 mod operating;
 mod postgres;
 mod push;

@@ -212,6 +212,11 @@ impl Server {
         fs::read_to_string(self.data_dir().join("admin.token")).unwrap().trim().to_owned()
     }
 
+    /// What the command line shows to the admin API.
+    pub(crate) fn operator_token(&self) -> String {
+        fs::read_to_string(self.data_dir().join("operator.token")).unwrap().trim().to_owned()
+    }
+
     /// Registers an admin, which spends [`Self::admin_token`].
     pub(crate) async fn admin(&self, localpart: &str) -> User {
         let (client, token) = (self.client(), self.admin_token());

@@ -16,6 +16,7 @@ mod repair;
 mod sliding_sync;
 mod status_page;
 mod stories;
+mod synadm;
 mod synapse;
 
 use std::path::{Path, PathBuf};

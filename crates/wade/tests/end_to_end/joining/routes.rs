@@ -1,7 +1,7 @@
 //! No endpoint passes partial state off as complete.
 //!
 //! The routes are those that a running server says it serves, so one that is added tomorrow fails
-//! this test until [`client`] or [`federation`] says what it does during partial state.
+//! this test until [`client`], [`admin`] or [`federation`] says what it does during partial state.
 
 use std::collections::BTreeSet;
 
@@ -84,8 +84,21 @@ const UNRELATED: &[&str] = &[
     "/voip/",
     "/_matrix/key/",
     "/_matrix/media/",
+    "/_synapse/admin/v1/deactivate/",
+    "/_synapse/admin/v1/event_reports",
+    "/_synapse/admin/v1/media/",
     "/_synapse/admin/v1/register",
+    "/_synapse/admin/v1/registration_tokens",
+    "/_synapse/admin/v1/reset_password/",
     "/_synapse/admin/v1/server_version",
+    "/_synapse/admin/v1/suspend/",
+    "/_synapse/admin/v1/user/redact_status/",
+    "/_synapse/admin/v1/user/{user_id}/media/",
+    "/_synapse/admin/v1/users/",
+    "/_synapse/admin/v2/rooms/delete_status/",
+    "/_synapse/admin/v2/rooms/{room_id}/delete_status",
+    "/_synapse/admin/v2/users",
+    "/_wade/admin/v1/reports",
     // These show the resync itself, and `operating::status` checks what they say of it.
     "/_wade/admin/v1/disk",
     "/_wade/admin/v1/status",
@@ -235,6 +248,35 @@ async fn client(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     })
 }
 
+/// What the operator gets from an admin route, and what that ought to be.
+async fn admin(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
+    let Scene { newcomer, room, bob, omitted, .. } = scene;
+    let operator = newcomer.client().with_token(&newcomer.operator_token());
+    let path = route.split_once(' ')?.1.replace("{user_id}", &omitted.id);
+    let about = |room: &str| path.replace("{room_id}", room);
+
+    Some(match route.replace("/_synapse/admin", "").as_str() {
+        "GET /v1/rooms/{room_id}/members" | "GET /v1/rooms/{room_id}/state" => {
+            (Refused, operator.get(&about(room)).await)
+        }
+        "GET /v1/rooms" | "GET /v1/rooms/{room_id}" => (Flagged, operator.get(&about(room)).await),
+        "GET /v1/rooms/{room_id}/block" | "GET /v1/room/{room_id}/media" => {
+            (Same, operator.get(&about(room)).await)
+        }
+        "PUT /v1/rooms/{room_id}/block" => {
+            (Acts, operator.put(&about(room), json!({ "block": false })).await)
+        }
+        "POST /v1/room/{room_id}/media/quarantine" | "POST /v1/user/{user_id}/redact" => {
+            (Acts, operator.post(&about(room), json!({ "rooms": [] })).await)
+        }
+        // It goes by our own users' records. The scene's room is still needed.
+        "DELETE /v1/rooms/{room_id}" | "DELETE /v2/rooms/{room_id}" => {
+            (Acts, operator.delete(&about(&bob.create_public_room().await)).await)
+        }
+        _ => return None,
+    })
+}
+
 /// What a peer gets from a federation route, and what that ought to be.
 async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
     let Scene { newcomer, peer, stranger, template, .. } = scene;
@@ -332,6 +374,7 @@ async fn federation(scene: &Scene, route: &str) -> Option<(Conduct, Answer)> {
 
 async fn ask(scene: &Scene, route: &str) -> (Conduct, Answer) {
     let asked = match client(scene, route).await {
+        None if route.contains("/admin/") => admin(scene, route).await,
         None => federation(scene, route).await,
         asked => asked,
     };

@@ -1,0 +1,137 @@
+//! Finding files, putting them in quarantine, and deleting them.
+
+use std::{collections::BTreeSet, ops::ControlFlow};
+
+use serde_json::{Value, json};
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_media::{Media, MediaUri};
+use wade_rooms::{LogEntry, Room, Rooms, View};
+use wade_store::{Store, media::MediaRecord};
+
+use crate::{
+    admin::Admin,
+    history,
+    page::{Direction, Page, with_next},
+    rooms, users,
+};
+
+/// Where a message, an avatar or a sticker names a file.
+const URI_FIELDS: [&str; 2] = ["/url", "/info/thumbnail_url"];
+
+pub(crate) async fn of_user(
+    (store, media): (Store, Media),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uploads = uploads(&store, &request).await?;
+    let Page { items, total, next, .. } = Page::of(uploads, Direction::Backward, &request)?;
+    let mut files = Vec::new();
+    for record in items {
+        files.push(json!({
+            "media_id": record.key.media_id,
+            "media_type": record.content_type,
+            "media_length": record.size,
+            "upload_name": record.filename,
+            "created_ts": record.last_used,
+            "last_access_ts": null,
+            "quarantined": media.is_quarantined(&uri_of(&record)?).await?,
+        }));
+    }
+    Ok(Json(with_next(json!({ "media": files, "total": total }), "next_token", next)))
+}
+
+pub(crate) async fn in_room(
+    (rooms, media): (Rooms, Media),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uris = mentioned_in(&rooms::named(&rooms, &request)?).await?;
+    let (local, remote) = uris.iter().partition(|uri| uri.server_name() == media.server_name());
+    let [local, remote] =
+        [local, remote].map(|uris: Vec<_>| Vec::from_iter(uris.into_iter().map(MediaUri::to_mxc)));
+    Ok(Json(json!({ "local": local, "remote": remote })))
+}
+
+pub(crate) async fn quarantine(
+    media: Media,
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uri = named(&request)?;
+    media.set_quarantined(std::slice::from_ref(&uri), true).await?;
+    admin.did(format_args!("has put {} in quarantine", uri.to_mxc()));
+    Ok(Json(json!({})))
+}
+
+pub(crate) async fn unquarantine(
+    media: Media,
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uri = named(&request)?;
+    media.set_quarantined(std::slice::from_ref(&uri), false).await?;
+    admin.did(format_args!("has taken {} out of quarantine", uri.to_mxc()));
+    Ok(Json(json!({})))
+}
+
+pub(crate) async fn quarantine_of_user(
+    (store, media): (Store, Media),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uris = uploads(&store, &request).await?.iter().map(uri_of).collect::<Result<_>>()?;
+    quarantine_all(&media, &admin, &request, uris).await
+}
+
+pub(crate) async fn quarantine_in_room(
+    (rooms, media): (Rooms, Media),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let uris = mentioned_in(&rooms::named(&rooms, &request)?).await?;
+    quarantine_all(&media, &admin, &request, uris.into_iter().collect()).await
+}
+
+pub(crate) async fn delete(media: Media, admin: Admin, request: Incoming) -> Result<Json<Value>> {
+    let uri = named(&request)?;
+    if !media.delete(&uri).await? {
+        return Err(MatrixError::not_found("This server has no such file"));
+    }
+    admin.did(format_args!("has deleted {}", uri.to_mxc()));
+    Ok(Json(json!({ "deleted_media": [request.path_args()[1]], "total": 1 })))
+}
+
+async fn quarantine_all(
+    media: &Media,
+    admin: &Admin,
+    request: &Incoming,
+    uris: Vec<MediaUri>,
+) -> Result<Json<Value>> {
+    media.set_quarantined(&uris, true).await?;
+    admin.did(format_args!("has put the files of {} in quarantine", request.path_args()[0]));
+    Ok(Json(json!({ "num_quarantined": uris.len() })))
+}
+
+fn named(request: &Incoming) -> Result<MediaUri> {
+    MediaUri::new(request.path_arg(0)?, request.path_arg(1)?)
+}
+
+fn uri_of(record: &MediaRecord) -> Result<MediaUri> {
+    MediaUri::new(record.key.server_name.clone(), record.key.media_id.clone())
+}
+
+async fn uploads(store: &Store, request: &Incoming) -> Result<Vec<MediaRecord>> {
+    let user = users::named(store, request).await?.user_id;
+    Ok(store.read(move |store| store.uploads_of(&user)).await?)
+}
+
+/// Those that the room's unencrypted events name.
+async fn mentioned_in(room: &Room) -> Result<BTreeSet<MediaUri>> {
+    let visit = |_: &View, entry: &LogEntry, found: &mut BTreeSet<_>| {
+        let content: Value = entry.event.content_as().unwrap_or_default();
+        let uri = |field| MediaUri::parse(content.pointer(field)?.as_str()?);
+        found.extend(URI_FIELDS.into_iter().filter_map(uri));
+        Ok(ControlFlow::Continue(()))
+    };
+    Ok(history::search(room, BTreeSet::new(), visit).await?)
+}

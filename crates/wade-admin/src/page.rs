@@ -1,0 +1,58 @@
+//! Paging through a list by offset, as Synapse's admin API does.
+
+use serde::Deserialize;
+use wade_http::{Incoming, Result};
+
+const DEFAULT_LIMIT: usize = 100;
+
+pub(crate) struct Page<T> {
+    pub items: Vec<T>,
+    pub offset: usize,
+    /// Of the whole list.
+    pub total: usize,
+    /// The offset of the next page, unless this is the last.
+    pub next: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct Query {
+    #[serde(default)]
+    from: usize,
+    limit: Option<usize>,
+    dir: Option<Direction>,
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+pub(crate) enum Direction {
+    #[serde(rename = "f")]
+    Forward,
+    #[serde(rename = "b")]
+    Backward,
+}
+
+impl<T> Page<T> {
+    /// The part of `all` that `request` asks for. `all` is in the order that the endpoint has by
+    /// default, which Synapse calls `usual`.
+    pub(crate) fn of(mut all: Vec<T>, usual: Direction, request: &Incoming) -> Result<Self> {
+        let Query { from, limit, dir } = request.query()?;
+        if dir.is_some_and(|dir| dir != usual) {
+            all.reverse();
+        }
+        let (total, limit) = (all.len(), limit.unwrap_or(DEFAULT_LIMIT).max(1));
+        let items = all.into_iter().skip(from).take(limit).collect();
+        let next = Some(from.saturating_add(limit)).filter(|&next| next < total);
+        Ok(Self { items, offset: from, total, next })
+    }
+}
+
+/// Adds `name` to an answer only if there is a next page, which is how clients know that there is.
+pub(crate) fn with_next(
+    mut answer: serde_json::Value,
+    name: &str,
+    next: Option<impl Into<serde_json::Value>>,
+) -> serde_json::Value {
+    if let Some(next) = next {
+        answer[name] = next.into();
+    }
+    answer
+}

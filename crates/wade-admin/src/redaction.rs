@@ -1,0 +1,172 @@
+//! Redacting all of one user's messages, in the background.
+//!
+//! A restart forgets a job. Starting it again carries on, since what is redacted already is skipped.
+
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
+
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use ruma::{
+    CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedUserId, TransactionId, UserId,
+    events::{StateEventType, TimelineEventType},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use wade_graph::{AuthEvents, Draft, Lookup, Slot};
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_rooms::{LogEntry, Room, Rooms, View};
+use wade_tasks::spawn;
+
+use crate::{admin::Admin, history};
+
+/// In each room, as in Synapse.
+const DEFAULT_LIMIT: usize = 1000;
+const JOBS_REMEMBERED: usize = 256;
+
+/// How the latest jobs stand, by their IDs.
+#[derive(Clone)]
+pub struct Redactions(Arc<Mutex<Cache<String, Progress>>>);
+
+impl Default for Redactions {
+    fn default() -> Self {
+        Self(Arc::new(Cache::new(JOBS_REMEMBERED).into()))
+    }
+}
+
+#[derive(Clone, Default, Serialize)]
+pub(crate) struct Progress {
+    status: Status,
+    redacted: u64,
+    /// Why, by the ID of the event, or of a room whose history could not be read.
+    failed_redactions: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Status {
+    #[default]
+    Active,
+    Complete,
+}
+
+#[derive(Deserialize)]
+struct Body {
+    /// Empty for all.
+    rooms: Vec<OwnedRoomId>,
+    reason: Option<String>,
+    limit: Option<usize>,
+}
+
+struct Job {
+    user: OwnedUserId,
+    admin: OwnedUserId,
+    reason: Option<String>,
+    limit: usize,
+}
+
+pub(crate) async fn start(
+    (rooms, redactions): (Rooms, Redactions),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let (user, body): (OwnedUserId, Body) = (request.path_arg(0)?, request.json()?);
+    let mut rooms = rooms.all();
+    rooms.retain(|room| body.rooms.is_empty() || body.rooms.iter().any(|id| id == room.id()));
+    admin.did(format_args!("is redacting the messages of {user}"));
+    let limit = body.limit.unwrap_or(DEFAULT_LIMIT);
+    let job = Job { user, admin: admin.user_id, reason: body.reason, limit };
+    let (id, mut progress) = (TransactionId::new().to_string(), Progress::default());
+    redactions.0.lock().insert(id.clone(), progress.clone());
+    let answer = json!({ "redact_id": id });
+    spawn(async move {
+        for room in rooms {
+            if let Err(error) = job.run_in(&room, &mut progress).await {
+                progress.failed_redactions.insert(room.id().to_string(), error.to_string());
+            }
+        }
+        redactions.0.lock().insert(id, Progress { status: Status::Complete, ..progress });
+    });
+    Ok(Json(answer))
+}
+
+pub(crate) async fn status(
+    redactions: Redactions,
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Progress>> {
+    let progress = redactions.0.lock().get(&request.path_args()[0]).cloned();
+    progress.map(Json).ok_or_else(|| MatrixError::not_found("No such job since the server started"))
+}
+
+impl Job {
+    async fn run_in(&self, room: &Room, progress: &mut Progress) -> wade_rooms::Result<()> {
+        let (user, admin) = (self.user.clone(), self.admin.clone());
+        let sender = room.read(move |view| redactor(view, &user, admin)).await?;
+        for message in self.messages_in(room).await? {
+            let outcome = match &sender {
+                Some(sender) => {
+                    let sent = room.send(self.draft(sender, &message), None).await;
+                    sent.map_err(|error| error.to_string())
+                }
+                None => Err("no admin of this server is in the room and may redact it".to_owned()),
+            };
+            match outcome {
+                Ok(_) => progress.redacted += 1,
+                Err(why) => drop(progress.failed_redactions.insert(message.to_string(), why)),
+            }
+        }
+        Ok(())
+    }
+
+    /// The newest first.
+    async fn messages_in(&self, room: &Room) -> wade_rooms::Result<Vec<OwnedEventId>> {
+        let (user, slot, limit) = (self.user.clone(), Slot::member(&self.user), self.limit);
+        if let Lookup::Absent =
+            room.read(move |view| view.status().state.lookup(view, slot)).await?
+        {
+            return Ok(Vec::new());
+        }
+        let visit = move |view: &View, LogEntry { event, .. }: &LogEntry, found: &mut Vec<_>| {
+            let is_first_membership = event.slot() == Some(slot)
+                && view.find_in_slot(event.auth_events(), slot)?.is_none();
+            if is_first_membership || found.len() >= limit {
+                return Ok(ControlFlow::Break(()));
+            }
+            if event.sender() == user
+                && event.state_key().is_none()
+                && *event.kind() != TimelineEventType::RoomRedaction
+                && view.shown(event.clone())?.redacted_because.is_none()
+            {
+                found.push(event.id().to_owned());
+            }
+            Ok(ControlFlow::Continue(()))
+        };
+        history::search(room, Vec::new(), visit).await
+    }
+
+    fn draft(&self, sender: &UserId, message: &OwnedEventId) -> Draft {
+        let mut content = CanonicalJsonObject::from([("redacts".into(), message.as_str().into())]);
+        content.extend(self.reason.clone().map(|reason| ("reason".into(), reason.into())));
+        let (sender, kind) = (sender.to_owned(), TimelineEventType::RoomRedaction);
+        Draft { sender, kind, state_key: None, content }
+    }
+}
+
+/// Who sends the redactions: the user themselves, or else `admin`, or else another admin. No other
+/// user is ever spoken for. It takes no power to redact a user of one's own server.
+fn redactor(
+    view: &View,
+    user: &UserId,
+    admin: OwnedUserId,
+) -> wade_rooms::Result<Option<OwnedUserId>> {
+    let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+    let powers = AuthEvents::select(view, view.status().state, &slots, &AuthEvents::default())?;
+    for candidate in [user.to_owned(), admin].into_iter().chain(view.store().admins()?) {
+        let is_ours = user.server_name() == view.status().us;
+        if view.is_joined(&candidate)? && (is_ours || powers.may_redact(view.version(), &candidate))
+        {
+            return Ok(Some(candidate));
+        }
+    }
+    Ok(None)
+}

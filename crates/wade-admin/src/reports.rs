@@ -1,0 +1,84 @@
+//! What users have reported. Synapse's paths list the reports of events, and ours those of rooms and
+//! users too.
+
+use serde_json::{Value, json};
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_rooms::Rooms;
+use wade_store::{
+    Batch, Store,
+    reports::{Report, Reported},
+};
+
+use crate::{
+    admin::Admin,
+    page::{Direction, Page, with_next},
+};
+
+pub(crate) async fn all(parts: (Store, Rooms), _: Admin, request: Incoming) -> Result<Json<Value>> {
+    list(parts, &request, "reports", |_| true).await
+}
+
+pub(crate) async fn of_events(
+    parts: (Store, Rooms),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    list(parts, &request, "event_reports", |subject| subject.event_id.is_some()).await
+}
+
+pub(crate) async fn get(
+    (store, rooms): (Store, Rooms),
+    _: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    Ok(Json(describe(&rooms, named(&store, &request).await?).await?))
+}
+
+pub(crate) async fn delete(store: Store, admin: Admin, request: Incoming) -> Result<Json<Value>> {
+    let ((id, _), mut batch) = (named(&store, &request).await?, Batch::default());
+    batch.remove_report(id);
+    store.commit(batch).await?;
+    admin.did(format_args!("has dismissed report {id}"));
+    Ok(Json(json!({})))
+}
+
+async fn named(store: &Store, request: &Incoming) -> Result<(u64, Report)> {
+    let wanted: u64 = request.path_arg(0)?;
+    let found = store.read(Store::reports).await?.into_iter().find(|(id, _)| *id == wanted);
+    found.ok_or_else(|| MatrixError::not_found("No such report"))
+}
+
+async fn list(
+    (store, rooms): (Store, Rooms),
+    request: &Incoming,
+    name: &str,
+    is_wanted: fn(&Reported) -> bool,
+) -> Result<Json<Value>> {
+    let mut reports = store.read(Store::reports).await?;
+    reports.retain(|(_, report)| is_wanted(&report.subject));
+    let Page { items, total, next, .. } = Page::of(reports, Direction::Backward, request)?;
+    let mut described = Vec::new();
+    for report in items {
+        described.push(describe(&rooms, report).await?);
+    }
+    Ok(Json(with_next(json!({ name: described, "total": total }), "next_token", next)))
+}
+
+async fn describe(rooms: &Rooms, (id, report): (u64, Report)) -> Result<Value> {
+    let Report { reporter, subject: Reported { room_id, event_id, user_id }, reason, time } =
+        report;
+    let mut event = None;
+    if let Some((room, id)) = room_id.as_ref().and_then(|id| rooms.get(id)).zip(event_id.clone()) {
+        event = room.read(move |view| view.find(&id)?.map(|it| view.shown(it)).transpose()).await?;
+    }
+    Ok(json!({
+        "id": id,
+        "received_ts": time,
+        "user_id": reporter,
+        "reason": reason,
+        "room_id": room_id,
+        "event_id": event_id,
+        "sender": user_id,
+        "event_json": event.map(|shown| shown.event.to_object()),
+    }))
+}

@@ -1,0 +1,133 @@
+//! Taking this server out of a room, and purging the room.
+//!
+//! Our users leave before the request is answered. A purged room is erased after the next start
+//! (journal/moderation.md).
+
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wade_client::Memberships;
+use wade_graph::Membership;
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_rooms::{Outside, Rooms, View};
+use wade_store::{Batch, Store, rooms::Purge};
+
+use super::{block::set_blocked, unknown};
+use crate::admin::Admin;
+
+#[derive(Deserialize)]
+struct Body {
+    #[serde(default)]
+    block: bool,
+    purge: Option<bool>,
+    /// The reason in each user's leave.
+    message: Option<String>,
+    new_room_user_id: Option<String>,
+}
+
+/// Answers in the shapes of both versions of the endpoint at once. A deletion's ID is the room's.
+pub(crate) async fn delete(
+    (store, rooms, memberships): (Store, Rooms, Memberships),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let (id, body): (OwnedRoomId, Body) = (request.path_arg(0)?, request.json()?);
+    if body.new_room_user_id.is_some() {
+        return Err(MatrixError::invalid_param("This server cannot move the users to a new room"));
+    }
+    let room = rooms.get(&id);
+    if body.block {
+        set_blocked(&store, &admin, &id, true).await?;
+    } else if room.is_none() {
+        return Err(unknown());
+    }
+
+    let (kicked, failed) = leave(&store, &memberships, &id, body.message).await?;
+    let mut batch = Batch::default();
+    batch.remove_aliases_of(&id);
+    batch.unpublish_room(&id);
+    let aliases = store.read({
+        let id = id.clone();
+        move |store| store.aliases_of(&id)
+    });
+    let aliases = aliases.await?;
+    store.commit(batch).await?;
+    admin.did(format_args!("has taken this server out of {id}"));
+
+    if let Some(room) = room.filter(|_| body.purge.unwrap_or(true)) {
+        store.commit(room.read(purge).await?).await?;
+        admin.did(format_args!("has purged {id}, which will be erased after the next start"));
+    }
+    Ok(Json(json!({
+        "delete_id": id,
+        "kicked_users": kicked,
+        "failed_to_kick_users": failed,
+        "local_aliases": aliases,
+        "new_room_id": null,
+    })))
+}
+
+/// Gives those who have left, and those who could not.
+async fn leave(
+    store: &Store,
+    memberships: &Memberships,
+    room: &RoomId,
+    reason: Option<String>,
+) -> Result<(Vec<OwnedUserId>, Vec<OwnedUserId>)> {
+    let (id, mut left, mut failed) = (room.to_owned(), Vec::new(), Vec::new());
+    for (user, membership) in store.read(move |store| store.users_in(&id)).await? {
+        if matches!(membership, Membership::Leave | Membership::Ban) {
+            continue;
+        }
+        match memberships.leave(room, &user, reason.clone()).await {
+            Ok(()) => left.push(user),
+            Err(error) => {
+                tracing::warn!(%room, %user, "a room could not be left: {error}");
+                failed.push(user);
+            }
+        }
+    }
+    Ok((left, failed))
+}
+
+/// Each user's last member event is kept apart from the room, so that a client which syncs only
+/// after the erasure still learns that its user has left.
+fn purge(view: &View) -> Result<Batch> {
+    if view.status().local_members > 0 {
+        return Err(MatrixError::forbidden(
+            "The room is not purged, since some users could not leave it",
+        ));
+    }
+    let mut batch = Batch::default();
+    for (user, _) in view.store().users_in(view.id())? {
+        let record = view.membership(&user)?.filter(|record| record.outside.is_none());
+        if let Some(id) = record.and_then(|record| record.event_id)
+            && let Some(event) = view.find(&id)?
+        {
+            let pdu = view.shown(event)?.event.json().to_owned();
+            let outside = Outside { pdu, stripped_state: Vec::new(), declined_at: None };
+            batch.detach_membership(&user, view.id(), outside);
+        }
+    }
+    batch.purge_room(view.number(), view.id());
+    Ok(batch)
+}
+
+pub(crate) async fn status(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
+    Ok(Json(describe(&store, request.path_arg(0)?).await?))
+}
+
+pub(crate) async fn statuses(store: Store, _: Admin, request: Incoming) -> Result<Json<Value>> {
+    Ok(Json(json!({ "results": [describe(&store, request.path_arg(0)?).await?] })))
+}
+
+async fn describe(store: &Store, room: OwnedRoomId) -> Result<Value> {
+    let id = room.clone();
+    let status = match store.read(move |store| store.purge_of(&id)).await? {
+        Some(Purge::AwaitingRestart) => "scheduled",
+        Some(Purge::Erasing) => "active",
+        Some(Purge::Complete) => "complete",
+        None => return Err(MatrixError::not_found("That room has not been purged")),
+    };
+    Ok(json!({ "delete_id": room, "room_id": room, "status": status }))
+}

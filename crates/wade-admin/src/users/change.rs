@@ -1,0 +1,165 @@
+//! Creating accounts, and changing or closing them.
+
+use ruma::{OwnedUserId, UserId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wade_accounts::{Accounts, Role, Sessions};
+use wade_client::{Memberships, Profiles};
+use wade_http::{Incoming, Json, MatrixError, Result};
+use wade_store::{Store, accounts::ProfileChange};
+
+use super::{find, list::describe, named};
+use crate::admin::Admin;
+
+/// What is left out stays as it is. The last three are Synapse's, and can only be empty here.
+#[derive(Deserialize)]
+struct Changes {
+    password: Option<String>,
+    logout_devices: Option<bool>,
+    displayname: Option<String>,
+    avatar_url: Option<String>,
+    admin: Option<bool>,
+    deactivated: Option<bool>,
+    locked: Option<bool>,
+    threepids: Option<Vec<Value>>,
+    user_type: Option<String>,
+}
+
+impl Changes {
+    fn check(&self) -> Result<()> {
+        let unsupported = match self {
+            Self { locked: Some(true), .. } => "locking; suspend the account instead",
+            Self { threepids: Some(ids), .. } if !ids.is_empty() => "third-party IDs",
+            Self { user_type: Some(_), .. } => "types of user",
+            _ => return Ok(()),
+        };
+        Err(MatrixError::invalid_param(format!("This server has no {unsupported}")))
+    }
+}
+
+/// Creates the account if there is none.
+pub(crate) async fn put(
+    (store, accounts, sessions, profiles, memberships): (
+        Store,
+        Accounts,
+        Sessions,
+        Profiles,
+        Memberships,
+    ),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    let (user, changes): (OwnedUserId, Changes) = (request.path_arg(0)?, request.json()?);
+    changes.check()?;
+    match find(&store, &request).await? {
+        None if accounts.available(user.localpart()).await? != user => {
+            return Err(MatrixError::invalid_param("That cannot be a user of this server"));
+        }
+        None => accounts.create(&user, None, Role::User).await?,
+        Some(account) if !account.is_deactivated => {}
+        Some(_) if changes.deactivated == Some(false) => accounts.reactivate(&user).await?,
+        Some(_) => return Err(deactivated()),
+    }
+    if let Some(password) = changes.password {
+        set_password(&accounts, &sessions, &user, password, changes.logout_devices).await?;
+    }
+    if let Some(is_admin) = changes.admin {
+        accounts.set_role(&user, if is_admin { Role::Admin } else { Role::User }).await?;
+    }
+    let unless_empty = |text: String| Some(text).filter(|text| !text.is_empty());
+    let name = changes.displayname.map(|name| ProfileChange::Displayname(unless_empty(name)));
+    let avatar =
+        changes.avatar_url.map(|url| ProfileChange::AvatarUrl(unless_empty(url).map(Into::into)));
+    for change in name.into_iter().chain(avatar) {
+        profiles.change(&user, change).await?;
+        memberships.announce_profile(&user).await?;
+    }
+    if changes.deactivated == Some(true) {
+        close(&accounts, &sessions, &memberships, &user).await?;
+    }
+    admin.did(format_args!("has created or changed the account {user}"));
+    Ok(Json(describe(&named(&store, &request).await?)))
+}
+
+pub(crate) async fn reset_password(
+    (store, accounts, sessions): (Store, Accounts, Sessions),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Body {
+        new_password: String,
+        logout_devices: Option<bool>,
+    }
+    let (account, body): (_, Body) = (named(&store, &request).await?, request.json()?);
+    if account.is_deactivated {
+        return Err(deactivated());
+    }
+    let user = account.user_id;
+    set_password(&accounts, &sessions, &user, body.new_password, body.logout_devices).await?;
+    admin.did(format_args!("has reset the password of {user}"));
+    Ok(Json(json!({})))
+}
+
+pub(crate) async fn suspend(
+    (store, sessions): (Store, Sessions),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Body {
+        suspend: bool,
+    }
+    let (user, Body { suspend }) = (named(&store, &request).await?.user_id, request.json()?);
+    sessions.set_suspended(&user, suspend).await?;
+    admin.did(format_args!("has {} {user}", if suspend { "suspended" } else { "unsuspended" }));
+    Ok(Json(json!({ format!("user_{user}_suspended"): suspend })))
+}
+
+pub(crate) async fn deactivate(
+    (store, accounts, sessions, memberships): (Store, Accounts, Sessions, Memberships),
+    admin: Admin,
+    request: Incoming,
+) -> Result<Json<Value>> {
+    #[derive(Deserialize)]
+    struct Body {
+        #[serde(default)]
+        erase: bool,
+    }
+    let (user, Body { erase }) = (named(&store, &request).await?.user_id, request.json()?);
+    if erase {
+        let why = "This server cannot hide messages from those who join later. \
+                   Redact the user's messages, and then deactivate the account without that option";
+        return Err(MatrixError::invalid_param(why));
+    }
+    close(&accounts, &sessions, &memberships, &user).await?;
+    admin.did(format_args!("has deactivated {user}"));
+    Ok(Json(json!({ "id_server_unbind_result": "success" })))
+}
+
+async fn set_password(
+    accounts: &Accounts,
+    sessions: &Sessions,
+    user: &UserId,
+    password: String,
+    logout_devices: Option<bool>,
+) -> Result<()> {
+    accounts.set_password(user, password).await?;
+    sessions.end(user, |_| logout_devices.unwrap_or(true)).await
+}
+
+/// The rooms come last, so that the user cannot join them again meanwhile. It can be repeated.
+async fn close(
+    accounts: &Accounts,
+    sessions: &Sessions,
+    memberships: &Memberships,
+    user: &UserId,
+) -> Result<()> {
+    accounts.deactivate(user).await?;
+    sessions.end(user, |_| true).await?;
+    memberships.leave_all(user).await
+}
+
+fn deactivated() -> MatrixError {
+    MatrixError::invalid_param("The account has been deactivated")
+}

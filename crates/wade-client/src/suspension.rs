@@ -1,0 +1,25 @@
+//! What a suspended user may still do (Client-Server API, "Account suspension").
+
+use http::StatusCode;
+use ruma::api::error::ErrorCode;
+use wade_http::MatrixError;
+
+/// Whether a suspended user may make a request to `path` that is not read-only. They may search,
+/// look after their own account and withdraw. Whatever is not listed here is refused.
+pub(crate) fn permits(path: &str) -> bool {
+    let Some(versioned) = path.strip_prefix("/_matrix/client/") else { return false };
+    matches!(
+        Vec::from_iter(versioned.split('/').skip(1))[..],
+        ["search" | "publicRooms" | "user_directory", ..]
+            | ["logout" | "devices" | "delete_devices" | "pushers" | "pushrules", ..]
+            | ["keys" | "room_keys" | "sendToDevice", ..]
+            | ["account", "deactivate" | "password"]
+            | ["user", _, "filter" | "account_data" | "rooms", ..]
+            | ["rooms", _, "leave" | "forget" | "redact" | "receipt" | "read_markers", ..]
+    )
+}
+
+pub(crate) fn refusal() -> MatrixError {
+    let why = "Your account is suspended";
+    MatrixError::new(StatusCode::FORBIDDEN, ErrorCode::UserSuspended, why)
+}

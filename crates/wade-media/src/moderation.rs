@@ -1,0 +1,29 @@
+//! Taking a file out of reach, or off the disk.
+
+use wade_http::Result;
+use wade_store::Batch;
+
+use crate::{Media, MediaUri};
+
+impl Media {
+    pub async fn is_quarantined(&self, uri: &MediaUri) -> Result<bool> {
+        let key = uri.original();
+        Ok(self.0.store.read(move |store| store.is_quarantined(&key)).await?)
+    }
+
+    /// A file in quarantine and its thumbnails are kept, but neither served nor fetched.
+    pub async fn set_quarantined(&self, uris: &[MediaUri], is_quarantined: bool) -> Result<()> {
+        let mut batch = Batch::default();
+        uris.iter().for_each(|uri| batch.set_quarantined(&uri.original(), is_quarantined));
+        Ok(self.0.store.commit(batch).await.map(drop)?)
+    }
+
+    /// Deletes a file and its thumbnails, and says whether there were any. Another server's file is
+    /// fetched again when it is next wanted, unless it is in quarantine.
+    pub async fn delete(&self, uri: &MediaUri) -> Result<bool> {
+        let key = uri.original();
+        let records = self.0.store.read(move |store| store.media_variants(&key)).await?;
+        self.0.cache.remove(&records).await?;
+        Ok(!records.is_empty())
+    }
+}

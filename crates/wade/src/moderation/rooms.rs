@@ -1,0 +1,77 @@
+//! `wade rooms`.
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use http::Method;
+use ruma::{OwnedRoomId, RoomId};
+use serde_json::{Value, json};
+
+use super::{
+    api::{Api, EVERYTHING, escape, items},
+    table::{self, flags, text},
+};
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// List every room, the largest first.
+    List,
+    /// Let nobody here join a room or be invited to it. Those who are in it stay.
+    Block { room: OwnedRoomId },
+    /// End a block.
+    Unblock { room: OwnedRoomId },
+    /// Make all of this server's users leave a room, and remove its aliases here.
+    Leave { room: OwnedRoomId },
+    /// Leave a room, and erase it after the next start. This cannot be undone.
+    Purge { room: OwnedRoomId },
+}
+
+impl Command {
+    pub(super) async fn run(self, api: &Api) -> Result<()> {
+        let path = |room: &RoomId| format!("v1/rooms/{}", escape(room.as_str()));
+        let set_blocked = async |room: &RoomId, block: bool| {
+            api.call(Method::PUT, &format!("{}/block", path(room)), json!({ "block": block })).await
+        };
+        let leave = async |room: &RoomId, purge: bool| {
+            let answer = api.call(Method::DELETE, &path(room), json!({ "purge": purge })).await?;
+            items(&answer["kicked_users"]).for_each(|user| println!("{} has left", text(user)));
+            let failed = items(&answer["failed_to_kick_users"]).count();
+            ensure!(failed == 0, "{failed} could not leave, and the server's log says why");
+            Ok(())
+        };
+        match self {
+            Self::List => list(api).await?,
+            Self::Block { room } => {
+                set_blocked(&room, true).await?;
+                println!("{room} is blocked");
+            }
+            Self::Unblock { room } => {
+                set_blocked(&room, false).await?;
+                println!("{room} is not blocked");
+            }
+            Self::Leave { room } => leave(&room, false).await?,
+            Self::Purge { room } => {
+                leave(&room, true).await?;
+                println!("{room} is purged. Restart the server to erase it from the disk.");
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn list(api: &Api) -> Result<()> {
+    let answer = api.get(&format!("v1/rooms?order_by=joined_members&{EVERYTHING}")).await?;
+    let row = |room: &Value| {
+        [
+            text(&room["room_id"]),
+            text(&room["joined_members"]),
+            text(&room["joined_local_members"]),
+            flags(room, &["blocked", "org.riverbendcommons.partial_state"]),
+            text(&room["canonical_alias"]),
+            text(&room["name"]),
+        ]
+    };
+    table::print(
+        ["ROOM", "MEMBERS", "OURS", "IS", "ALIAS", "NAME"],
+        items(&answer["rooms"]).map(row),
+    )
+}

@@ -1,0 +1,135 @@
+//! `wade users`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use http::Method;
+use ruma::OwnedRoomId;
+use serde_json::{Value, json};
+
+use super::{
+    api::{Api, EVERYTHING, items},
+    table::{self, flags, text, time},
+};
+use crate::secrets::new_token;
+
+const POLL_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// List every account.
+    List,
+    /// Create an account, and print its password.
+    Create {
+        user: String,
+        /// Make the user an admin.
+        #[arg(long)]
+        admin: bool,
+    },
+    /// Log a user out everywhere, and print a new password.
+    ResetPassword { user: String },
+    /// Make a user an admin.
+    Promote { user: String },
+    /// Make an admin an ordinary user.
+    Demote { user: String },
+    /// Let a user read and leave, but not send, join or invite.
+    Suspend { user: String },
+    /// End a suspension.
+    Unsuspend { user: String },
+    /// Close an account, and leave its rooms. Redact its messages first, if you mean to.
+    Deactivate { user: String },
+    /// Redact all messages of a user, who may be on another server.
+    Redact {
+        user: String,
+        /// Only in this room.
+        #[arg(long)]
+        room: Option<OwnedRoomId>,
+        /// Everybody in the room can read it.
+        #[arg(long)]
+        reason: Option<String>,
+    },
+}
+
+impl Command {
+    pub(super) async fn run(self, api: &Api) -> Result<()> {
+        let call = async |method, path: &str, user: &str, body: Value| {
+            api.call(method, &format!("{path}/{}", api.user(user)), body).await
+        };
+        let set_admin = async |user: &str, admin: bool| {
+            // Otherwise a misspelt name would create an account.
+            call(Method::GET, "v2/users", user, Value::Null).await?;
+            call(Method::PUT, "v2/users", user, json!({ "admin": admin })).await
+        };
+        let password = new_token();
+        match self {
+            Self::List => list(api).await?,
+            Self::Create { user, admin } => {
+                let existing = call(Method::GET, "v2/users", &user, Value::Null).await;
+                ensure!(existing.is_err(), "{user} exists already");
+                let body = json!({ "password": password, "admin": admin });
+                let account = call(Method::PUT, "v2/users", &user, body).await?;
+                println!("Created {}, with the password {password}", text(&account["name"]));
+            }
+            Self::ResetPassword { user } => {
+                call(Method::POST, "v1/reset_password", &user, json!({ "new_password": password }))
+                    .await?;
+                println!("Logged {user} out everywhere. The new password is {password}");
+            }
+            Self::Promote { user } => {
+                set_admin(&user, true).await?;
+                println!("{user} is an admin");
+            }
+            Self::Demote { user } => {
+                set_admin(&user, false).await?;
+                println!("{user} is not an admin");
+            }
+            Self::Suspend { user } => {
+                call(Method::PUT, "v1/suspend", &user, json!({ "suspend": true })).await?;
+                println!("{user} is suspended");
+            }
+            Self::Unsuspend { user } => {
+                call(Method::PUT, "v1/suspend", &user, json!({ "suspend": false })).await?;
+                println!("{user} is not suspended");
+            }
+            Self::Deactivate { user } => {
+                call(Method::POST, "v1/deactivate", &user, json!({})).await?;
+                println!("{user} is deactivated");
+            }
+            Self::Redact { user, room, reason } => redact(api, &user, room, reason).await?,
+        }
+        Ok(())
+    }
+}
+
+async fn list(api: &Api) -> Result<()> {
+    let answer = api.get(&format!("v2/users?deactivated=true&{EVERYTHING}")).await?;
+    let row = |user: &Value| {
+        let flags = flags(user, &["admin", "suspended", "deactivated"]);
+        [text(&user["name"]), flags, time(&user["last_seen_ts"]), text(&user["displayname"])]
+    };
+    table::print(["USER", "IS", "LAST SEEN", "NAME"], items(&answer["users"]).map(row))
+}
+
+async fn redact(
+    api: &Api,
+    user: &str,
+    room: Option<OwnedRoomId>,
+    reason: Option<String>,
+) -> Result<()> {
+    let body = json!({ "rooms": room.as_slice(), "reason": reason, "limit": u32::MAX });
+    let job = api.call(Method::POST, &format!("v1/user/{}/redact", api.user(user)), body).await?;
+    let path = format!("v1/user/redact_status/{}", text(&job["redact_id"]));
+    let mut progress = api.get(&path).await?;
+    while progress["status"] == "active" {
+        tokio::time::sleep(POLL_EVERY).await;
+        progress = api.get(&path).await?;
+    }
+    println!("Messages redacted: {}", progress["redacted"]);
+    let failures = Vec::from_iter(progress["failed_redactions"].as_object().into_iter().flatten());
+    for (id, why) in &failures {
+        println!("{}: {}", text(&id.as_str().into()), text(why));
+    }
+    ensure!(failures.is_empty(), "{} could not be redacted", failures.len());
+    Ok(())
+}

@@ -1,0 +1,52 @@
+use std::fs;
+
+use image::ImageFormat;
+use serde_json::json;
+
+use super::{last_word, line_with, wade};
+use crate::{
+    harness::{Server, User, World},
+    media::{download, picture, thumbnail, thumbnail_path, upload},
+};
+
+async fn is_gone_for(user: &User, uri: &str) {
+    user.get(&format!("/_matrix/client/v1/media/download/{uri}")).await.refused(404, "M_NOT_FOUND");
+    user.get(&thumbnail_path(uri, (32, 32), "crop")).await.refused(404, "M_NOT_FOUND");
+}
+
+fn count_files(server: &Server) -> usize {
+    let folders = fs::read_dir(server.data_dir().join("media")).unwrap();
+    folders.map(|folder| fs::read_dir(folder.unwrap().path()).unwrap().count()).sum()
+}
+
+#[tokio::test]
+async fn a_file_in_quarantine_is_served_to_nobody_and_a_deleted_one_leaves_the_disk() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), away.user("bob"));
+    let png = picture(100, 100, ImageFormat::Png);
+    let ours = upload(&ada, "ours.png", "image/png", &png).await;
+    let theirs = upload(&bob, "theirs.png", "image/png", &png).await;
+    for uri in [&ours, &theirs] {
+        thumbnail(&ada, uri, (32, 32), "crop").await;
+    }
+
+    wade(&home, "media quarantine ada").await;
+    assert!(line_with(&wade(&home, "media list ada").await, &ours).contains("quarantined"));
+    is_gone_for(&ada, &ours).await;
+    is_gone_for(&bob, &ours).await;
+    wade(&home, &format!("media unquarantine mxc://{ours}")).await;
+    download(&ada, &ours).await;
+
+    let room = ada.create_public_room().await;
+    let content = json!({ "msgtype": "m.image", "body": "", "url": format!("mxc://{theirs}") });
+    ada.send(&room, "m.room.message", content).await;
+    assert_eq!(last_word(&wade(&home, &format!("media quarantine {room}")).await), "1");
+
+    assert_eq!(count_files(&home), 4);
+    for uri in [&ours, &theirs] {
+        wade(&home, &format!("media delete mxc://{uri}")).await;
+        is_gone_for(&ada, uri).await;
+    }
+    assert_eq!(count_files(&home), 0);
+}

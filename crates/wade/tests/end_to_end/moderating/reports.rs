@@ -1,0 +1,25 @@
+use serde_json::json;
+
+use super::{line_with, wade};
+use crate::harness::World;
+
+#[tokio::test]
+async fn reports_are_shown_with_what_was_said_and_cannot_steer_the_terminal() {
+    let home = World::new().wade().await;
+    let (ada, eve) = tokio::join!(home.user("ada"), home.user("eve"));
+    let room = ada.create_public_room().await;
+    eve.join(&room, home.name()).await;
+    let spam = eve.say(&room, "Buy now\u{9b}2J").await;
+    ada.post(&format!("/rooms/{room}/report/{spam}"), json!({ "reason": "Spam\x1b[2J" }))
+        .await
+        .ok();
+    ada.post(&format!("/users/{}/report", eve.id), json!({ "reason": "Rude" })).await.ok();
+
+    let list = wade(&home, "reports list").await;
+    assert!(["Spam", "Buy now", "Rude", &eve.id].iter().all(|part| list.contains(part)), "{list}");
+    assert!(!list.contains(['\x1b', '\u{9b}']));
+    let id = line_with(&list, &ada.id).split(' ').nth(1).unwrap();
+    wade(&home, &format!("reports dismiss {id}")).await;
+    let list = wade(&home, "reports list").await;
+    assert!(!list.contains("Spam") && list.contains("Rude"), "{list}");
+}

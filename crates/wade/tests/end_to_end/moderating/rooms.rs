@@ -1,0 +1,112 @@
+use serde_json::json;
+
+use super::{line_with, sees_leave, wade};
+use crate::harness::{Server, World, escape, eventually};
+
+async fn restart_and_erase(server: &mut Server, room: &str) {
+    server.crash_and_restart().await;
+    let operator = server.client().with_token(&server.operator_token());
+    let path = format!("/_synapse/admin/v2/rooms/delete_status/{room}");
+    let is_erased = async || (operator.get(&path).await.text("status") == "complete").then_some(());
+    eventually("the room is erased", is_erased).await;
+}
+
+#[tokio::test]
+async fn nobody_gets_into_a_blocked_room_whether_or_not_the_server_has_it() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, bob) = tokio::join!(home.user("ada"), home.user("cy"), away.user("bob"));
+    let (ours, theirs) = tokio::join!(ada.create_public_room(), bob.create_public_room());
+    for room in [&ours, &theirs] {
+        wade(&home, &format!("rooms block {room}")).await;
+    }
+
+    let join = json!({ "membership": "join" });
+    for refused in [
+        cy.try_join(&ours, home.name()).await,
+        cy.put(&format!("/rooms/{ours}/state/m.room.member/{}", cy.id), join).await,
+        cy.try_join(&theirs, away.name()).await,
+        cy.post(&format!("/knock/{theirs}?via={}", away.name()), json!({})).await,
+        bob.try_join(&ours, home.name()).await,
+        ada.act(&ours, "invite", &cy).await,
+        ada.act(&ours, "invite", &bob).await,
+        bob.act(&theirs, "invite", &cy).await,
+    ] {
+        let error = refused.refused(403, "M_FORBIDDEN");
+        assert!(error["error"].as_str().unwrap().contains("blocked"), "{error}");
+    }
+    ada.say(&ours, "I am still here").await;
+    assert!(line_with(&wade(&home, "rooms list").await, &ours).contains("blocked"));
+
+    wade(&home, &format!("rooms unblock {theirs}")).await;
+    cy.join(&theirs, away.name()).await;
+}
+
+#[tokio::test]
+async fn leaving_takes_out_members_and_invites_and_keeps_the_history() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, cy, bob) = tokio::join!(home.user("ada"), home.user("cy"), hub.user("bob"));
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    bob.act(&room, "invite", &cy).await.ok();
+    ada.sees(&room, &bob.say(&room, "Hello").await).await;
+    let alias = format!("/directory/room/{}", escape(&format!("#hub:{}", home.name())));
+    ada.put(&alias, json!({ "room_id": room })).await.ok();
+
+    wade(&home, &format!("rooms leave {room}")).await;
+    sees_leave(&bob, &room, &ada).await;
+    sees_leave(&bob, &room, &cy).await;
+    ada.get(&alias).await.refused(404, "M_NOT_FOUND");
+    assert_eq!(ada.history(&room).await, ["Hello"]);
+}
+
+#[tokio::test]
+async fn a_purged_room_is_closed_at_once_erased_after_a_restart_and_can_be_joined_afresh() {
+    let world = World::new();
+    let (mut home, hub) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(home.user("ada"), hub.user("bob"));
+    let (kept, room) = tokio::join!(ada.create_public_room(), bob.create_public_room());
+    ada.say(&kept, "Keep this").await;
+    ada.join(&room, hub.name()).await;
+    for _ in 0..5 {
+        bob.sees(&room, &ada.say(&room, "Before").await).await;
+    }
+    let before = ada.token_now().await;
+
+    wade(&home, &format!("rooms purge {room}")).await;
+    sees_leave(&bob, &room, &ada).await;
+    assert!(!wade(&home, "rooms list").await.contains(&room));
+    ada.get(&format!("/rooms/{room}/messages?dir=b")).await.refused(403, "M_FORBIDDEN");
+    ada.try_join(&room, hub.name()).await.refused(403, "M_FORBIDDEN");
+
+    restart_and_erase(&mut home, &room).await;
+    let sync = ada.sync(Some(&before)).await;
+    let last = &sync["rooms"]["leave"][&room]["timeline"]["events"][0];
+    assert_eq!(last["content"]["membership"], "leave", "{sync}");
+    assert_eq!(ada.history(&kept).await, ["Keep this"]);
+
+    ada.join(&room, hub.name()).await;
+    bob.sees(&room, &ada.say(&room, "After").await).await;
+    ada.sees(&room, &bob.say(&room, "Welcome back").await).await;
+    assert_eq!(ada.state(&room).await, bob.state(&room).await);
+    home.crash_and_restart().await;
+    bob.sees(&room, &ada.say(&room, "Still here").await).await;
+}
+
+/// On PostgreSQL, since a dump shows exactly the rows that there are.
+#[tokio::test]
+async fn nothing_that_was_said_in_a_purged_room_stays_in_the_database() {
+    let mut home = World::on_postgres().wade().await;
+    let ada = home.user("ada").await;
+    let (kept, room) = tokio::join!(ada.create_public_room(), ada.create_public_room());
+    for (room, text) in [(&kept, "zqkeptzq"), (&room, "zqgonezq")] {
+        ada.say(room, text).await;
+    }
+    let has = |server: &Server, text: &str| server.stored_text().contains(&hex::encode(text));
+    assert!(has(&home, "zqgonezq"));
+
+    wade(&home, &format!("rooms purge {room}")).await;
+    restart_and_erase(&mut home, &room).await;
+    assert!(has(&home, "zqkeptzq") && !has(&home, "zqgonezq"));
+}

@@ -1,0 +1,112 @@
+use serde_json::json;
+
+use super::{last_word, line_with, log_in, sees_leave, try_wade, wade};
+use crate::harness::{User, World, eventually};
+
+const USERS: &str = "/_synapse/admin/v2/users";
+
+#[tokio::test]
+async fn an_account_is_created_promoted_given_a_new_password_and_deactivated() {
+    let world = World::new();
+    let (home, hub) = tokio::join!(world.wade(), world.wade());
+    let first = wade(&home, "users create ada").await;
+    let ada = User::from_login(&home.client(), log_in(&home, "ada", last_word(&first)).await);
+    assert!(try_wade(&home, "users create ada").await.unwrap_err().contains("exists already"));
+    assert!(try_wade(&home, "users create @eve:other.test").await.is_err());
+    assert!(try_wade(&home, "users promote adda").await.unwrap_err().contains("No such user"));
+
+    ada.get(USERS).await.refused(403, "M_FORBIDDEN");
+    wade(&home, "users promote ada").await;
+    assert_eq!(ada.get(USERS).await.ok()["total"], 1);
+    wade(&home, "users demote ada").await;
+    ada.get(USERS).await.refused(403, "M_FORBIDDEN");
+
+    let second = wade(&home, "users reset-password ada").await;
+    ada.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    log_in(&home, "ada", last_word(&first)).await.refused(403, "M_FORBIDDEN");
+    let ada = User::from_login(&home.client(), log_in(&home, "ada", last_word(&second)).await);
+
+    let bob = hub.user("bob").await;
+    let room = bob.create_public_room().await;
+    ada.join(&room, hub.name()).await;
+    wade(&home, "users deactivate ada").await;
+    sees_leave(&bob, &room, &ada).await;
+    ada.get("/account/whoami").await.refused(401, "M_UNKNOWN_TOKEN");
+    log_in(&home, "ada", last_word(&second)).await.refused(403, "M_USER_DEACTIVATED");
+    assert!(line_with(&wade(&home, "users list").await, &ada.id).contains("deactivated"));
+    let log = home.log();
+    assert!(
+        log.contains(&format!("has deactivated {}", ada.id)) && !log.contains(last_word(&second))
+    );
+}
+
+#[tokio::test]
+async fn a_suspended_user_may_read_and_withdraw_and_do_nothing_else() {
+    let mut home = World::new().wade().await;
+    let (eve, bob) = tokio::join!(home.user("eve"), home.user("bob"));
+    let (room, other) = tokio::join!(eve.create_public_room(), bob.create_public_room());
+    bob.join(&room, home.name()).await;
+    let (own, bobs) = (eve.say(&room, "Buy now").await, bob.say(&room, "No").await);
+    wade(&home, "users promote eve").await;
+    wade(&home, "users suspend eve").await;
+
+    let redact =
+        async |event: &str| eve.put(&format!("/rooms/{room}/redact/{event}/1"), json!({})).await;
+    for refused in [
+        eve.try_say(&room, "Buy now").await,
+        eve.try_join(&other, home.name()).await,
+        eve.act(&room, "ban", &bob).await,
+        eve.post("/createRoom", json!({})).await,
+        eve.put(&format!("/profile/{}/displayname", eve.id), json!({ "displayname": "Buy" })).await,
+        eve.post("/_matrix/media/v3/upload", json!({})).await,
+        redact(&bobs).await,
+    ] {
+        refused.refused(403, "M_USER_SUSPENDED");
+    }
+    eve.get(USERS).await.refused(403, "M_FORBIDDEN");
+    eve.sees(&room, &bobs).await;
+    redact(&own).await.ok();
+
+    home.crash_and_restart().await;
+    eve.on_another_device().await.try_say(&room, "Buy now").await.refused(403, "M_USER_SUSPENDED");
+    eve.leave(&room).await;
+    wade(&home, "users unsuspend eve").await;
+    eve.join(&other, home.name()).await;
+}
+
+#[tokio::test]
+async fn all_messages_of_a_user_are_redacted_by_themselves_or_by_an_admin_who_may() {
+    let world = World::new();
+    let (home, away) = tokio::join!(world.wade(), world.wade());
+    let (ada, eve, mal) = tokio::join!(home.user("ada"), home.user("eve"), away.user("mal"));
+    let room = ada.create_public_room().await;
+    eve.join(&room, home.name()).await;
+    eve.say(&room, "Spam").await;
+    eve.leave(&room).await;
+    eve.join(&room, home.name()).await;
+    mal.join(&room, home.name()).await;
+    for _ in 0..150 {
+        eve.say(&room, "Spam").await;
+    }
+    ada.sees(&room, &mal.say(&room, "Scam").await).await;
+    ada.say(&room, "Stop").await;
+    let both_read = async |texts: &[&str]| {
+        for user in [&ada, &mal] {
+            eventually("they are redacted", async || {
+                (user.history(&room).await == texts).then_some(())
+            })
+            .await;
+        }
+    };
+
+    assert_eq!(last_word(&wade(&home, "users redact eve --reason spam").await), "151");
+    both_read(&["Scam", "Stop"]).await;
+    assert_eq!(last_word(&wade(&home, "users redact eve").await), "0");
+
+    // Ada has the power, but only an admin is spoken for.
+    let redact_mal = format!("users redact {} --room {room}", mal.id);
+    assert!(try_wade(&home, &redact_mal).await.unwrap_err().contains("no admin of this server"));
+    wade(&home, "users promote ada").await;
+    wade(&home, &redact_mal).await;
+    both_read(&["Stop"]).await;
+}
