@@ -116,6 +116,26 @@ fn a_message_does_not_pass_a_parent_that_is_still_on_its_way() {
 }
 
 #[test]
+fn an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones() {
+    let mut model = room();
+    chatter(&mut model);
+    model.clock += 1_000_000;
+    let postdated = model.add(message(FOUNDER, "from the future"));
+    model.clock -= 1_000_000;
+    chatter(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let latest = model.add(message(FOUNDER, "welcome"));
+    server.push(&model, &latest);
+
+    server.push(&model, &postdated);
+    server.fetch_all(&model);
+    server.wait_a_moment();
+
+    assert!(server.shown(Display::Live).ends_with(&[latest]));
+}
+
+#[test]
 fn they_go_on_while_a_deep_fork_is_resolved() {
     let mut model = Model::new(RoomVersion::V11, 1);
     let fork = model.heads();
