@@ -33,7 +33,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [A deep fork is read once, and whoever causes a resolution pays for it](merging-deep-forks.md)
 - [Messages do not wait long for a state](showing-messages-early.md)
 - [Nobody waits for a third server](never-kept-waiting.md)
-- [Backfilled events are authorized by the state at our join](authorizing-history.md)
+- [Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join](authorizing-history.md)
 
 ## Joining
 

@@ -1,4 +1,4 @@
-# Backfilled events are authorized by the state at our join
+# Backfilled events are authorized by their own states where those are cheap, and otherwise by the state at our join
 
 ## The problem
 
@@ -16,7 +16,10 @@ passes that. The next check needs the state before each event, and history comes
    So the state at our join gives each of those slots a line of predecessors, and what was in force at an
    event is the newest of them with a smaller depth. It costs no request and writes nothing. Built.
 
-Only the third was built (`0ca6d5a`).
+4. *Work the states out forwards,* as for live events, from wherever one is known: the room's creation, an earlier
+   participation, or a peer's answer. Exact and free if the page reaches such a point, and otherwise it is 1. Built later.
+
+The third was built first (`0ca6d5a`), and remains for the pages that the fourth cannot reach.
 
 ## The choice
 
@@ -28,6 +31,26 @@ On 400 random graphs, which are nothing but forks and fights for power, it hid 1
 nothing, since with old parents the same event is valid everywhere. A Wade peer also lists in its answer the events that
 it rejects. If an auth event is forbidden and is in no line of predecessors, we ask for the state before it. A forged
 chain of any length costs one request.
+
+### Where an estimate will not do
+
+Visibility was estimated too: we stepped the state back over each event, newest first, and asked a peer only at a change of
+visibility. That treats history as a line. The simulator's `visibility` twist showed a newcomer messages that were sent under
+`joined` on a branch *beside* such a change. A secret that has been shown cannot be withdrawn, so this must be exact.
+
+Now each page and its stored ancestors, up to 2,000 events, are authorized forwards, and the row keeps the true state. In
+a small room that covers all history with no request for a state. For an event that it does not reach:
+
+- If history has been shared since the room was created, or for 2,000 generations before the event, the estimate
+  above decides. That is every event of a large public room, so scrolling there costs what it did.
+- Otherwise a peer is asked for the state where the branch breaks off. If it joined too late to know, we read up to ten
+  pages further back, and then try another peer. The event is not shown until its state is known.
+
+A peer may also lack the content of history that our users may read, because its own may not. So the authors are asked for
+whatever a page leaves stripped, and then the other peers.
+
+Re-authorization applies both methods again to every row that has no verdict under full state. That includes earlier
+participations which ended under partial state, however often the state at the join is corrected.
 
 ### Redactions (`095c127`)
 

@@ -47,3 +47,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, 2 of 1,500 seeds | A parent that had come before its key stayed missing once it was proven, and every answer that had it was dropped as a duplicate. The server never caught up. | `a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is_proven` | |
 | the saved databases | The lease's table is outside the versioned schema, and gained a column that older PostgreSQL databases lacked. | `every_older_postgresql_database_opens_and_answers_as_before` | |
 | simulator, with clock jumps | A message was shown early after a deeper one of its sender, because the graph could not yet say which came first. | `an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones` | |
+| simulator, 4 seeds in 9,000 | A branch from beside our first join turned up after we had joined again. It was left to that first gap, which nothing filled unasked. | `a_branch_from_beside_our_first_join_is_fetched_unasked_though_we_have_joined_again` | |

@@ -86,7 +86,7 @@ it agrees at every one after differing at the common descendant; and 15 minutes 
 
 What cannot be removed is handed to the others (`0ee74f4`).
 
-promise is that honest servers agree, and they can also agree by all having it. So when a witness's state lacks entries
+The promise is that honest servers agree, and they can also agree by all having it. So when a witness's state lacks entries
 that we keep, we push those events to it, 50 at most for each supplied state. It judges them as it would any others. One
 that is valid on a branch becomes a head there, and comparing heads carries it to the rest of the room. Its maker gains
 nothing, since it could have pushed the event itself. Only `via` and moderators' servers that are in the room are sent
@@ -107,7 +107,7 @@ auth events allow, if the others will not take it up:
 - or it is beyond the first 50.
 
 It lasts until a newer event takes its slot, and is logged as a difference that the witness cannot prove. Closing this
-takes a walk of `prev_events` from the supplied state, which is not built. And where the event is taken up, servers
+takes the room's whole history, which we [fetch if it is short](#what-the-simulators-liar-found). And where the event is taken up, servers
 agree from the first event that merges it, and still differ about the states between the supplied state and there.
 
 ## What failed
@@ -168,6 +168,31 @@ did not list them, and an unusable answer counts as a denial.
 We once asked the server that had passed an event on for the state before it, when all others had denied it (`0567524`).
 That mended some seeds, and we took it out again: names are free, so one attacker with two could have given each server
 a different state for good.
+
+## What the simulator's liar found
+
+With the `liar` twist every join goes through a resident that omits members and serves stale state. Nearly all the
+failures had one of these causes, and each is a rule that was too narrow.
+
+| what happened | the rule now |
+|---|---|
+| The lie made us reject our own join. We were then out, and so never checked it. | Checks go on for an hour after our last user is out. |
+| We left and came back. The new state was worked out from the old lie, and the old supplied states were forgotten. | Supplied states outlast their participation, and a correction re-authorizes from where they were first used. |
+| A state that was fetched for backfill was never checked, and later news was built on it. | Every supplied state is checked. |
+| A witness listed an event that we rejected because of a lie about another state. We counted that as its say. | It has not been heard until we accept all that it lists, or an hour has passed. |
+| An event that we had since rejected kept its slot against the witness's. | It is dropped before the two are compared. |
+| An honest message soft-failed against a current state that the lie had allowed. | Re-authorization tests soft failures again. |
+| The lie had lost to the truth at the common descendant, and had hidden a message before that. | In a room of up to 200 state entries each state is compared. |
+| A lie let a removed moderator change the power levels. Our second user's join cited them, and fell with them. | Until the state at the join is checked, messages and our users' own memberships cite the levels and join rules of the join. |
+| A witness omitted an event while its signer was down, so we took it for a forgery, for good. | A missing key is not a verdict: whenever a witness lists what we reject, the forgeries' keys are sought again, first-hand. |
+
+One cause is no rule's fault. A witness can only add, so if it adds something false, or our state has something that it
+lacks, comparing cannot tell who is right. The history can. If a difference remains and the room has fewer than 2,000 events,
+we fetch them all, work out the supplied states from the room's creation, and take nobody's word for those again. A larger
+room is left with the warning in the log, as limit 8 allows.
+
+Only messages and our users' own memberships cite the older levels, because resolution orders other state events by
+the levels that they cite. A topic on old levels would lose to the topic that it replaces.
 
 ## Whether it still stands
 

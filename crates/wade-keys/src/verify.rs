@@ -266,16 +266,25 @@ impl Verifier {
         room: &RoomId,
         events: Vec<Unverified>,
     ) -> Vec<Unverified> {
-        let needs = |events: &[Unverified]| events.iter().flat_map(KeyNeed::of).collect();
-        let nobody = Witnesses::none(room);
-        self.keys.search(needs(&events), &nobody, KeyUse::FirstHandOnly, Asker::Rooms).await;
+        let events = self.unproven_first_hand(room, events).await;
+        let needs = events.iter().flat_map(KeyNeed::of).collect();
+        let theirs = self.keys.keys_known_to(witness, needs).await;
+        let unless_proven = move |event| (!theirs.verify(&event)).then_some(event);
+        self.map(events, unless_proven).await.into_iter().flatten().collect()
+    }
+
+    /// Those of `events` that no key verifies which we can get from its owner or a notary.
+    pub async fn unproven_first_hand(
+        &self,
+        room: &RoomId,
+        events: Vec<Unverified>,
+    ) -> Vec<Unverified> {
+        let (needs, nobody) =
+            (events.iter().flat_map(KeyNeed::of).collect(), Witnesses::none(room));
+        self.keys.search(needs, &nobody, KeyUse::FirstHandOnly, Asker::Rooms).await;
         let (keys, id) = (self.keys.clone(), room.to_owned());
         let unless_proven =
             move |event| (!keys.verifies(&id, &event, KeyUse::FirstHandOnly)).then_some(event);
-        let events = Vec::from_iter(self.map(events, unless_proven).await.into_iter().flatten());
-
-        let theirs = self.keys.keys_known_to(witness, needs(&events)).await;
-        let unless_proven = move |event| (!theirs.verify(&event)).then_some(event);
         self.map(events, unless_proven).await.into_iter().flatten().collect()
     }
 

@@ -5,6 +5,7 @@ mod chunks;
 mod content_recovery;
 mod handover;
 mod heads;
+mod history;
 mod outliers;
 mod overload;
 mod question;
@@ -30,6 +31,7 @@ pub(crate) use self::state_ids::Answer as StateIdsAnswer;
 use self::{backlogs::Backlogs, overload::Overload};
 pub use self::{
     heads::{MAX_HEADS, TEMPLATE_LIMITS},
+    history::MAX_STARTING_POINTS,
     question::{Answer, Copies, Question},
     sighting::Sighting,
     state::{Heard, Precedent},
@@ -93,8 +95,8 @@ impl PeerClients {
 
 pub struct PeerClient {
     clients: PeerClients,
-    room: Room,
-    server: OwnedServerName,
+    pub room: Room,
+    pub server: OwnedServerName,
     /// By which the events in its answers come in.
     route: Route,
 }

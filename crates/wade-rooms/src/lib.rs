@@ -64,7 +64,7 @@ pub use self::{
     room::{Comparison, JoinAnswer, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,
-    status::{CatchingUp, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
+    status::{CatchingUp, Forgeries, MissingEvent, NeededAs, Resync, Status, Tips, Unchecked},
     unproven::Unproven,
     view::{
         Access, CommonDescendant, Disclosed, HeadStatus, Lacking, LaggingPeer, LogEntry, Missed,

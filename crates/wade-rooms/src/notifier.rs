@@ -55,8 +55,12 @@ impl Notifier {
         if now.catching_up.is_some() && before.is_none_or(|before| before.catching_up.is_none()) {
             self.catch_ups.mark(room);
         }
-        let is_known = |b: &Status| b.is_comparable() && Arc::ptr_eq(&b.unchecked, &now.unchecked);
-        if now.is_comparable() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
+        let is_known = |before: &Status| {
+            !before.state.is_partial()
+                && before.is_comparable() == now.is_comparable()
+                && Arc::ptr_eq(&before.unchecked, &now.unchecked)
+        };
+        if !now.state.is_partial() && !now.unchecked.is_empty() && !before.is_some_and(is_known) {
             self.checks.mark(room);
         }
     }

@@ -66,6 +66,8 @@ pub struct Comparison {
     pub differing: usize,
     /// In how many of those the witness proved us wrong. The room is then re-authorized.
     pub corrected: usize,
+    /// Whether its state has events that we reject. A lie about another state can be the cause.
+    pub has_rejected: bool,
     /// Some of the events that we keep and that its state lacks, each after its auth events.
     pub surplus: Vec<EventIndex>,
 }
@@ -334,10 +336,11 @@ impl Room {
                     supplied_state.ok_or_else(|| Error::invalid("no peer supplied that state"))?;
                 view.reconcile(supplied_at, ours, &events, trust)
             };
-            let Reconciled { ours, differing, edits, surplus } = match self.read(reconcile).await? {
-                Ok(reconciled) => reconciled,
-                Err(lacking) => return Ok(Err(lacking)),
-            };
+            let Reconciled { ours, differing, edits, has_rejected, surplus } =
+                match self.read(reconcile).await? {
+                    Ok(reconciled) => reconciled,
+                    Err(lacking) => return Ok(Err(lacking)),
+                };
             let corrected = edits.len();
             let new = self.write_state(ours, edits).await?;
             // Another comparison may have corrected it meanwhile.
@@ -347,9 +350,21 @@ impl Room {
                     .call(move |engine| engine.replace_supplied_state(supplied_at, ours, new))
                     .await?
             {
-                return Ok(Ok(Comparison { differing, corrected, surplus }));
+                return Ok(Ok(Comparison { differing, corrected, has_rejected, surplus }));
             }
         }
+    }
+
+    /// The events that we lack and that [`Self::derive_supplied_states`] needs next. There are none
+    /// if the room's history is too long for that.
+    pub async fn history_to_fetch(&self) -> Result<Vec<OwnedEventId>> {
+        self.writer.call(Engine::history_to_fetch).await
+    }
+
+    /// Replaces each peer-supplied state whose event's ancestors are all stored by the state that
+    /// follows from them. Says how many were wrong.
+    pub async fn derive_supplied_states(&self) -> Result<usize> {
+        self.writer.call(Engine::derive_supplied_states).await
     }
 
     /// Lets the [unproven](crate::Unproven) events count that `state`, the state at our join, has

@@ -18,6 +18,9 @@ use crate::{Destinations, JoinBoundary, fair_list::FairList};
 /// Events, each with the server that supplied the state before it.
 pub type Unchecked = Arc<BTreeMap<EventIndex, OwnedServerName>>;
 
+/// The stored events that are [taken to be forged](crate::Room::authenticate).
+pub type Forgeries = Arc<BTreeSet<EventIndex>>;
+
 /// Cloning it costs time in proportion to the heads and nothing else.
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -58,10 +61,10 @@ pub struct Status {
     pub removed: Arc<BTreeSet<OwnedServerName>>,
     /// The peer-supplied states still to be [compared](crate::Room::compare) with other servers'.
     pub unchecked: Unchecked,
-    /// Whether history must be [backfilled](crate::Room::backfill) though no user asks for it.
-    pub needs_backfill: bool,
-    /// How many stored events have proved to be forged.
-    pub forgeries: usize,
+    /// The participations whose history must be [backfilled](crate::Room::backfill) though no user
+    /// asks for it, latest first. A branch that we are owed may have forked before any of our joins.
+    pub to_backfill: Vec<u32>,
+    pub forgeries: Forgeries,
     pub unproven: Arc<crate::Unproven>,
     /// How many events wait for others.
     pub pending: usize,
@@ -96,7 +99,7 @@ impl Status {
 
     /// Loose ends wait for the resync, which brings most of what their events cite.
     pub fn is_due_for_backfill(&self) -> bool {
-        self.needs_backfill && self.is_comparable()
+        !self.to_backfill.is_empty() && self.is_comparable()
     }
 
     /// Whether there is a full state to compare with other servers', and a stake in it.

@@ -92,7 +92,7 @@ impl Corrections {
                 }));
             }
         }
-        Ok(Self { withdrawn, forged: view.status().forgeries, latest })
+        Ok(Self { withdrawn, forged: view.status().forgeries.len(), latest })
     }
 }
 

@@ -1,23 +1,18 @@
 //! Fetching the history before a participation, when a user scrolls back to it.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use quick_cache::sync::Cache;
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName, UInt};
+use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::{self, Instant};
-use wade_keys::{
-    Route, WayIn,
-    verify::{parse, usable},
-};
-use wade_net::Limits;
-use wade_protocol::backfill;
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     fetch::Sources,
-    peer_client::Precedent,
+    peer_client::{MAX_STARTING_POINTS, PeerClient, Precedent},
 };
-use wade_rooms::{History, Room, Stop, View};
+use wade_rooms::{History, Room, Stop};
 use wade_tasks::{joined, spawn};
 
 use super::Remote;
@@ -25,13 +20,12 @@ use super::Remote;
 /// How long a user waits. The work goes on for the next request to find.
 const DEADLINE: Duration = Duration::from_secs(10);
 const STATE_TIMEOUT: Duration = Duration::from_secs(90);
-const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
 
-/// As many as Synapse serves.
-const EVENTS: u32 = 100;
-/// They go in the URL.
-const MAX_STARTING_POINTS: usize = 10;
 const SERVERS_TO_TRY: usize = 5;
+/// How far we read on past a page whose states the server cannot tell, to work them out ourselves.
+const MAX_PAGES_AHEAD: usize = 10;
+/// A page can have a hundred authors.
+const MAX_ASKED_FOR_CONTENT: usize = 12;
 
 const ASKED_LAST_FOR: Duration = Duration::from_mins(5);
 const MAX_SILENT: usize = 256;
@@ -45,8 +39,10 @@ impl Silent {
         Self(Cache::new(MAX_SILENT).into())
     }
 
-    fn note(&self, server: &OwnedServerName, error: &wade_net::Error) {
-        if error.refusal().is_none() {
+    fn note(&self, failure: &Failure) {
+        if let Failure::Peer(server, error) = failure
+            && error.refusal().is_none()
+        {
             self.0.insert(server.clone(), Instant::now());
         }
     }
@@ -94,10 +90,13 @@ impl Remote {
             servers.extend(sources.next(&servers));
         }
         servers.sort_by_cached_key(|server| self.silent.includes(server));
-        for server in servers {
-            match self.fill_from(room, participation, frontier.clone(), &server).await {
-                Ok(0) => {}
-                Ok(_) => break,
+        for (tried, server) in servers.iter().enumerate() {
+            let source = self.peer_clients.source(room, server.clone());
+            match self.fill_from(&source, participation, frontier.clone()).await {
+                Ok(None) => {}
+                Ok(Some(events)) => {
+                    return self.fetch_content(&source, events, &servers[tried + 1..]).await;
+                }
                 Err(failure @ Failure::Room(wade_rooms::Error::Store(_))) => return Err(failure),
                 Err(failure) => tracing::debug!(room = %room.id(), "no backfill: {failure}"),
             }
@@ -105,67 +104,81 @@ impl Remote {
         Ok(())
     }
 
-    /// Gives the number of events that were added.
+    /// Gives the events of the server's answer, if any of them has been added.
     async fn fill_from(
         &self,
-        room: &Room,
+        source: &PeerClient,
         participation: u32,
         frontier: Vec<OwnedEventId>,
-        server: &OwnedServerName,
-    ) -> Result<usize> {
-        let (transport, verifier) = (&self.peer_clients.transport, &self.peer_clients.verifier);
-        let request = backfill::Request::new(room.id().into(), frontier, UInt::from(EVENTS));
-        let answer = transport.send_within(server, request, LIMITS).await;
-        let answer = answer.inspect_err(|error| self.silent.note(server, error));
-        let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
-            answer.map_err(Failure::at(server))?;
-        events.truncate(2 * EVENTS as usize);
-        disowned.truncate(events.len());
-
-        let (version, id) = (room.version(), room.id().to_owned());
-        let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
-        let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
-        let way = WayIn::new(Route::Backfill, room, server);
-        let verified = verifier.sift(&way, room, events).await?;
-        let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
-        let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
-        disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
-        let mut history = History { events: ids, disowned };
-        let source = self.peer_clients.source(room, server.clone());
-        source.by(Route::Backfill).hold(verified).await?;
-
-        let (mut added, mut asked) = (0, None);
+    ) -> Result<Option<Vec<OwnedEventId>>> {
+        let (room, server) = (&source.room, &source.server);
+        let mut history = self.fetch_history(source, frontier).await?;
+        let (mut added, mut asked, mut pages_ahead) = (0, None, 0);
         loop {
             let outcome = room.backfill(participation, history.clone()).await?;
             added += outcome.added;
-            let Some((event, stop)) = outcome.needs_state else { return Ok(added) };
-            if asked.replace((event.clone(), stop)) == Some((event.clone(), stop)) {
-                return Ok(added);
-            }
+            let needed = outcome.needs_state.filter(|needed| asked.as_ref() != Some(needed));
+            let Some((event, stop)) = needed else {
+                return Ok((added > 0).then_some(history.events));
+            };
+            asked = Some((event.clone(), stop));
             let state = source.learn_state(&event, &Precedent::default(), STATE_TIMEOUT).await;
-            match state.and_then(|state| state.map_err(|why| Failure::bad_answer(server, why))) {
-                Ok(state) => room.supply_state(&event, state, server.clone()).await?,
-                // Synapse gives no state at an event that it has rejected.
-                Err(failure) if stop == Stop::UnconfirmedAuth && failure.refusal().is_some() => {
-                    history.disowned.push(event);
+            let state =
+                match state.and_then(|it| it.map_err(|why| Failure::bad_answer(server, why))) {
+                    Ok(state) => Some(state),
+                    // Synapse tells no state at an event that it has rejected, and no server does at
+                    // one from before its own join.
+                    Err(failure) if failure.refusal().is_some() => None,
+                    Err(failure) => return Err(failure),
+                };
+            match (stop, state) {
+                (Stop::UnconfirmedAuth, Some(state)) => {
+                    room.supply_state(&event, state, server.clone()).await?;
                 }
-                Err(failure) => return Err(failure),
+                (Stop::UnconfirmedAuth, None) => history.disowned.push(event),
+                (Stop::Visibility, state) => {
+                    if state.is_none() && pages_ahead < MAX_PAGES_AHEAD {
+                        pages_ahead += 1;
+                        self.fetch_history(source, vec![event.clone()]).await?;
+                    }
+                    history.states.insert(event, state);
+                }
             }
         }
     }
-}
 
-/// Those of `events` that are held without proof, and that the state at our join does not rest on.
-/// A resident can slip in anything that way, in anybody's name, and no witness is asked about it.
-fn held_on_nobodys_word(
-    view: &View,
-    events: Vec<OwnedEventId>,
-) -> wade_rooms::Result<Vec<OwnedEventId>> {
-    let (unlisted, mut found) = (view.status().unproven.unlisted(), Vec::new());
-    for id in events {
-        if !unlisted.is_empty() && view.find(&id)?.is_some_and(|it| unlisted.contains(&it.index)) {
-            found.push(id);
+    async fn fetch_history(&self, source: &PeerClient, from: Vec<OwnedEventId>) -> Result<History> {
+        source.fetch_history(from).await.inspect_err(|failure| self.silent.note(failure))
+    }
+
+    /// A server may lack the content of `events` that our users may read, because its own may not.
+    /// So their authors are asked for it, and then the `others`.
+    async fn fetch_content(
+        &self,
+        source: &PeerClient,
+        events: Vec<OwnedEventId>,
+        others: &[OwnedServerName],
+    ) -> Result<()> {
+        let (room, events) = (&source.room, Arc::new(events));
+        let mut asked = vec![source.server.clone(), room.status().us];
+        loop {
+            let events = events.clone();
+            let lacking = room.read(move |view| view.lacking_content(&events)).await?;
+            let authors = lacking.iter().map(|event| event.sender().server_name().to_owned());
+            let will_do = |server: &_| !asked.contains(server) && !self.silent.includes(server);
+            let next = authors.chain(others.iter().cloned()).find(will_do);
+            let Some(server) =
+                next.filter(|_| !lacking.is_empty() && asked.len() < MAX_ASKED_FOR_CONTENT)
+            else {
+                join_all(lacking.iter().map(|event| source.note_stripped(event.hash()))).await;
+                return Ok(());
+            };
+            let from = lacking.iter().map(|event| event.id().to_owned());
+            let other = self.peer_clients.source(room, server.clone());
+            if let Err(failure) = self.fetch_history(&other, from.collect()).await {
+                tracing::debug!(room = %room.id(), "no content for the history: {failure}");
+            }
+            asked.push(server);
         }
     }
-    Ok(found)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time;
 use wade_resync::failure::RemoteError;
-use wade_rooms::Room;
+use wade_rooms::{Room, View};
 use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
@@ -36,12 +36,16 @@ impl Remote {
         }
     }
 
-    /// Says whether the frontier has moved.
+    /// Says whether a frontier has moved.
     async fn walk_on(&self, room: &Room) -> Result<bool, RemoteError> {
-        let stay = room.status().log_end.participation();
-        let frontier = || room.read(move |view| view.gap(stay).map(|gap| gap.map(|g| g.frontier)));
-        let before = frontier().await?;
-        self.backfill(room, stay).await?;
-        Ok(frontier().await? != before)
+        for participation in room.status().to_backfill {
+            let read = move |view: &View| view.gap(participation).map(|it| Some(it?.frontier));
+            let before = room.read(read).await?;
+            self.backfill(room, participation).await?;
+            if room.read(read).await? != before {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -1,14 +1,17 @@
 //! Hearing one server on some of a room's anchors.
 //!
 //! A plain peer's answer is tens of megabytes, and a join may have dozens of anchors. So it is asked
-//! about one event that descends from them all, and about each only if we disagree there.
+//! about one event that descends from them all, and about each only if we disagree there. That
+//! misses a lie that has lost to the truth by then, and so it is not done in a small room.
+//!
+//! If a difference remains that the server cannot prove, the room's history is asked to settle it.
 
 use std::{sync::Arc, time::Duration};
 
 use http::StatusCode;
 use ruma::OwnedServerName;
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventIndex, Trust};
+use wade_graph::{Event, EventIndex, Prefix, Trust};
 use wade_rooms::{CommonDescendant, Comparison, Room, StateIds, View};
 
 use crate::{
@@ -24,6 +27,9 @@ const FIRST_BYTE: Duration = Duration::from_secs(90);
 /// How many long answers a server may give that prove nothing.
 const MAX_FRUITLESS: usize = 4;
 
+/// In a room whose state has no more entries than this, an answer is ten kilobytes.
+const SMALL_STATE: u32 = 200;
+
 #[derive(Default)]
 pub(super) struct Findings {
     /// The anchors on which the server has had its say.
@@ -38,6 +44,7 @@ pub(super) struct Hearing {
     trust: Trust,
     findings: Findings,
     fruitless: usize,
+    is_unresolved: bool,
     until: Instant,
 }
 
@@ -56,22 +63,29 @@ impl Hearing {
             trust,
             findings: Findings::default(),
             fruitless: 0,
+            is_unresolved: false,
             until,
         }
     }
 
     pub(super) async fn about(mut self, anchors: &[EventIndex]) -> Findings {
         let outcome = time::timeout_at(self.until, self.by_confluences(anchors.to_vec())).await;
-        self.end(outcome.ok())
+        self.end(outcome.ok()).await
     }
 
     /// For a peer that is known to differ, and whose answers are short where it does not.
     pub(super) async fn about_all(mut self) -> Findings {
         let outcome = time::timeout_at(self.until, self.one_by_one()).await;
-        self.end(outcome.ok())
+        self.end(outcome.ok()).await
     }
 
-    fn end(self, outcome: Option<Result<()>>) -> Findings {
+    async fn end(mut self, mut outcome: Option<Result<()>>) -> Findings {
+        if self.is_unresolved && matches!(outcome, Some(Ok(()))) {
+            outcome = time::timeout_at(self.until, self.settle_by_history()).await.ok();
+        }
+        if self.is_unresolved {
+            self.findings.answered.clear();
+        }
         let (room, witness) = (self.room.id(), &self.witness);
         match outcome {
             Some(Ok(())) => {}
@@ -102,7 +116,9 @@ impl Hearing {
         CommonDescendant { event, supplied: anchors }: CommonDescendant,
     ) -> Result<()> {
         let is_lone = anchors.iter().any(|anchor| anchor.index == event.index);
-        let theirs = if is_lone { None } else { self.ask(&event).await? };
+        let state = self.room.status().state.known();
+        let size = self.room.read(move |view| state.tally(view, Prefix::ALL)).await?.entries;
+        let theirs = if is_lone || size <= SMALL_STATE { None } else { self.ask(&event).await? };
         let mut compared_with = None;
         for (done, anchor) in anchors.iter().enumerate() {
             // At the start, and again after each correction, which may have been the last one needed.
@@ -126,9 +142,20 @@ impl Hearing {
 
     async fn one_by_one(&mut self) -> Result<()> {
         let anchors = self.room.read(View::events_with_supplied_state).await?;
-        for anchor in anchors.iter().take(View::MAX_ANCESTORS) {
+        for anchor in &anchors {
             self.compare(anchor).await?;
         }
+        Ok(())
+    }
+
+    async fn settle_by_history(&mut self) -> Result<()> {
+        let corrected = self.source.derive_supplied_states().await?;
+        if corrected > 0 {
+            let room = self.room.id();
+            tracing::warn!(%room, corrected, "the room's history has corrected states that we were told");
+        }
+        self.findings.corrected += corrected;
+        self.is_unresolved = false;
         Ok(())
     }
 
@@ -148,7 +175,7 @@ impl Hearing {
         }
         let Some(theirs) = self.ask(anchor).await? else { return Ok(()) };
         let is_needlessly_long = self.source.has_digests() && matches!(*theirs, StateIds::Whole(_));
-        let (Comparison { differing, corrected, surplus }, heard) =
+        let (Comparison { differing, corrected, has_rejected, surplus }, heard) =
             self.source.compare_state(anchor, theirs, self.trust, FIRST_BYTE).await?;
         self.findings.corrected += corrected;
         let is_wasteful = differing > 0 || is_needlessly_long || heard == Heard::InPart;
@@ -161,11 +188,17 @@ impl Hearing {
         if let unresolved @ 1.. = differing - corrected {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
+        self.is_unresolved |= differing > corrected || has_rejected;
+        if has_rejected {
+            self.source.check_forgeries_again().await?;
+        }
         // We cannot drop what only our state source had, but the rest of the room can take it up.
         if self.trust == Trust::Vouched && self.room.status().destinations.contains(witness) {
             self.source.hand_over(surplus).await?;
         }
-        self.findings.answered.extend((heard == Heard::InFull).then_some(anchor.index));
+        // What we reject now we may accept after another correction, so it is then asked again.
+        let is_answered = heard == Heard::InFull && !has_rejected;
+        self.findings.answered.extend(is_answered.then_some(anchor.index));
         Ok(())
     }
 

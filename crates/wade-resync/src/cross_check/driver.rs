@@ -14,7 +14,7 @@ use tokio::{
 };
 use wade_keys::Witnesses;
 use wade_protocol::Extension;
-use wade_rooms::{Display, LogIndex, Result, Room, Unchecked, View};
+use wade_rooms::{Display, Forgeries, LogIndex, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
@@ -27,6 +27,9 @@ use crate::peer_client::PeerClients;
 const RECENT_EVENTS: usize = 200;
 const LISTED_CANDIDATES: usize = 8;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+/// It may be a lie that has put our users out, so the checks go on for this long afterwards. If
+/// they are truly out, nobody will answer.
+const CHECK_WHILE_OUT: Duration = Duration::from_hours(1);
 
 #[derive(Clone)]
 pub(super) struct Handle {
@@ -50,7 +53,8 @@ pub(super) struct Driver {
     room: Room,
     peer_clients: PeerClients,
     machine: Machine,
-    forgeries: usize,
+    forgeries: Forgeries,
+    out_since: Option<Instant>,
     news: Arc<Notify>,
     disputes: mpsc::Receiver<OwnedServerName>,
 }
@@ -59,8 +63,9 @@ impl Driver {
     pub(super) fn spawn(us: OwnedServerName, room: Room, peer_clients: PeerClients) -> Handle {
         let (news, (sender, disputes)) = (Arc::new(Notify::new()), mpsc::channel(MAX_DISPUTES));
         let handle = Handle { news: news.clone(), disputes: sender };
-        let (machine, forgeries) = Default::default();
-        let mut driver = Self { us, room, peer_clients, machine, forgeries, news, disputes };
+        let (machine, forgeries, out_since) = Default::default();
+        let mut driver =
+            Self { us, room, peer_clients, machine, forgeries, out_since, news, disputes };
         spawn_worker("cross-check", async move {
             loop {
                 if let Err(error) = driver.step().await {
@@ -74,12 +79,15 @@ impl Driver {
 
     async fn step(&mut self) -> Result<()> {
         let status = self.room.status();
-        if !status.is_comparable() {
+        self.out_since = (!status.is_live()).then(|| self.out_since.unwrap_or_else(Instant::now));
+        if status.state.is_partial()
+            || self.out_since.is_some_and(|it| it.elapsed() > CHECK_WHILE_OUT)
+        {
             self.news.notified().await;
             return Ok(());
         }
         let candidates = self.candidates().await?;
-        if std::mem::replace(&mut self.forgeries, status.forgeries) != status.forgeries {
+        if std::mem::replace(&mut self.forgeries, status.forgeries.clone()) != status.forgeries {
             // A forgery may have beaten what the witnesses showed us, so all are heard again.
             self.machine.observe(Instant::now(), &Unchecked::default());
         }

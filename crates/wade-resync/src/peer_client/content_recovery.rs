@@ -123,7 +123,8 @@ impl PeerClient {
         }
     }
 
-    async fn note_stripped(&self, event: EventHash) {
+    /// Has the content of `event` sought in the background.
+    pub async fn note_stripped(&self, event: EventHash) {
         let Recoveries { store, places, .. } = &self.clients.recoveries;
         if !places.lock().has_room_for(&self.room, &self.server, [event]) {
             return tracing::debug!(giver = %self.server, "it has stripped too many events to mend");

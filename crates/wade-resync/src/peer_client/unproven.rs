@@ -49,6 +49,29 @@ impl PeerClient {
         Ok(())
     }
 
+    /// Clears the events that were taken for forgeries and whose keys have since been had
+    /// first-hand. The witness that lacked one may have lied while its signer was away.
+    pub(crate) async fn check_forgeries_again(&self) -> Result<()> {
+        let read = |view: &View| -> Result<_> {
+            let events = view.status().forgeries.iter().take(BATCH).map(|&index| view.event(index));
+            Ok(as_received(view, events.collect::<Result<_, _>>()?))
+        };
+        let (verifier, way) = (&self.clients.verifier, self.way_in());
+        let forgeries = self.room.read(read).await?;
+        let copies = forgeries.iter().map(|(_, copy)| copy.clone()).collect();
+        let unproven = verifier.unproven_first_hand(self.room.id(), copies).await;
+        let unproven = BTreeSet::from_iter(unproven.iter().map(Unverified::hash));
+        for (event, copy) in forgeries {
+            if !unproven.contains(&event.hash())
+                && let Ok(copy) = verifier.verify_one(&way, copy).await
+            {
+                tracing::info!(room = %self.room.id(), event = %event.id(), "its key has turned up");
+                self.room.authenticate(event.index, Authenticity::Proven(copy.into())).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Rejects the events of our state `ours` that this witness's state lacks and that we cannot
     /// prove to it. Says whether there were any.
     pub(super) async fn reject_unproven_outside(

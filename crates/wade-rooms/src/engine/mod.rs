@@ -26,8 +26,8 @@ use self::{
     buffer::WriteBuffer,
     log::Log,
     partial_state::{
-        bridges::Bridges, forgery::Forgeries, join::Join, reauthorize::Reauthorizer,
-        supplied_state::SuppliedStates, unconfirmed_auth::UnconfirmedAuth,
+        bridges::Bridges, join::Join, reauthorize::Reauthorizer, supplied_state::SuppliedStates,
+        unconfirmed_auth::UnconfirmedAuth,
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
@@ -55,7 +55,7 @@ pub(crate) use self::{
     receive::resolve::MergeJob,
     send::{local::create_event, merge::moderators_in},
 };
-use crate::{CatchingUp, Result, Status, Unproven, cache::ReadCache};
+use crate::{CatchingUp, Forgeries, Result, Status, Unproven, cache::ReadCache};
 
 pub(crate) struct Engine {
     version: RoomVersion,
@@ -241,8 +241,8 @@ impl Engine {
             tips: self.tips.list(),
             removed: self.removals.due(),
             unchecked: self.supplied.unchecked(),
-            needs_backfill: self.needs_backfill(),
-            forgeries: self.forgeries.len(),
+            to_backfill: self.to_backfill(),
+            forgeries: self.forgeries.clone(),
             unproven: Arc::clone(&self.unproven),
             pending: self.pending.len(),
             resync: self.join.resync().cloned(),

@@ -5,14 +5,41 @@ use serde_json::json;
 use wade_store::StreamPosition;
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room, scroll_back},
+    latecomers::{MALLORY, ada_joins, chatter, follow, room as small_room},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
 use crate::{Display, History};
 
 const EVE: &str = "@eve:rogue";
+const LONG_AGO: &str = "long ago";
 const PUPPET: &str = "@puppet:rogue";
+
+/// A room with one message that stands for a long history: see [`scroll_back`].
+fn room() -> Model {
+    let mut model = small_room();
+    model.add(message(FOUNDER, LONG_AGO));
+    model
+}
+
+/// Scrolls back as in a large room, whose pages do not reach the room's creation. Gives the
+/// events whose states the server had to ask for.
+fn scroll_back(server: &mut Server, model: &Model) -> Vec<OwnedEventId> {
+    let is_long_ago = |id: &OwnedEventId| model[id].event.content().get().contains(LONG_AGO);
+    let recent = 1 + model.order.iter().position(is_long_ago).unwrap();
+    let mut asked = Vec::new();
+    for page in [&model.order[recent..], &model.order[..recent]] {
+        server.store_outliers(model, page.to_vec());
+        let history = History { events: page.to_vec(), ..History::default() };
+        while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+            server.supply_state(model, &id);
+            asked.push(id);
+        }
+        server.run();
+    }
+    assert!(server.view().gap(1).unwrap().is_none());
+    asked
+}
 
 /// Mallory, who has left, makes a chain of power levels on the membership that she had.
 fn forged_levels(model: &mut Model) -> Vec<OwnedEventId> {
@@ -150,13 +177,16 @@ fn history_keeps_what_was_said_under_power_levels_that_lost_a_resolution() {
 #[test]
 fn a_peer_can_keep_history_from_being_shown_but_cannot_unsay_the_state() {
     let mut model = room();
-    let (levels, said) = (newest(&model), model.add(message(FOUNDER, "hello")));
+    let levels = model.add(model.levels(FOUNDER, json!({})));
+    let said = model.add(message(FOUNDER, "hello"));
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    server.store_outliers(&model, model.order.clone());
+    let events = model.order[model.number(&levels)..].to_vec();
+    server.store_outliers(&model, events.clone());
 
-    let history = History { disowned: vec![levels.clone(), said.clone()], ..model.history() };
+    let history =
+        History { events, disowned: vec![levels.clone(), said.clone()], ..History::default() };
     server.engine.backfill(1, &history).unwrap();
     server.run();
 

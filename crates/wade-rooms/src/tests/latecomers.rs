@@ -181,10 +181,10 @@ fn what_a_lagging_server_with_a_slow_clock_says_is_found_in_history() {
 /// Does what the server does by itself, a few events at a time.
 pub(super) fn tie_loose_ends(server: &mut Server, model: &Model) {
     while server.engine.status().is_due_for_backfill() {
-        let participation = server.engine.status().log_end.participation();
+        let participation = server.engine.status().to_backfill[0];
         let events = server.view().gap(participation).unwrap().unwrap().frontier;
         server.store_outliers(model, events.clone());
-        server.engine.backfill(participation, &History { events, disowned: Vec::new() }).unwrap();
+        server.engine.backfill(participation, &History { events, ..History::default() }).unwrap();
         server.run();
     }
 }
@@ -197,7 +197,7 @@ fn what_a_slow_clock_dated_before_our_join_is_fetched_unasked_even_behind_a_reje
     chatter(&mut model);
     let mut server = ada_joins(&mut model);
     server.resync(&model);
-    assert!(!server.engine.status().needs_backfill);
+    assert!(server.engine.status().to_backfill.is_empty());
     let clock = std::mem::replace(&mut model.clock, slow_clock);
     let last_event = model.add_after(message(MALLORY, "after the join, really"), &fork, &[]);
     let coup = model.levels(MALLORY, json!({MALLORY: 100}));
@@ -212,6 +212,33 @@ fn what_a_slow_clock_dated_before_our_join_is_fetched_unasked_even_behind_a_reje
 
     assert!(server.shown(Display::Quiet).contains(&last_event));
     assert!(server.view().gap(1).unwrap().is_some(), "the rest can wait for a user");
+}
+
+#[test]
+fn a_branch_from_beside_our_first_join_is_fetched_unasked_though_we_have_joined_again() {
+    let mut model = room();
+    let fork = model.heads();
+    let beside = model.add(message(MALLORY, "beside the join"));
+    let branch = model.add(message(MALLORY, "and so on"));
+    let mut trunk = fork;
+    for _ in 0..3 {
+        trunk = vec![model.add_after(message(FOUNDER, "meanwhile"), &trunk, &[])];
+    }
+    let join = model.add_after(member(ADA, ADA, "join"), &trunk, &[]);
+    let mut server =
+        Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "newcomer", &model);
+    server.join(&model, &join);
+    server.resync(&model);
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let join = model.add_after(member(ADA, ADA, "join"), &[leave], &[]);
+    server.join(&model, &join);
+    let merge = model.add_after(message(FOUNDER, "all together"), &[join, branch], &[]);
+    server.push(&model, &merge);
+    server.resync(&model);
+
+    tie_loose_ends(&mut server, &model);
+
+    assert!(server.shown(Display::Quiet).contains(&beside));
 }
 
 #[test]

@@ -29,4 +29,5 @@ mod stories;
 mod synapse;
 mod tips;
 mod unconfirmed_auth;
+mod visibility;
 mod witnesses;

@@ -123,7 +123,7 @@ impl Model {
 
     /// All of it, from a peer that keeps its verdicts to itself.
     pub(super) fn history(&self) -> crate::History {
-        crate::History { events: self.order.clone(), disowned: Vec::new() }
+        crate::History { events: self.order.clone(), ..Default::default() }
     }
 
     pub(super) fn current(&self) -> WholeState {

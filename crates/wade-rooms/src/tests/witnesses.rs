@@ -1,19 +1,21 @@
 //! No peer is trusted alone (ruling 9): one honest server among those asked is enough.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use ruma::EventId;
+use ruma::{EventId, OwnedEventId};
 use serde_json::json;
 use wade_graph::{RoomVersion, Trust};
 use wade_store::{Limits, Store, StreamPosition};
 
 use super::{
     cases::for_seeds,
+    latecomers::{ADA, MALLORY, ada_joins, room},
     model::{FOUNDER, Model, draft, member, message, topic},
     oracle::{WholeState, key_of},
     partial::ragged_join,
     random,
     server::Server,
 };
+use crate::Display;
 
 /// The state before `id` with some entries left out, and some put back to what they replaced.
 fn falsified(model: &Model, id: &EventId, seed: u64) -> WholeState {
@@ -160,4 +162,113 @@ fn a_stranger_can_use_neither_a_right_that_has_since_ended_nor_a_ban_that_came_l
 
     server.assert_agrees(&model);
     assert!(server.view().withdrawn(StreamPosition(0), store.position()).unwrap().is_empty());
+}
+
+#[test]
+fn a_lie_is_corrected_in_the_state_that_we_worked_out_from_it_on_joining_again() {
+    let mut model = room();
+    let before_bo = model.current();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let parent = model.add(message(FOUNDER, "welcome"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &before_bo);
+    let hello = model.add(message("@bo:far", "hello"));
+    server.push(&model, &hello);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.restart();
+    assert!(!server.engine.status().unchecked.is_empty());
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+/// Ada's server is told that Mallory, who is banned, is still a moderator. Mallory then silences
+/// everybody. Gives a message that Bo sends beside that.
+fn silenced_by_a_lie() -> (Server, Model, OwnedEventId) {
+    let mut model = room();
+    model.add(member("@bo:far", "@bo:far", "join"));
+    let (stale, membership) = (model.current(), model.order[model.order.len() - 3].clone());
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    let parent = model.add(message(FOUNDER, "peace at last"));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    let heads = model.heads();
+    let mut levels = json!({"users": {FOUNDER: 100, MALLORY: 50}});
+    levels["events_default"] = 50.into();
+    let forgery = draft(MALLORY, "m.room.power_levels", Some(""), levels);
+    let forgery = model.add_after(forgery, &heads, &[membership]);
+    let hello = model.add_after(message("@bo:far", "hello"), &heads, &[]);
+    [&forgery, &hello].into_iter().for_each(|id| server.push(&model, id));
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+    (server, model, hello)
+}
+
+#[test]
+fn a_message_that_soft_failed_because_of_a_lie_is_shown_once_that_is_corrected() {
+    let (mut server, model, hello) = silenced_by_a_lie();
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}
+
+#[test]
+fn a_short_history_takes_out_what_only_the_resident_has_and_no_witness_can_put_it_back() {
+    let mut model = room();
+    let membership = model.order[model.order.len() - 2].clone();
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    let forgery = model.add_after(topic(MALLORY, "Spam"), &[ban], &[membership]);
+    let parent = model.add_after(message(FOUNDER, "who?"), std::slice::from_ref(&forgery), &[]);
+    let mut lie = model[&parent].before.clone();
+    lie.extend(model.oracle.state_of([forgery]));
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &lie);
+
+    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap()[..] {
+        server.store_outliers(&model, lacking.to_vec());
+    }
+    assert_eq!(server.engine.derive_supplied_states().unwrap(), 1);
+    server.run();
+    server.compare(&model, Trust::Vouched, |_| lie.clone());
+
+    server.assert_agrees(&model);
+}
+
+/// Mallory has left, and Ada's server is about to be told that she has not. Gives that stale state,
+/// Mallory's old membership, and the parent of Ada's join.
+fn after_mallory_has_left() -> (Model, WholeState, OwnedEventId, OwnedEventId) {
+    let mut model = room();
+    let (stale, membership) = (model.current(), model.order[model.order.len() - 2].clone());
+    model.add(member(MALLORY, MALLORY, "leave"));
+    let parent = model.add(message(FOUNDER, "peace at last"));
+    (model, stale, membership, parent)
+}
+
+#[test]
+fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state() {
+    let (mut model, mut stale, membership, _) = after_mallory_has_left();
+    let mut server = ada_joins(&mut model);
+    let spam = model.add_after(message(MALLORY, "spam"), &model.heads(), &[membership]);
+    server.push(&model, &spam);
+    server.fetch_all(&model);
+    let leave = server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    let parent = model.add(message(FOUNDER, "she will be back"));
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.fetch_all(&model);
+    stale.extend(model.oracle.state_of([leave]));
+    server.supply_state_as(&model, &parent, &stale);
+    assert!(server.shown(Display::Quiet).contains(&spam));
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    assert!(!server.shown(Display::Quiet).contains(&spam));
 }

@@ -315,7 +315,7 @@ impl View {
     }
 
     /// The rules of history visibility, for a server (Client-Server API, "Room History Visibility").
-    fn is_visible_to(&self, server: &ServerName, event: &Event) -> Result<bool> {
+    pub(super) fn is_visible_to(&self, server: &ServerName, event: &Event) -> Result<bool> {
         let meta = self.meta(event.index)?;
         let row = meta.log_index.map(|at| self.log(at..at.next(), Forward, Display::Hidden, 1));
         let backfilled = row.transpose()?.into_iter().flatten().find(LogEntry::is_backfilled);
@@ -328,6 +328,7 @@ impl View {
         };
         let state = match (meta.state_before(), backfilled) {
             (Some(state @ RoomState::Full(_)), _) | (Some(state), None) => state,
+            (_, Some(entry)) if !entry.state.is_partial() => entry.state,
             // We do not know who else was in the room then.
             (_, Some(entry)) => return Ok(visibility_in(entry.state)? >= HistoryVisibility::Shared),
             // An outlier is in some state or auth chain, which `/state` gives to every member.

@@ -54,6 +54,7 @@ pub(crate) struct Reconciled {
     pub(crate) differing: usize,
     /// What a witness has proved `ours` to need.
     pub(crate) edits: Edits,
+    pub(crate) has_rejected: bool,
     pub(crate) surplus: Vec<EventIndex>,
 }
 
@@ -112,32 +113,34 @@ impl View {
         theirs: &StateIds,
         trust: Trust,
     ) -> Result<Result<Reconciled, Lacking>> {
-        let towards_theirs = match self.edits_towards(ours, theirs)? {
-            Ok(edits) => edits,
+        let (towards_theirs, has_rejected) = match self.accepted_edits_towards(ours, theirs)? {
+            Ok(found) => found,
             Err(lacking) => return Ok(Err(lacking)),
         };
         let (depth, scratch) = (self.event(supplied_at)?.depth(), &mut Scratch::over(&self.cache));
         let theirs = ours.edited(scratch, towards_theirs)?;
-        let mut differing = 0;
-        ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |_| differing += 1)?;
-        let mut edits = reconcile(scratch, self.version(), ours, theirs, depth, trust)?;
+        // An event that we have rejected since we were told of it must not keep its slot.
+        let (changes, mut dropped) = (ours.diff(scratch, theirs, Prefix::ALL)?, Edits::new());
+        for old in changes.iter().filter_map(|change| change.old) {
+            dropped.extend(self.meta(old.event)?.is_rejected().then_some((old.slot, None)));
+        }
+        let (differing, kept) = (changes.len(), ours.edited(scratch, dropped.clone())?);
+        let mut edits = reconcile(scratch, self.version(), kept, theirs, depth, trust)?;
         if trust == Trust::Stranger {
             // They must win against the present state too, or a stranger could keep any right that it
             // once had, such as that of joining a room which has since been closed.
-            let undo = edits.keys().map(|&slot| Ok((slot, ours.get(scratch, slot)?)));
+            let undo = edits.keys().map(|&slot| Ok((slot, kept.get(scratch, slot)?)));
             let undo = undo.collect::<Result<_>>()?;
             let without = self.status.state.known().edited(scratch, undo)?;
             let with = without.edited(scratch, edits)?;
             edits = reconcile(scratch, self.version(), without, with, depth, trust)?;
         }
-        let mut surplus = Vec::new();
-        ours.visit_diff(scratch, theirs, Prefix::ALL, &mut |change| {
-            if surplus.len() < MAX_SURPLUS && !edits.contains_key(&change.slot) {
-                surplus.extend(change.old.map(|entry| entry.event));
-            }
-        })?;
+        let edits = Edits::from_iter(dropped.into_iter().chain(edits));
+        let unsettled = changes.iter().filter(|change| !edits.contains_key(&change.slot));
+        let mut surplus =
+            Vec::from_iter(unsettled.filter_map(|it| Some(it.old?.event)).take(MAX_SURPLUS));
         surplus.sort();
-        Ok(Ok(Reconciled { ours, differing, edits, surplus }))
+        Ok(Ok(Reconciled { ours, differing, edits, has_rejected, surplus }))
     }
 
     /// How to turn `reference` into the state that `ids` describe. Only the events that it does
@@ -147,6 +150,15 @@ impl View {
         reference: State,
         ids: &StateIds,
     ) -> Result<Result<Edits, Lacking>> {
+        Ok(self.accepted_edits_towards(reference, ids)?.map(|(edits, _)| edits))
+    }
+
+    /// The same, and whether any of the events was left out because we reject it.
+    fn accepted_edits_towards(
+        &self,
+        reference: State,
+        ids: &StateIds,
+    ) -> Result<Result<(Edits, bool), Lacking>> {
         let (store, room) = (&self.cache.store, self.cache.number);
         let mut edits = Edits::new();
         let new: Vec<_> = match ids {
@@ -174,9 +186,11 @@ impl View {
 
         // Of two that a peer lists for one slot, the same must win on every server.
         let mut added: BTreeMap<Slot, Entry> = BTreeMap::new();
+        let mut has_rejected = false;
         let lacking = store.find_events(room, new, |Found { hash, index, summary, meta }| {
             if meta.is_rejected() {
                 tracing::warn!(event = ?hash, "a peer's state has an event that we reject");
+                has_rejected = true;
             } else if let Some(slot) =
                 summary.slot.filter(|slot| added.get(slot).is_none_or(|other| other.hash < hash))
             {
@@ -188,7 +202,7 @@ impl View {
         })?;
         edits.extend(added.into_iter().map(|(slot, entry)| (slot, Some(entry))));
         Ok(match lacking.len() {
-            0 => Ok(edits),
+            0 => Ok((edits, has_rejected)),
             1..=FEW => Err(Lacking::Few(lacking)),
             _ => Err(Lacking::Many),
         })

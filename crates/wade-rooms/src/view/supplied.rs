@@ -27,7 +27,7 @@ impl View {
     /// The most peer-supplied states that [`Self::common_descendant`] looks at.
     pub const MAX_ANCESTORS: usize = u64::BITS as usize;
 
-    /// The events of this participation before which a peer supplied the state. Every other state is
+    /// The events before which a peer supplied the state. Every other state is
     /// derived from theirs. The oldest come first and should be compared first: a lie about one can
     /// make us reject events that the true state at a later one has.
     pub fn events_with_supplied_state(&self) -> Result<Vec<Arc<Event>>> {
@@ -44,14 +44,14 @@ impl View {
         // For each event, a bit for each peer-supplied state behind it.
         let mut behind = HashMap::new();
         let mut start = self.status.log_end;
+        let join = LogIndex::start_of(start.participation());
         for (bit, supplied_at) in supplied.iter().enumerate() {
             behind.insert(supplied_at.id().to_owned(), 1_u64 << bit);
             // A parent of the join has its row after the join's.
             let log_index = self.meta(supplied_at.index)?.log_index;
             let log_index =
                 log_index.filter(|_| supplied_at.depth() >= self.status.join_boundary.depth);
-            start = start
-                .min(log_index.unwrap_or(LogIndex::start_of(self.status.log_end.participation())));
+            start = start.min(log_index.unwrap_or(join));
         }
 
         let (mut best, mut best_bits) = (oldest.clone(), 1_u64);

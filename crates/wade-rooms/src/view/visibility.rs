@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruma::{
-    OwnedUserId, ServerName, UserId,
+    OwnedEventId, OwnedUserId, ServerName, UserId,
     events::{StateEventType, TimelineEventType},
 };
 use wade_graph::{Entry, Event, Graph, HistoryVisibility, Membership, Prefix, RoomState};
@@ -73,6 +73,28 @@ impl View {
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
         Ok(visibility.shows_to(before)
             || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
+    }
+
+    /// Whether the history visibility lets this server read `event`.
+    pub fn is_visible_to_us(&self, event: &Event) -> Result<bool> {
+        self.is_visible_to(&self.status.us, event)
+    }
+
+    /// Those of `events` that our users may read and that we hold without their content, though
+    /// nobody has redacted them.
+    pub fn lacking_content(&self, events: &[OwnedEventId]) -> Result<Vec<Arc<Event>>> {
+        let mut lacking = Vec::new();
+        for id in events {
+            if !self.has_intact(id)?
+                && let Some(event) = self.find(id)?
+                && self.meta(event.index)?.log_index.is_some()
+                && self.shown(event.clone())?.redacted_because.is_none()
+                && self.is_visible_to_us(&event)?
+            {
+                lacking.push(event);
+            }
+        }
+        Ok(lacking)
     }
 
     /// One of the users of `server` who are known to be joined.

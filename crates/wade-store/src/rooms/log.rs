@@ -72,8 +72,8 @@ pub struct LogRow {
     pub log_index: LogIndex,
     pub event: EventIndex,
     pub display: Display,
-    /// The room's current state just before this row. For backfill, only what decides visibility
-    /// for our own users is right.
+    /// The room's current state just before this row. For backfill it is the state before the
+    /// event if it is full, and otherwise only its history visibility is right.
     pub state: RoomState,
 }
 

@@ -105,7 +105,8 @@ async fn check(verifier: Verifier, way: WayIn, version: RoomVersion, page: Page)
         outcomes.into_iter().filter_map(|(_, outcome)| usable(outcome)).collect()
     };
     let (news, support) = tokio::join!(verified(page.news), verified(page.support));
-    Checked { news, support, history: History { events: page.history, disowned: page.rejected } }
+    let history = History { events: page.history, disowned: page.rejected, ..History::default() };
+    Checked { news, support, history }
 }
 
 async fn pour(

@@ -1,21 +1,23 @@
-//! Authorizing backfilled events, whose states we do not have (journal/authorizing-history.md).
+//! Authorizing backfilled events (journal/authorizing-history.md).
 //!
-//! An event is checked against what the state at our join says was in force at its depth. The outcome
-//! decides only whether it is shown, as a soft failure does, and so can never change the state.
+//! Where the [state](super::states) before an event is not known, it is checked against what the
+//! state at our join says was in force at its depth. The outcome decides only whether it is shown,
+//! as a soft failure does, and so can never change the current state.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap},
     ops::Range,
 };
 
 use ruma::{OwnedEventId, api::Direction};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, State};
-use wade_store::rooms::{Display, LogIndex};
+use wade_store::rooms::{Display, LogIndex, LogRow};
 
-use super::lineage::Lineage;
+use super::{lineage::Lineage, states::Derived};
 use crate::{
     Result,
     engine::{Engine, receive::authorize::AuthMode},
+    full_state::full,
 };
 
 /// Further back than this many changes of one slot, an event's own auth events stand.
@@ -33,10 +35,24 @@ pub(crate) enum BackfillVerdict {
 }
 
 pub(crate) struct BackfillAuth<'a> {
+    pub(super) at_join: State,
+    /// See [`Engine::derive_states`].
+    pub(super) states: HashMap<EventIndex, Derived>,
     lineage: Lineage,
     /// Those that a peer rejects, or will not answer for.
     disowned: &'a [OwnedEventId],
-    good: HashSet<EventIndex>,
+    /// The verdicts so far.
+    pub(super) is_allowed: HashMap<EventIndex, bool>,
+}
+
+impl BackfillAuth<'_> {
+    pub(crate) fn state_before(&self, event: EventIndex) -> Option<State> {
+        self.states.get(&event)?.as_ref().ok().copied()
+    }
+
+    pub(super) fn is_disowned(&self, event: &Event) -> bool {
+        self.disowned.iter().any(|id| id == event.id())
+    }
 }
 
 impl Engine {
@@ -48,8 +64,9 @@ impl Engine {
         let first = self.buffer.log_row(LogIndex::start_of(participation))?;
         let first = first.map(|row| self.buffer.meta(row.event)).transpose()?;
         let state = first.and_then(|first| first.state_before());
-        let lineage = Lineage::of(state.map_or(State::EMPTY, RoomState::known), REACH);
-        Ok(BackfillAuth { lineage, disowned, good: HashSet::new() })
+        let at_join = state.map_or(State::EMPTY, RoomState::known);
+        let (lineage, (states, is_allowed)) = (Lineage::of(at_join, REACH), Default::default());
+        Ok(BackfillAuth { at_join, states, lineage, disowned, is_allowed })
     }
 
     /// Checks `event` and its auth chain, oldest first, so that a forged chain fails at its first
@@ -62,8 +79,10 @@ impl Engine {
         let mut unproven = BTreeSet::new();
         let mut unvisited = vec![event.index];
         while let Some(index) = unvisited.pop() {
-            if backfill_auth.good.contains(&index) || unproven.contains(&index) {
-                continue;
+            match backfill_auth.is_allowed.get(&index) {
+                Some(false) => return Ok(BackfillVerdict::Bad),
+                None if !unproven.contains(&index) => {}
+                _ => continue,
             }
             let (meta, link) = (self.buffer.meta(index)?, self.buffer.event(index)?);
             if meta.is_rejected() {
@@ -72,8 +91,8 @@ impl Engine {
                 || backfill_auth.lineage.includes(&self.buffer, &link)?
                 || self.is_in_a_full_state(&link)?
             {
-                backfill_auth.good.insert(index);
-            } else if backfill_auth.disowned.iter().any(|id| id == link.id()) {
+                backfill_auth.is_allowed.insert(index, true);
+            } else if backfill_auth.is_disowned(&link) {
                 return Ok(BackfillVerdict::Bad);
             } else {
                 unproven.insert(index);
@@ -82,22 +101,21 @@ impl Engine {
         }
         for index in unproven {
             let link = self.buffer.event(index)?;
-            let supplied_state = self.buffer.meta(index)?.supplied_state;
-            let is_allowed = match supplied_state {
-                Some(supplied_state) => {
-                    self.check_at(AuthMode::Full, &link, &link.auth, supplied_state)?.is_ok()
-                }
+            let before =
+                backfill_auth.state_before(index).or(self.buffer.meta(index)?.supplied_state);
+            let is_allowed = match before {
+                Some(before) => self.check_at(AuthMode::Full, &link, &link.auth, before)?.is_ok(),
                 None => self.was_allowed(&mut backfill_auth.lineage, &link)?,
             };
             if !is_allowed {
-                let is_final = supplied_state.is_some() || index == event.index;
+                let is_final = before.is_some() || index == event.index;
                 return Ok(if is_final {
                     BackfillVerdict::Bad
                 } else {
                     BackfillVerdict::Unconfirmed(index)
                 });
             }
-            backfill_auth.good.insert(index);
+            backfill_auth.is_allowed.insert(index, true);
         }
         Ok(BackfillVerdict::Good)
     }
@@ -130,23 +148,39 @@ impl Engine {
         Ok(then.same_as(&cited) || then.check(self.version, event).is_ok())
     }
 
-    /// Looks again at some of the backfilled `rows`, now that the state at the join is better
-    /// known, and gives the rest.
+    /// Looks again at some of the `rows` before our join, now that the states which they were
+    /// authorized by are better known, and gives the rest.
     pub(crate) fn reauthorize_history(&mut self, rows: Range<LogIndex>) -> Result<Range<LogIndex>> {
-        let mut backfill_auth = self.backfill_auth(self.log.participation(), &[])?;
-        let (cache, newest_first) = (self.cache(), Direction::Backward);
-        let some = cache.store.log(
-            cache.number,
-            rows.clone(),
-            newest_first,
-            Display::Quiet,
-            cache.tuning.backfill_reauth_rows,
-        )?;
-        for row in &some {
-            if self.authorize_backfilled(&mut backfill_auth, &*self.buffer.event(row.event)?)?
-                != BackfillVerdict::Good
-            {
+        let (cache, all) = (self.cache(), Display::Hidden);
+        let limit = cache.tuning.backfill_reauth_rows;
+        let some = cache.store.log(cache.number, rows.clone(), Direction::Backward, all, limit)?;
+        let (mut doubtful, mut events) = (Vec::new(), Vec::new());
+        for &row in &some {
+            if self.buffer.meta(row.event)?.under_full_state.is_none() {
+                doubtful.push(row);
+                events.push(self.buffer.event(row.event)?);
+            }
+        }
+        let mut auth = self.backfill_auth(self.log.participation(), &[])?;
+        self.derive_page(&mut auth, events.clone(), &HashMap::new())?;
+        for (row, event) in doubtful.into_iter().zip(events) {
+            let before = auth.state_before(row.event);
+            if before.is_none() && !row.state.is_partial() {
+                // It was authorized by a state that a peer gave us for the purpose.
+                continue;
+            }
+            let is_backfilled = row.log_index < LogIndex::start_of(row.log_index.participation());
+            if let Some(before) = before.filter(|_| is_backfilled) {
+                self.buffer.set_log_row(LogRow { state: RoomState::Full(full(before)), ..row });
+            }
+            if self.authorize_backfilled(&mut auth, &event)? != BackfillVerdict::Good {
                 self.withdraw(row.event)?;
+            } else if is_backfilled
+                && (before.is_some() || self.supplied.was_corrected())
+                && !self.unproven.unlisted.contains(&row.event)
+            {
+                // Otherwise it may be hidden because a peer disowned it.
+                self.reinstate(row.event)?;
             }
         }
         Ok(rows.start..some.last().map_or(rows.start, |last| last.log_index))

@@ -1,14 +1,14 @@
 //! Backfill: showing what came before a participation, newest first, when a user scrolls back to it.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, btree_map::Entry},
     ops::Range,
     sync::Arc,
 };
 
-use ruma::{EventId, OwnedEventId, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, api::Direction::Backward, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Edits, Event, Graph, PartialState, RoomState, State};
+use wade_graph::{Event, FullState, Graph, PartialState, RoomState, State};
 use wade_store::{
     Batch,
     rooms::{Display, LogIndex, LogRow},
@@ -26,6 +26,7 @@ use crate::{
         Engine,
         saved::{Part, Saved},
     },
+    full_state::full,
 };
 
 /// Parents that nobody serves would otherwise pile up.
@@ -41,8 +42,8 @@ pub struct Gap {
     pub frontier: Vec<OwnedEventId>,
     /// The participation's oldest row in the log so far.
     pub oldest: LogIndex,
-    /// The state before that event, as far as visibility for our own users goes.
-    state: State,
+    /// Not used. It keeps its place in the records that older versions have written.
+    retired: State,
     ancestry: Ancestry,
     /// Where the participation before this one began. Older history belongs in its gap.
     previous: JoinBoundary,
@@ -55,22 +56,25 @@ pub struct History {
     /// Those that the peer rejects or will not answer for, and those that nothing proves. That only
     /// keeps them from being shown.
     pub disowned: Vec<OwnedEventId>,
+    /// Its answers to [`Stop::Visibility`], with `None` where it knows no state.
+    pub states: HashMap<OwnedEventId, Option<FullState>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Backfilled {
     /// How many events were passed, shown or not.
     pub added: usize,
-    /// [Supply](crate::Room::supply_state) the state before this event, and give the same history
-    /// again.
+    /// Ask for the state before this event, and give the same history again.
     pub needs_state: Option<(OwnedEventId, Stop)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// It changes the history visibility, and nothing says from what.
+    /// Who may see it or its descendants depends on that state, which belongs in
+    /// [`History::states`]. Storing its ancestors will do instead.
     Visibility,
-    /// Later events cite it, and it may be forged. Disowning it will do instead.
+    /// Later events cite it, and it may be forged. [Supply](crate::Room::supply_state) the state,
+    /// or disown it.
     UnconfirmedAuth,
 }
 
@@ -78,13 +82,13 @@ pub(crate) fn gap_field(participation: u32) -> String {
     format!("gap {participation}")
 }
 
-/// The gap before each participation, as far as they have been read from disk.
-pub(crate) struct Gaps(HashMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>);
+/// The gap before each participation.
+pub(crate) struct Gaps(BTreeMap<u32, (Saved<Gap>, Saved<LevelsInForce>)>);
 
 impl Gaps {
     pub(crate) fn load(cache: &ReadCache, participation: u32) -> Result<Self> {
-        let mut gaps = Self(HashMap::new());
-        gaps.get(cache, participation)?;
+        let mut gaps = Self(BTreeMap::new());
+        (1..=participation).try_for_each(|it| gaps.get(cache, it).map(drop))?;
         Ok(gaps)
     }
 
@@ -124,7 +128,8 @@ impl Engine {
         let in_force = self.levels_in(state)?;
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         levels.reach(&frontier, in_force);
-        **gap = Gap { frontier, oldest, state, ancestry: Ancestry::of(first), previous };
+        let ancestry = Ancestry::of(first);
+        **gap = Gap { frontier, oldest, ancestry, previous, ..Gap::default() };
         Ok(())
     }
 
@@ -156,21 +161,27 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn needs_backfill(&self) -> bool {
-        let participation = self.log.participation();
-        self.gaps.0.get(&participation).is_some_and(|(gap, _)| {
+    /// See [`crate::Status::to_backfill`].
+    pub(crate) fn to_backfill(&self) -> Vec<u32> {
+        let needs_more = |(&participation, (gap, _)): (&u32, &(Saved<Gap>, _))| {
             let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
-            fetched < MOST_UNASKED && gap.ancestry.needs_more(&gap.frontier)
-        })
+            let is_owed = fetched < MOST_UNASKED && gap.ancestry.needs_more(&gap.frontier);
+            is_owed.then_some(participation)
+        };
+        self.gaps.0.iter().rev().filter_map(needs_more).collect()
     }
 
-    /// The rows before our join that no full state has authorized: those that backfill has added,
-    /// and those of earlier participations that ended while the state was partial.
-    pub(crate) fn backfilled(&mut self) -> Result<Range<LogIndex>> {
-        let participation = self.log.participation();
-        let unchecked = self.join.provisional_since().map(LogIndex::floor_of);
-        Ok(unchecked.unwrap_or(self.gaps.get(&self.buffer.cache, participation)?.0.oldest)
-            ..LogIndex::start_of(participation))
+    /// The rows before our join that a re-authorization which began at `start` must look at too:
+    /// those that backfill has added, and those of participations that ended under partial state.
+    /// Both were authorized by the state at a later join.
+    pub(crate) fn backfilled(&self, start: LogIndex) -> Result<Range<LogIndex>> {
+        let (cache, mut floor) = (self.cache(), LogIndex::floor_of(start.participation()));
+        let last_before =
+            |end| cache.store.log(cache.number, LogIndex::MIN..end, Backward, Display::Hidden, 1);
+        while let Some(last) = last_before(floor)?.pop().filter(|row| row.state.is_partial()) {
+            floor = LogIndex::floor_of(last.log_index.participation());
+        }
+        Ok(floor..self.log.start())
     }
 
     pub(crate) fn backfill(&mut self, participation: u32, history: &History) -> Result<Backfilled> {
@@ -183,6 +194,9 @@ impl Engine {
         let (gap, levels) = self.gaps.get(&self.buffer.cache, participation)?;
         let (mut gap, mut levels) = (Gap::clone(gap), LevelsInForce::clone(levels));
         let mut backfill_auth = self.backfill_auth(participation, &history.disowned)?;
+        let page = Vec::from_iter(history.events.iter().filter_map(|id| events.get(id)).cloned());
+        self.derive_page(&mut backfill_auth, page.clone(), &history.states)?;
+        let varies_below = self.visibility_varies_below(&mut backfill_auth, &page)?;
         let mut outcome = Backfilled { added: 0, needs_state: None };
         let newest = |gap: &Gap, events: &HashMap<_, Arc<Event>>| {
             let given = gap.frontier.iter().filter_map(|id| events.get(id));
@@ -194,6 +208,21 @@ impl Engine {
                 let in_force = levels.at(&self.buffer, &event)?;
                 self.add_to_frontier(participation - 1, &[event.id().to_owned()], in_force)?;
             } else if !is_done && !self.came_as_news(&event, participation)? {
+                let state = match backfill_auth.states[&event.index].clone() {
+                    Ok(before) => RoomState::Full(full(before)),
+                    Err(_) if event.depth() >= varies_below => {
+                        RoomState::Partial(PartialState::new(backfill_auth.at_join))
+                    }
+                    Err((cause, stop)) => {
+                        if history.states.contains_key(&cause) {
+                            // It stays in the frontier, for a peer that knows more.
+                            events.remove(&event.id().to_owned());
+                            continue;
+                        }
+                        outcome.needs_state = Some((cause, stop));
+                        break;
+                    }
+                };
                 let display = match self.authorize_backfilled(&mut backfill_auth, &event)? {
                     BackfillVerdict::Good => Display::Quiet,
                     BackfillVerdict::Bad => Display::Hidden,
@@ -203,19 +232,12 @@ impl Engine {
                         break;
                     }
                 };
-                // Peers may refuse the state at a forgery. It changed nothing, so we do not ask.
-                let unchanged = (display == Display::Hidden).then_some(gap.state);
-                let Some(state) = self.rewind(gap.state, &event)?.or(unchanged) else {
-                    outcome.needs_state = Some((event.id().to_owned(), Stop::Visibility));
-                    break;
-                };
-                gap.state = state;
                 let in_force = levels.pass(&self.buffer, &event)?;
                 if self.claims_power_to_redact(&event)? {
                     self.weigh_redaction(&event, in_force)?;
                 }
                 if self.row_of(event.index)?.is_none_or(|row| row.display == Display::Hidden) {
-                    self.prepend(&mut gap, &event, display)?;
+                    self.prepend(&mut gap, &event, display, state)?;
                     outcome.added += 1;
                 }
                 gap.frontier.retain(|id| !event.prev_events().contains(id));
@@ -271,7 +293,13 @@ impl Engine {
     }
 
     /// A hidden event takes a row too, so that a long run of them counts as progress.
-    fn prepend(&mut self, gap: &mut Gap, event: &Event, display: Display) -> Result<()> {
+    fn prepend(
+        &mut self,
+        gap: &mut Gap,
+        event: &Event,
+        display: Display,
+        state: RoomState,
+    ) -> Result<()> {
         // Clients stop scrolling at the room's creation, and a branch can turn up after the rest.
         let floor = LogIndex::floor_of(gap.oldest.participation());
         let is_creation =
@@ -282,7 +310,6 @@ impl Engine {
             gap.oldest = gap.oldest.previous();
             gap.oldest
         };
-        let state = RoomState::Partial(PartialState::new(gap.state));
         self.buffer.set_log_row(LogRow { log_index, event: event.index, display, state });
         if display != Display::Hidden {
             self.record_reliance(event, log_index)?;
@@ -290,29 +317,5 @@ impl Engine {
             return Ok(());
         }
         self.buffer.amend(event.index, |meta| meta.log_index = Some(log_index))
-    }
-
-    /// The state before `event`, given the state after it, in the two respects that decide what
-    /// our users may see. Asking a peer for every state would cost tens of megabytes each.
-    fn rewind(&mut self, after: State, event: &Event) -> Result<Option<State>> {
-        let meta = self.buffer.meta(event.index)?;
-        if let Some(known) = meta.state_before().and_then(RoomState::full) {
-            return Ok(Some(known.state()));
-        }
-        let Some(slot) = event.slot().filter(|_| !meta.is_rejected()) else {
-            return Ok(Some(after));
-        };
-        if *event.kind() == TimelineEventType::RoomHistoryVisibility
-            && event.state_key() == Some("")
-        {
-            return Ok(None);
-        }
-        if !self.local_prefix().contains(&slot) {
-            return Ok(Some(after));
-        }
-        // A member event cites the one that it replaces.
-        let replaced =
-            AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot).and_then(|e| e.entry());
-        after.edited(&mut self.buffer, Edits::from([(slot, replaced)])).map(Some)
     }
 }

@@ -1,7 +1,8 @@
-//! History from before our join, which has no states and never counts in the current state.
+//! History from before our join, which never counts in the current state.
 
 pub(super) mod ancestry;
 pub(super) mod authorize;
 pub(super) mod history;
 pub(super) mod lineage;
 pub(super) mod redaction;
+pub(super) mod states;

@@ -3,9 +3,8 @@
 //! A forgery counts as failing its auth events, so re-authorization withdraws it and all that cites
 //! it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use serde::{Deserialize, Serialize};
 use wade_graph::{Body, Edits, EventIndex, Graph, State, Verified};
 
 use crate::{Result, engine::Engine};
@@ -20,19 +19,6 @@ pub enum Authenticity {
     Forged,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Forgeries(BTreeSet<EventIndex>);
-
-impl Forgeries {
-    pub(crate) fn contains(&self, event: EventIndex) -> bool {
-        self.0.contains(&event)
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.0.len()
-    }
-}
-
 impl Engine {
     pub(crate) fn authenticate(&mut self, index: EventIndex, finding: Authenticity) -> Result<()> {
         let event = self.buffer.event(index)?;
@@ -45,13 +31,13 @@ impl Engine {
             self.stored_copy(&copy)?;
             self.buffer.restore(index, copy.into_pdu())?;
         }
-        if is_forged == self.forgeries.0.contains(&index) {
+        if is_forged == self.forgeries.contains(&index) {
             return Ok(());
         }
         if is_forged {
-            self.forgeries.0.insert(index);
+            Arc::make_mut(&mut self.forgeries).insert(index);
         } else {
-            self.forgeries.0.remove(&index);
+            Arc::make_mut(&mut self.forgeries).remove(&index);
         }
         self.merges.forget();
         self.reassess(&event)?;
@@ -71,7 +57,7 @@ impl Engine {
             let purged = self.without_forgeries(supplied_state)?;
             if purged != supplied_state {
                 self.replace_supplied_state(supplied_at, supplied_state, purged)?;
-            } else if self.forgeries.0.contains(&changed) {
+            } else if self.forgeries.contains(&changed) {
                 continue;
             }
             // No one server supplied the state as it now is, so every witness may be asked.
@@ -82,8 +68,8 @@ impl Engine {
 
     /// `state` less the forgeries, and less every event that has one in its auth chain.
     pub(crate) fn without_forgeries(&mut self, state: State) -> Result<State> {
-        let mut unvisited = Vec::from_iter(self.forgeries.0.iter().map(|&index| (index, index)));
-        let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries.0), Edits::new());
+        let mut unvisited = Vec::from_iter(self.forgeries.iter().map(|&index| (index, index)));
+        let (mut tainted, mut edits) = (BTreeSet::clone(&self.forgeries), Edits::new());
         while let Some((cited, after)) = unvisited.pop() {
             let citers = self.buffer.citers(cited, after)?;
             unvisited.extend(citers.last().map(|&last| (cited, last)));

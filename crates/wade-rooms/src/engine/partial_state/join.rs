@@ -56,8 +56,6 @@ struct PartialJoin {
     gathered: State,
     unverified: BTreeSet<Slot>,
     has_only_settings: bool,
-    /// The first of the participations since we last had full state.
-    provisional_since: u32,
 }
 
 /// How the present participation began, and how far its resync has come.
@@ -93,7 +91,7 @@ impl Join {
         self.partial.as_ref().map_or(AuthMode::Full, |it| AuthMode::Provisional { join: it.join })
     }
 
-    /// See [`PartialJoin::confirmed`]. Like the next three, it is `None` under full state.
+    /// See [`PartialJoin::confirmed`]. Like the next two, it is `None` under full state.
     pub(crate) fn confirmed_state(&self) -> Option<State> {
         self.partial.as_ref().map(|partial| partial.confirmed)
     }
@@ -104,10 +102,6 @@ impl Join {
 
     pub(crate) fn gathered(&self) -> Option<State> {
         self.partial.as_ref().map(|partial| partial.gathered)
-    }
-
-    pub(crate) fn provisional_since(&self) -> Option<u32> {
-        self.partial.as_ref().map(|partial| partial.provisional_since)
     }
 
     pub(crate) fn record_supplied(&mut self, state: State) {
@@ -157,13 +151,11 @@ impl Engine {
         let abandoned = self.confirmation.is_refuted().then(|| self.mark());
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
-        let provisional_since = self.join.provisional_since().unwrap_or(self.log.participation());
         via.retain(|server| *server != resident);
         *self.join.via = [resident.clone()].into_iter().chain(via).collect();
         *self.join.partial = Some(PartialJoin {
             join: join.index,
             resident: resident.clone(),
-            provisional_since,
             assumed_state: state,
             confirmed: state,
             assumed: BTreeMap::new(),
@@ -213,11 +205,11 @@ impl Engine {
     pub(crate) fn begin_participation(&mut self, first: &Event, state: State) -> Result<()> {
         let (participation, previous) = (self.log.participation() + 1, self.log.join_boundary());
         self.carry_sender_order_into(participation)?;
+        self.supplied.end_participation(self.log.participation());
         self.log.begin_participation(first);
         self.outbox.begin_participation();
-        self.reauth.cancel();
+        self.reauth.start_over();
         self.current.set(state);
-        self.supplied.clear();
         for head in self.heads.replace(Heads::default(), Behind::new()).indexes() {
             self.add_lasting_tip(&self.buffer.event(head)?.pdu)?;
         }

@@ -2,6 +2,7 @@
 
 pub(super) mod bridges;
 pub(super) mod forgery;
+pub(super) mod from_creation;
 pub(super) mod gather;
 pub(super) mod join;
 pub(super) mod reauthorize;

@@ -72,7 +72,14 @@ impl Reauthorizer {
     }
 
     pub(crate) fn cancel(&mut self) {
-        (self.saved.start, self.running, self.rewind, self.until) = (None, None, None, None);
+        self.saved.start = None;
+        self.start_over();
+    }
+
+    /// Has the one that is under way begin again, since its heads were those of a participation
+    /// that has ended.
+    pub(crate) fn start_over(&mut self) {
+        (self.running, self.rewind, self.until) = (None, self.saved.start, None);
     }
 
     pub(crate) fn has_restored(&self) -> bool {
@@ -114,12 +121,17 @@ enum Before {
 impl Engine {
     /// Has everything from `log_index` on authorized again.
     pub(crate) fn reauthorize_from(&mut self, log_index: LogIndex) {
-        let checkpoint = LogIndex(log_index.0 - log_index.0 % self.cache().tuning.checkpoint_every)
-            .max(self.log.floor());
-        if self.reauth.until.is_some_and(|until| until <= log_index) {
+        let participation = log_index.participation();
+        let floor = match participation < self.log.participation() {
+            true => LogIndex::start_of(participation),
+            false => self.log.floor(),
+        };
+        let every = self.cache().tuning.checkpoint_every;
+        let start = LogIndex(log_index.0 - log_index.0 % every).max(floor);
+        if self.reauth.until.is_some_and(|until| until <= log_index || until < start) {
             return;
         }
-        let earliest = |other: Option<LogIndex>| other.map_or(checkpoint, |o| o.min(checkpoint));
+        let earliest = |other: Option<LogIndex>| other.map_or(start, |other| other.min(start));
         self.reauth.saved.start = Some(earliest(self.reauth.saved.start));
         self.reauth.rewind = Some(earliest(self.reauth.rewind));
     }
@@ -161,13 +173,19 @@ impl Engine {
         let rows = cache.store.log(cache.number, rest, forward, all, cache.tuning.reauth_rows)?;
         cache.preload(rows.iter().map(|row| row.event))?;
         for row in rows {
-            self.checkpoint_if_due(row.log_index, Some((&reauth.heads, &reauth.behind)));
-            self.reauthorize_row(&mut reauth, row)?;
+            let start = LogIndex::start_of(row.log_index.participation());
+            if row.log_index == start {
+                (reauth.heads, reauth.behind) = Default::default();
+            }
+            if row.log_index >= start {
+                self.checkpoint_if_due(row.log_index, Some((&reauth.heads, &reauth.behind)));
+                self.reauthorize_row(&mut reauth, row)?;
+            }
             if reauth.is_blocked {
                 break;
             }
             if row.log_index == self.log.floor() {
-                reauth.history = self.backfilled()?;
+                reauth.history = self.backfilled(self.reauth.saved.start.unwrap_or(start))?;
             }
             reauth.next = row.log_index.next();
             self.reauth.until = Some(reauth.next);
@@ -217,6 +235,8 @@ impl Engine {
         }
         let auth_result = match self.reauthorize_event(&event, row.log_index)? {
             Ok(auth_result) => auth_result,
+            // That participation ended under partial state.
+            Err(Before::Unknown) if row.log_index < self.log.floor() => return Ok(()),
             Err(Before::Unknown) if !is_first && !self.has_assumed_state(row.event) => {
                 if self.author(&event) == Author::Theirs {
                     reauth.without_state.push(row.event);
@@ -240,7 +260,15 @@ impl Engine {
         if meta.log_index > Some(row.log_index) {
             return Ok(());
         }
-        let counts = auth_result.verdict == Verdict::Accepted && !meta.below_join;
+        let is_accepted = auth_result.verdict == Verdict::Accepted;
+        // The current state that it soft-failed against may have been a wrong one.
+        if is_accepted && row.display == Display::Hidden && !row.state.is_partial() {
+            let Some(current) = self.state_so_far(reauth)? else { return Ok(()) };
+            if !self.soft_fails_against(&event, current)? {
+                self.reinstate(row.event)?;
+            }
+        }
+        let counts = is_accepted && !meta.below_join;
         if counts || reauth.behind.contains(&event.hash()) {
             if counts
                 && self.claims_power_to_redact(&event)?

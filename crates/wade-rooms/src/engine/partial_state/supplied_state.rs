@@ -1,6 +1,12 @@
 //! Peer-supplied states, and correcting them when another peer proves them wrong.
+//!
+//! They outlast the participation in which they were supplied. If we join again after a short
+//! absence, the new state is worked out from the old ones, and so has any lie that they have.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use ruma::{EventId, ServerName, events::StateEventType};
 use wade_graph::{EventIndex, Graph, Slot, State};
@@ -11,18 +17,19 @@ use crate::{
     cache::ReadCache,
     engine::{
         Engine,
-        receive::authorize::AuthMode,
         saved::{Part, Saved},
     },
 };
 
 pub(crate) const SUPPLIED_FIELD: &str = "supplied states";
 
-/// The events of this participation whose state a peer supplied. All other states derive from those.
+/// The events whose state a peer supplied. All other states derive from those.
 pub(crate) type SuppliedAt = BTreeSet<EventIndex>;
 
 pub(crate) struct SuppliedStates {
     at: Saved<SuppliedAt>,
+    /// Those that were supplied in a participation that has ended, each with its number.
+    earlier: Saved<BTreeMap<EventIndex, u32>>,
     unchecked: Saved<Unchecked>,
     /// Whether one has been corrected since the last re-authorization ended.
     was_corrected: Saved<bool>,
@@ -32,6 +39,7 @@ impl SuppliedStates {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
         Ok(Self {
             at: Saved::load(cache, SUPPLIED_FIELD)?,
+            earlier: Saved::load(cache, "earlier supplied states")?,
             unchecked: Saved::load(cache, "unchecked states")?,
             was_corrected: Saved::load(cache, "was a state corrected")?,
         })
@@ -45,6 +53,20 @@ impl SuppliedStates {
         self.at.insert(event);
     }
 
+    pub(crate) fn end_participation(&mut self, participation: u32) {
+        self.at.iter().for_each(|&event| _ = self.earlier.entry(event).or_insert(participation));
+    }
+
+    /// The state before `event` is no longer a peer's word.
+    pub(crate) fn remove(&mut self, event: EventIndex) {
+        self.at.remove(&event);
+        Arc::make_mut(&mut self.unchecked).remove(&event);
+    }
+
+    pub(crate) fn was_corrected(&self) -> bool {
+        *self.was_corrected
+    }
+
     pub(crate) fn unchecked(&self) -> Unchecked {
         self.unchecked.clone()
     }
@@ -53,15 +75,12 @@ impl SuppliedStates {
     pub(crate) fn check(&mut self, event: EventIndex, source: &ServerName) {
         Arc::make_mut(&mut self.unchecked).insert(event, source.to_owned());
     }
-
-    pub(crate) fn clear(&mut self) {
-        (*self.at, *self.unchecked) = Default::default();
-    }
 }
 
 impl Part for SuppliedStates {
     fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
         self.at.save(cache, batch);
+        self.earlier.save(cache, batch);
         self.unchecked.save(cache, batch);
         self.was_corrected.save(cache, batch);
     }
@@ -82,24 +101,13 @@ impl Engine {
         if meta.supplied_state.is_none() && meta.under_full_state.is_none() {
             self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
             self.supplied.insert(index);
-            // The rest are supplied for backfill, and no verdict depends on them.
-            if self.has_assumed_state(index)
-                || self.pending.get(id).is_some()
-                || self.is_at_join(index)?
-            {
-                self.supplied.check(index, source);
-            }
+            self.supplied.check(index, source);
         }
         self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
         self.pending.look_again(id);
         self.join.record_supplied(state);
         self.close_boundary_event(index, id);
         Ok(())
-    }
-
-    fn is_at_join(&self, event: EventIndex) -> Result<bool> {
-        let is_join = self.mode() == AuthMode::Provisional { join: event };
-        Ok(is_join || self.is_join_parent(&self.buffer.event(event)?.pdu))
     }
 
     pub(crate) fn mark_checked(&mut self, supplied_at: EventIndex) {
@@ -113,6 +121,10 @@ impl Engine {
         old: State,
         new: State,
     ) -> Result<bool> {
+        // One that we have worked out from the history needs no correction.
+        if !self.supplied.at.contains(&supplied_at) {
+            return Ok(true);
+        }
         let meta = self.buffer.meta(supplied_at)?;
         if meta.supplied_state != Some(old) {
             return Ok(false);
@@ -124,7 +136,10 @@ impl Engine {
             *self.supplied.was_corrected = true;
             // A parent of the join counts from the join's row, which is before its own.
             let is_old = self.is_boundary_event(&self.buffer.event(supplied_at)?.pdu);
-            self.reauthorize_from(meta.log_index.filter(|_| !is_old).unwrap_or(LogIndex::MIN));
+            self.reauthorize_from(match self.supplied.earlier.get(&supplied_at) {
+                Some(&participation) => LogIndex::start_of(participation),
+                None => meta.log_index.filter(|_| !is_old).unwrap_or(self.log.start()),
+            });
         }
         Ok(true)
     }
@@ -143,8 +158,7 @@ impl Engine {
     /// Drops a peer's word where the event's parents have turned up after all.
     pub(crate) fn forget_supplied_state(&mut self, event: EventIndex) -> Result<()> {
         if self.supplied.at.contains(&event) {
-            self.supplied.at.remove(&event);
-            self.mark_checked(event);
+            self.supplied.remove(event);
             self.buffer.amend(event, |meta| meta.supplied_state = None)?;
         }
         Ok(())

@@ -50,7 +50,7 @@ impl Engine {
     /// Checks it against its auth events again, and says whether the verdict changed.
     pub(crate) fn reassess(&mut self, event: &Event) -> Result<bool> {
         let fails_auth_events =
-            self.forgeries.contains(event.index) || self.check_cited(event, &event.auth)?.is_err();
+            self.forgeries.contains(&event.index) || self.check_cited(event, &event.auth)?.is_err();
         let before = self.buffer.meta(event.index)?;
         if before.fails_auth_events != fails_auth_events {
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = fails_auth_events)?;
@@ -72,7 +72,7 @@ impl Engine {
         let meta = self.buffer.meta(index)?;
         if self.is_boundary_event(&event) {
             // It may be in the auth chain of a peer-supplied state, and so in any merge.
-            self.reauthorize_from(LogIndex::MIN);
+            self.reauthorize_from(self.log.floor());
         } else if let Some(log_index) = meta.log_index.filter(|_| meta.under_full_state.is_some()) {
             self.reauthorize_from(log_index);
         }

@@ -36,19 +36,22 @@ impl Engine {
     /// Nothing soft-fails under partial state, where a forged ban would hide honest events.
     pub(super) fn soft_fails(&mut self, event: &Event, auth_result: AuthResult) -> Result<bool> {
         let current = self.current.state();
-        if self.mode() != AuthMode::Full
-            || current == auth_result.before
-            || self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok()
-        {
-            return Ok(false);
-        }
-        let mut state = CaughtUp::new(&self.buffer, current);
-        state.apply_auth_events_of(event)?;
-        let fails = !state.allows(event)?;
+        let fails = self.mode() == AuthMode::Full
+            && current != auth_result.before
+            && self.soft_fails_against(event, current)?;
         if fails {
             self.soft_failures.last_row = self.log.end();
         }
         Ok(fails)
+    }
+
+    pub(crate) fn soft_fails_against(&mut self, event: &Event, current: State) -> Result<bool> {
+        if self.check_at(AuthMode::Full, event, &event.auth, current)?.is_ok() {
+            return Ok(false);
+        }
+        let mut state = CaughtUp::new(&self.buffer, current);
+        state.apply_auth_events_of(event)?;
+        Ok(!state.allows(event)?)
     }
 
     /// Shows what was hidden only because the senders of `joins` were out, now that they are back.

@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::SeqCst},
 };
 
+use futures_util::future::join_all;
 use serde_json::{Value, json, value::to_raw_value};
 use wade_graph::{RoomVersion, Unverified};
 
@@ -313,6 +314,9 @@ fn agree_to_anything(gate: &Gate) {
 async fn questions_about_a_ragged_join(hub_hides: Hides) -> usize {
     let scene = Scene::new(Speaks::PlainMatrix).await;
     let Scene { hub, liar, witness, newcomer, room, ada, bob, cleo, .. } = &scene;
+    // In a small room answers are short, and each state is asked about.
+    let tools = Vec::from_iter((0..200).map(|number| format!("org.example.tool/{number}")));
+    join_all(tools.iter().map(|tool| ada.set_state(room, tool, json!({})))).await;
     promote(ada, room, &cleo.id).await;
     converge(cleo, ada, room).await;
     let fay = format!("@fay:{}", hub.name());
@@ -358,6 +362,29 @@ async fn one_question_covers_every_anchor_unless_the_resident_lied_about_one() {
     let [honest, lying] = [Hides::Nothing, Hides::TheBan].map(questions_about_a_ragged_join);
     // The fork is the older anchor, and once it is corrected there is no need to ask about the other.
     assert_eq!(tokio::join!(honest, lying), (1, 2));
+}
+
+/// The hub is the liar here too, and Bob joins through Cleo's server.
+#[tokio::test]
+async fn a_join_that_a_witness_denied_while_its_key_was_away_counts_once_the_key_is_back() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { world, hub, liar, honest, witness, newcomer, room, ada, bob, cleo } = &scene;
+    let (away, aways_gate) = world.gated_wade().await;
+    let dan = away.user("dan").await;
+    dan.join(room, hub.name()).await;
+    has_membership(cleo, room, &dan, "join").await;
+    scene.lie(scene.member_event(&dan.id).await, Vec::new()).await;
+    aways_gate.hold("/key/");
+    for gate in [liar, witness] {
+        gate.falsify("/key/v2/query", |answer| answer["server_keys"] = json!([]));
+    }
+
+    bob.join(room, &format!("{}&via={}", honest.name(), hub.name())).await;
+    newcomer.logs("left out of the state").await;
+    aways_gate.release();
+
+    newcomer.logs("its key has turned up").await;
+    converge(bob, ada, room).await;
 }
 
 /// Keeps `speaker` talking until Bob's server has been corrected.

@@ -1,0 +1,78 @@
+//! Fetching stretches of a room's history.
+
+use std::{collections::HashSet, time::Duration};
+
+use ruma::{OwnedEventId, UInt};
+use wade_keys::{
+    Route,
+    verify::{parse, usable},
+};
+use wade_net::Limits;
+use wade_protocol::backfill;
+use wade_rooms::{History, View};
+
+use super::PeerClient;
+use crate::failure::Result;
+
+const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 << 20 };
+/// As many as Synapse serves.
+const EVENTS: u32 = 100;
+/// They go in the URL.
+pub const MAX_STARTING_POINTS: usize = 10;
+/// From how many events we go back in search of a short history. Twenty full pages need fewer.
+const MAX_ASKED: usize = 200;
+
+impl PeerClient {
+    /// Has the room store a page of the events `from` and their ancestors.
+    pub async fn fetch_history(&self, mut from: Vec<OwnedEventId>) -> Result<History> {
+        let (source, room, verifier) =
+            (self.by(Route::Backfill), &self.room, &self.clients.verifier);
+        from.truncate(MAX_STARTING_POINTS);
+        let request = backfill::Request::new(room.id().into(), from, UInt::from(EVENTS));
+        let backfill::Response { pdus: mut events, rejected: mut disowned, .. } =
+            self.send_within(request, LIMITS).await?;
+        events.truncate(2 * EVENTS as usize);
+        disowned.truncate(events.len());
+
+        let (version, id) = (room.version(), room.id().to_owned());
+        let name = move |json: Box<_>| Some(usable(parse(version, &id, &json))?.id().to_owned());
+        let ids = Vec::from_iter(verifier.map(events.clone(), name).await.into_iter().flatten());
+        let verified = verifier.sift(&source.way_in(), room, events).await?;
+        let has_key = HashSet::<_>::from_iter(verified.iter().map(|event| event.id().to_owned()));
+        let others = Vec::from_iter(ids.iter().filter(|&id| !has_key.contains(id)).cloned());
+        disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
+        source.hold(verified).await?;
+        Ok(History { events: ids, disowned, ..History::default() })
+    }
+
+    /// Works out the room's peer-supplied states from its whole history, if that is short and this
+    /// server has it. Says how many of them were wrong.
+    pub(crate) async fn derive_supplied_states(&self) -> Result<usize> {
+        let mut asked = Vec::new();
+        loop {
+            let mut lacking = self.room.history_to_fetch().await?;
+            lacking.retain(|event| !asked.contains(event));
+            lacking.truncate(MAX_STARTING_POINTS);
+            if lacking.is_empty() || asked.len() >= MAX_ASKED {
+                return Ok(self.room.derive_supplied_states().await?);
+            }
+            asked.extend(lacking.clone());
+            self.fetch_history(lacking).await?;
+        }
+    }
+}
+
+/// Those of `events` that are held without proof, and that the state at our join does not rest on.
+/// A resident can slip in anything that way, in anybody's name, and no witness is asked about it.
+fn held_on_nobodys_word(
+    view: &View,
+    events: Vec<OwnedEventId>,
+) -> wade_rooms::Result<Vec<OwnedEventId>> {
+    let (unlisted, mut found) = (view.status().unproven.unlisted(), Vec::new());
+    for id in events {
+        if !unlisted.is_empty() && view.find(&id)?.is_some_and(|it| unlisted.contains(&it.index)) {
+            found.push(id);
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,179 @@
+//! The states before events of the past (journal/authorizing-history.md).
+//!
+//! They are worked out forwards, as for live events, from wherever one is known: the room's
+//! creation, an earlier participation, or a peer's answer. In a small room that covers everything.
+//! In a large one it would cost several requests of tens of megabytes for each page, so a state is
+//! asked for only where history visibility depends on it.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
+
+use ruma::{
+    OwnedEventId,
+    events::{StateEventType, TimelineEventType},
+};
+use wade_graph::{AuthEvents, Event, FullState, Graph, HistoryVisibility, RoomState, Slot, State};
+use wade_store::rooms::EventMeta;
+
+use super::{
+    authorize::{BackfillAuth, BackfillVerdict},
+    history::Stop,
+};
+use crate::{
+    Result,
+    engine::{Engine, receive::resolve::Merge},
+    full_state::full,
+};
+
+/// For how many stored events states are worked out at once, which happens on the room's writer.
+pub(crate) const MOST_DERIVED: usize = 2000;
+/// `/createRoom` has set the history visibility by this depth, before anybody else can join.
+const CREATION_DEPTH: u64 = 7;
+/// An event that is this many generations deeper than a change of visibility is taken to follow it.
+const LONGEST_FORK: u64 = 2000;
+
+/// A state, or else the event before which a peer must be asked for one.
+pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
+
+impl Engine {
+    /// [`Self::derive_states`] for a page of history, going on from any state that we know or have
+    /// been `told`.
+    pub(crate) fn derive_page(
+        &mut self,
+        auth: &mut BackfillAuth,
+        page: Vec<Arc<Event>>,
+        told: &HashMap<OwnedEventId, Option<FullState>>,
+    ) -> Result<()> {
+        let is_derived =
+            |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
+        let events = self.with_ancestors(page, is_derived)?;
+        self.derive_states(auth, &events, |event, meta| {
+            let known = meta.state_before().and_then(RoomState::full);
+            known.or(*told.get(event.id())?)
+        })
+    }
+
+    /// Works out the states before `events`, and their verdicts. Parents must come first. `known`
+    /// is asked only where the state does not follow from the events themselves.
+    pub(crate) fn derive_states(
+        &mut self,
+        auth: &mut BackfillAuth,
+        events: &[Arc<Event>],
+        known: impl Fn(&Event, &EventMeta) -> Option<FullState>,
+    ) -> Result<()> {
+        let mut states_after = HashMap::new();
+        for event in events {
+            let known = known(event, &self.buffer.meta(event.index)?).map(FullState::state);
+            let before = self.after_parents(event, &states_after)?.or_else(|why| known.ok_or(why));
+            let after = match before {
+                Ok(before) => self.authorize_exactly(auth, event, before)?,
+                Err(_) => before.clone(),
+            };
+            auth.states.insert(event.index, before);
+            states_after.insert(event.id().to_owned(), after);
+        }
+        Ok(())
+    }
+
+    /// `events` and their stored ancestors, as far back as those that `will_do`. Parents come
+    /// first, unless an event lies about its depth.
+    pub(crate) fn with_ancestors(
+        &mut self,
+        mut events: Vec<Arc<Event>>,
+        will_do: impl Fn(&EventMeta) -> bool,
+    ) -> Result<Vec<Arc<Event>>> {
+        let (mut seen, mut next) = (HashSet::<_>::from_iter(events.iter().map(|it| it.index)), 0);
+        while let Some(event) = events.get(next).filter(|_| events.len() < MOST_DERIVED).cloned() {
+            next += 1;
+            if will_do(&self.buffer.meta(event.index)?) {
+                continue;
+            }
+            for parent in event.prev_events() {
+                if let Some(parent) = self.buffer.find(parent)?.filter(|&it| seen.insert(it)) {
+                    events.push(self.buffer.event(parent)?);
+                }
+            }
+        }
+        events.sort_by_key(|event| (event.depth(), event.index));
+        Ok(events)
+    }
+
+    fn after_parents(
+        &mut self,
+        event: &Event,
+        states_after: &HashMap<OwnedEventId, Derived>,
+    ) -> Result<Derived> {
+        let ask_here = || (event.id().to_owned(), Stop::Visibility);
+        let after = |id| states_after.get(id).cloned().unwrap_or_else(|| Err(ask_here()));
+        Ok(match event.prev_events().iter().map(after).collect::<Result<Merge, _>>() {
+            Ok(merge) => self.resolve_if_cheap(&merge)?.ok_or_else(ask_here),
+            Err(why) => Err(why),
+        })
+    }
+
+    /// Records the verdict on `event`, and gives the state after it. Any verdict that it has had
+    /// before is ignored, since that may rest on a peer's lie.
+    fn authorize_exactly(
+        &mut self,
+        auth: &mut BackfillAuth,
+        event: &Event,
+        before: State,
+    ) -> Result<Derived> {
+        // A peer's word against it counts only if nothing proves it.
+        let is_disowned = self.unproven.contains(event.index) && auth.is_disowned(event);
+        let mut is_allowed = !is_disowned && self.passes_at(event, before)?;
+        for &cited in &event.auth {
+            match self.authorize_backfilled(auth, &*self.buffer.event(cited)?)? {
+                BackfillVerdict::Unconfirmed(link) if is_allowed => {
+                    let link = self.buffer.event(link)?.id().to_owned();
+                    return Ok(Err((link, Stop::UnconfirmedAuth)));
+                }
+                verdict => is_allowed &= verdict == BackfillVerdict::Good,
+            }
+        }
+        auth.is_allowed.insert(event.index, is_allowed);
+        Ok(Ok(match event.entry().filter(|_| is_allowed) {
+            Some(entry) => before.with(&mut self.buffer, entry)?,
+            None => before,
+        }))
+    }
+
+    /// Whether the rules allow `event` both by its auth events and by `state`.
+    fn passes_at(&mut self, event: &Event, state: State) -> Result<bool> {
+        let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+        let mut passes_cited = !self.buffer.meta(event.index)?.fails_auth_events;
+        if !passes_cited && !event.auth.is_empty() && !self.forgeries.contains(&event.index) {
+            // It may have failed only because one of them was rejected.
+            passes_cited = cited.check_cited(self.version, event).is_ok();
+        }
+        let Ok(slots) = event.auth_slots(self.version) else { return Ok(false) };
+        let state = RoomState::Full(full(state));
+        let actual = AuthEvents::select(&self.buffer, state, &slots, &cited)?;
+        Ok(passes_cited && (actual.same_as(&cited) || actual.check(self.version, event).is_ok()))
+    }
+
+    /// The depth below which history may not have been visible to every member, going by the state
+    /// at our join and by a `page`. Who may see an event then depends on the state before it.
+    pub(crate) fn visibility_varies_below(
+        &mut self,
+        auth: &mut BackfillAuth,
+        page: &[Arc<Event>],
+    ) -> Result<u64> {
+        let slot = Slot::of(StateEventType::RoomHistoryVisibility);
+        let mut settings = Vec::from_iter(auth.at_join.event(&self.buffer, slot)?);
+        for event in page.iter().filter(|it| *it.kind() == TimelineEventType::RoomHistoryVisibility)
+        {
+            if self.authorize_backfilled(auth, event)? != BackfillVerdict::Bad {
+                settings.push(event.clone());
+            }
+        }
+        let reach = |setting: &Arc<Event>| match HistoryVisibility::set_by(setting) {
+            HistoryVisibility::Joined | HistoryVisibility::Invited => u64::MAX,
+            _ if setting.depth() > CREATION_DEPTH => setting.depth() + LONGEST_FORK,
+            _ => 0,
+        };
+        Ok(settings.iter().map(reach).max().unwrap_or(0))
+    }
+}

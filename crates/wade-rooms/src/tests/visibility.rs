@@ -1,0 +1,70 @@
+//! Which backfilled events a newcomer's user may see.
+
+use ruma::{OwnedEventId, api::Direction};
+use serde_json::json;
+
+use super::{
+    latecomers::{ADA, ada_joins, chatter, room, scroll_back},
+    model::{FOUNDER, Model, draft, message},
+    server::Server,
+};
+use crate::{Display, History, LogIndex, full_state::full};
+
+/// The room's history is opened while, on another branch, two things are said in confidence: one
+/// before the opening by depth, and one after it. Gives those two, and a later, open message.
+fn an_opening_beside_secrets(model: &mut Model) -> ([OwnedEventId; 2], OwnedEventId) {
+    let visibility = |to| {
+        draft(FOUNDER, "m.room.history_visibility", Some(""), json!({"history_visibility": to}))
+    };
+    model.add(visibility("joined"));
+    chatter(model);
+    let fork = model.heads();
+    let first = model.add(message(FOUNDER, "between us"));
+    chatter(model);
+    let second = model.add(message(FOUNDER, "still between us"));
+    let aside = model.add_after(message(FOUNDER, "over here"), &fork, &[]);
+    model.add_after(visibility("shared"), &[aside], &[]);
+    ([first, second], model.add(message(FOUNDER, "hello, world")))
+}
+
+fn seen_by_ada(server: &Server) -> Vec<OwnedEventId> {
+    let view = server.view();
+    let all = view.log(LogIndex::MIN..LogIndex::MAX, Direction::Forward, Display::Quiet, 1000);
+    let may_see = |entry: &_| view.user_may_see(ADA.try_into().unwrap(), LogIndex::MAX, entry);
+    let seen = all.unwrap().into_iter().filter(|entry| may_see(entry).unwrap());
+    seen.map(|entry| entry.event.id().to_owned()).collect()
+}
+
+#[test]
+fn a_branch_beside_a_change_of_visibility_keeps_its_own() {
+    let mut model = room();
+    let (secrets, open) = an_opening_beside_secrets(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+
+    assert!(scroll_back(&mut server, &model).is_empty());
+
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&open) && !secrets.iter().any(|secret| seen.contains(secret)));
+}
+
+#[test]
+fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
+    let mut model = room();
+    let ([_, secret], open) = an_opening_beside_secrets(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let events = vec![open.clone(), secret.clone()];
+    server.store_outliers(&model, events.clone());
+
+    let mut history = History { events, ..History::default() };
+    while let Some((id, _)) = server.engine.backfill(1, &history).unwrap().needs_state {
+        let state = server.make_state(&model, &model[&id].before);
+        history.states.insert(id, Some(full(state)));
+    }
+    server.run();
+
+    let seen = seen_by_ada(&server);
+    assert!(server.shown(Display::Quiet).contains(&secret));
+    assert!(seen.contains(&open) && !seen.contains(&secret));
+}
