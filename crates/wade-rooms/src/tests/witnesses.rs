@@ -253,6 +253,25 @@ fn after_mallory_has_left() -> (Model, WholeState, OwnedEventId, OwnedEventId) {
 }
 
 #[test]
+fn our_users_join_and_message_survive_power_levels_that_only_a_lie_allowed() {
+    let (mut model, stale, membership, parent) = after_mallory_has_left();
+    let mut server = ada_joins(&mut model);
+    server.fetch_all(&model);
+    server.supply_state_as(&model, &parent, &stale);
+    let levels = model.levels(MALLORY, json!({MALLORY: 49}));
+    let forgery = model.add_after(levels, &model.heads(), &[membership]);
+    server.push(&model, &forgery);
+    assert!(server.shown(Display::Live).contains(&forgery));
+    let join = server.send(&mut model, member("@bo:newcomer", "@bo:newcomer", "join")).unwrap();
+    let hello = server.send(&mut model, message(ADA, "hello")).unwrap();
+
+    server.compare(&model, Trust::Vouched, |id| model[id].before.clone());
+
+    server.assert_agrees(&model);
+    assert!(server.shown(Display::Live).ends_with(&[join, hello]));
+}
+
+#[test]
 fn a_correction_reaches_an_earlier_participation_that_ended_under_partial_state() {
     let (mut model, mut stale, membership, _) = after_mallory_has_left();
     let mut server = ada_joins(&mut model);

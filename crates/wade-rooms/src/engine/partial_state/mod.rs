@@ -8,5 +8,6 @@ pub(super) mod join;
 pub(super) mod reauthorize;
 pub(super) mod state_unavailable;
 pub(super) mod supplied_state;
+pub(super) mod unchecked_auth;
 pub(super) mod unconfirmed_auth;
 pub(crate) mod unproven;

@@ -174,7 +174,8 @@ impl Engine {
         let slots = draft.auth_slots(self.version)?;
         let actual = self.auth_events_in(mode.knowing(source), &slots)?;
 
-        let mut cited = self.without_unconfirmed_auth(&actual)?;
+        let cited = self.without_unchecked_auth(draft, &actual)?;
+        let mut cited = self.without_unconfirmed_auth(&cited)?;
         let mut event = self.sign(draft, &parents, &cited, now)?;
         // If only an unconfirmed auth event allows it, the user has no right without that one.
         if !cited.same_as(&actual) && cited.check_cited(self.version, &event).is_err() {

@@ -1,0 +1,57 @@
+//! What our users' events cite while the state at our join is still one peer's word (ruling 5).
+//!
+//! That state may be a lie that lets a removed moderator change the power levels or the join rules.
+//! Whatever cites such a change is rejected with it once a witness has been heard. So until then,
+//! messages and our users' own memberships cite those two as they were at the join.
+
+use std::sync::Arc;
+
+use ruma::events::{StateEventType, TimelineEventType};
+use wade_graph::{AuthEvents, Draft, Event, Graph, Slot, State};
+
+use crate::{Result, engine::Engine};
+
+impl Engine {
+    /// What `draft` should cite in place of `actual`, which the state before it has.
+    pub(crate) fn without_unchecked_auth(
+        &mut self,
+        draft: &Draft,
+        actual: &AuthEvents,
+    ) -> Result<AuthEvents> {
+        let Some(at_join) = self.unchecked_state_at_join()? else { return Ok(actual.clone()) };
+        let (levels, rules) =
+            (Slot::of(StateEventType::RoomPowerLevels), Slot::of(StateEventType::RoomJoinRules));
+        let may_cite_older = match draft.slot() {
+            None => draft.kind != TimelineEventType::RoomRedaction,
+            // In a resolution it would lose to a membership that cites newer levels than it does.
+            Some(slot) if slot == Slot::member(&draft.sender) => {
+                let replaced = actual.in_slot(slot).map_or(&[][..], |event| &event.auth);
+                let its_levels = AuthEvents::load(&self.buffer, replaced)?;
+                its_levels.in_slot(levels).map(|event| event.index)
+                    <= at_join.get(&self.buffer, levels)?.map(|entry| entry.event)
+            }
+            Some(_) => false,
+        };
+        let as_at_join = |event: &Arc<Event>| {
+            let slot = event.slot().filter(|slot| may_cite_older && [levels, rules].contains(slot));
+            let older = slot.map(|slot| at_join.event(&self.buffer, slot)).transpose()?;
+            Ok(older.flatten().unwrap_or_else(|| event.clone()))
+        };
+        actual.iter().map(as_at_join).collect()
+    }
+
+    /// The full state before our join, if the witnesses are yet to be heard on it.
+    fn unchecked_state_at_join(&mut self) -> Result<Option<State>> {
+        let unchecked = self.supplied.unchecked();
+        if unchecked.is_empty() || self.join.is_partial() {
+            return Ok(None);
+        }
+        let Some(row) = self.buffer.log_row(self.log.start())? else { return Ok(None) };
+        let mut is_unchecked = unchecked.contains_key(&row.event);
+        for parent in self.buffer.event(row.event)?.prev_events() {
+            is_unchecked |= self.buffer.find(parent)?.is_some_and(|it| unchecked.contains_key(&it));
+        }
+        let at_join = self.buffer.meta(row.event)?.under_full_state.map(|result| result.before);
+        Ok(at_join.filter(|_| is_unchecked))
+    }
+}
