@@ -132,6 +132,8 @@ pub(crate) struct Load {
     /// These two come at an even rate, from each joiner that is in and from each real server.
     pub(crate) joiner_messages: f64,
     pub(crate) side_room_messages: f64,
+    /// How many more clients follow the room on the first founder.
+    pub(crate) followers: usize,
 }
 
 /// Cold servers that join together: one alone, or a storm.

@@ -77,6 +77,7 @@ records!(
     Audit,
     SideSent,
     SideShown,
+    Followed,
     Lag,
     Impersonation,
     Recovery

@@ -63,6 +63,14 @@ pub struct SideShown {
     pub events: Vec<Id>,
 }
 
+/// An answer with new events, to one of a crowd of clients who follow the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Followed {
+    pub at: Time,
+    /// The first of the timeline or, if that was limited, the last that the client had before the gap.
+    pub oldest: Id,
+}
+
 /// One attempt at `POST /join`, by a server that is not in the room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {

@@ -61,6 +61,13 @@ pub(super) fn sends(case: &Case, wanted: impl Fn(&Sent) -> bool) -> Vec<Option<D
     sends.into_values().collect()
 }
 
+/// For each answer to one of the crowd, how long ago the oldest of its news was due.
+pub(super) fn crowd(case: &Case) -> impl Iterator<Item = Duration> {
+    let due = HashMap::<_, _>::from_iter(case.made.iter().map(|made| (made.id, made.due)));
+    let answers = case.history.followed.iter();
+    answers.map(move |it| it.at.since(due.get(&it.oldest).copied().unwrap_or(case.start)))
+}
+
 pub(super) fn failovers(case: &Case) -> impl Iterator<Item = Duration> {
     let faults = case.history.faults.iter();
     faults.filter(|fault| fault.kind == FaultKind::Failover && fault.evidence.is_some()).map(

@@ -79,6 +79,8 @@ pub struct Report {
     /// Sends that never got an event ID, and so are not in `send_ms`.
     pub sends_failed: usize,
     pub visible_ms: Option<Spread>,
+    /// For each answer to one of the crowd, from when the oldest of its news was due.
+    pub crowd_ms: Option<Spread>,
     pub stall_ms: Option<f64>,
     /// The longest from when an event was due until its own server's sync showed it.
     pub echo_ms: Option<f64>,
@@ -109,6 +111,7 @@ pub(crate) struct Measurements<'h> {
     send: Samples,
     sends_failed: usize,
     visible: Samples,
+    crowd: Samples,
     failover: Samples,
     service: Service,
     overturned: Option<Overturned>,
@@ -132,6 +135,7 @@ impl<'h> Measurements<'h> {
             send: sends.iter().flatten().copied().collect(),
             sends_failed: sends.iter().filter(|took| took.is_none()).count(),
             visible: journeys.iter().map(|journey| journey.visible).collect(),
+            crowd: latency::crowd(case).collect(),
             failover: latency::failovers(case).collect(),
             service: judgement.service,
             overturned: judgement.overturned,
@@ -181,6 +185,7 @@ impl Report {
             send_ms: measured.send.spread(MILLISECOND),
             sends_failed: measured.sends_failed,
             visible_ms: measured.visible.spread(MILLISECOND),
+            crowd_ms: measured.crowd.spread(MILLISECOND),
             stall_ms: stall.map(in_ms),
             echo_ms: measured.service.echo.map(in_ms),
             side_room_ms: measured.service.side_room.map(in_ms),
@@ -238,6 +243,7 @@ impl Report {
             spread("Full state", self.full_state_s, SECOND),
             spread("Send", self.send_ms, MILLISECOND),
             spread("Visible everywhere", self.visible_ms, MILLISECOND),
+            spread("Shown to the crowd", self.crowd_ms, MILLISECOND),
             spread("Failover", self.failover_s, SECOND),
             time("Longest stall", self.stall_ms, "of a deliverable message"),
             time("Longest echo", self.echo_ms, "of a server's own event"),

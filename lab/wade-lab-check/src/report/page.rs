@@ -129,6 +129,11 @@ fn latencies(measured: &Measurements) -> Markup {
             &measured.visible,
         ),
         (
+            "Shown to the crowd",
+            "For each answer to a follower, from when the oldest of its news was due",
+            &measured.crowd,
+        ),
+        (
             "Failover",
             "From losing the active process until the next acknowledged send",
             &measured.failover,

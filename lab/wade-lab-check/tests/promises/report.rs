@@ -37,6 +37,15 @@ fn what_was_not_measured_is_null() {
 }
 
 #[test]
+fn a_follower_waits_from_when_its_oldest_news_was_due() {
+    let mut story = Story::honest();
+    let oldest = story.id("first");
+    story.more.extend([2600, 4500].map(|at| Followed { at: ms(at), oldest }.into()));
+    let crowd = story.judge().crowd_ms.expect("it was measured");
+    assert_eq!((crowd.count, crowd.p50, crowd.max), (2, 100.0, 2000.0));
+}
+
+#[test]
 fn a_stall_that_ends_in_a_gap_still_counts() {
     let mut story = Story::honest();
     story.sync(HUB, "first").1.timeline.clear();

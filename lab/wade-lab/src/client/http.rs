@@ -24,7 +24,7 @@ const IDLE_CONNECTIONS: usize = 4;
 /// A server's client API. Clones share its connections.
 #[derive(Clone)]
 pub(crate) struct Http {
-    address: SocketAddr,
+    pub(super) address: SocketAddr,
     client: Client<HttpConnector, Full<Bytes>>,
 }
 

@@ -13,7 +13,7 @@ use wade_lab_check::history::{Failure, Id, Question};
 use self::http::Response;
 pub(crate) use self::{
     http::{Http, escape},
-    sync::StateField,
+    sync::{StateField, SyncResponse},
 };
 
 /// A logged-in user, and the one room that the run is about.
@@ -149,6 +149,11 @@ impl User {
 
     pub(crate) fn http(&self) -> &Http {
         &self.http
+    }
+
+    /// A shared pool keeps few idle connections, so a crowd would keep opening new ones.
+    pub(crate) fn on_its_own_connection(self) -> Self {
+        Self { http: Http::new(self.http.address), ..self }
     }
 
     /// Makes a room that anyone may join, and returns its ID.

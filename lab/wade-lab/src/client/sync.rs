@@ -11,8 +11,8 @@ use super::{Event, User, escape};
 
 /// So long that a client which falls behind still gets no gap.
 const TIMELINE_LIMIT: usize = 10_000;
-/// What a real client asks for when it first shows a room.
-const FIRST_TIMELINE_LIMIT: usize = 20;
+/// What a real client asks for.
+const USUAL_TIMELINE_LIMIT: usize = 20;
 
 /// Where a client wants to be told of state. A server must correct either kind (ruling 6).
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,8 +62,31 @@ struct Withdrawn {
 }
 
 impl User {
+    /// Is shown every event after the first sync.
     pub(crate) async fn sync(
         &self,
+        members: Members,
+        field: StateField,
+        since: Option<&str>,
+        timeout: Duration,
+    ) -> Result<SyncResponse, Failure> {
+        let limit = since.map_or(USUAL_TIMELINE_LIMIT, |_| TIMELINE_LIMIT);
+        self.sync_up_to(limit, members, field, since, timeout).await
+    }
+
+    /// Syncs as a chat client does, which is shown only the latest events if it falls behind.
+    pub(crate) async fn follow(
+        &self,
+        since: Option<&str>,
+        timeout: Duration,
+    ) -> Result<SyncResponse, Failure> {
+        let (members, field) = (Members::Lazy, StateField::StateAfter);
+        self.sync_up_to(USUAL_TIMELINE_LIMIT, members, field, since, timeout).await
+    }
+
+    async fn sync_up_to(
+        &self,
+        limit: usize,
         members: Members,
         field: StateField,
         since: Option<&str>,
@@ -82,7 +105,6 @@ impl User {
             leave: HashMap<String, RoomEntry>,
         }
 
-        let limit = since.map_or(FIRST_TIMELINE_LIMIT, |_| TIMELINE_LIMIT);
         let filter = json!({ "room": {
             "state": { "lazy_load_members": members == Members::Lazy },
             "timeline": { "limit": limit },
@@ -104,6 +126,10 @@ impl User {
 impl RoomEntry {
     pub(crate) fn timeline(&self) -> &[Event] {
         &self.timeline.events
+    }
+
+    pub(crate) fn is_limited(&self) -> bool {
+        self.timeline.limited
     }
 
     pub(crate) fn to_update(&self, recorder: &Recorder) -> RoomUpdate {

@@ -1,6 +1,7 @@
 //! One run, stage by stage: set-up, load, settling and the audit.
 
 mod audit;
+mod crowd;
 mod facts;
 mod failover;
 mod faults;
@@ -28,7 +29,7 @@ use wade_lab_room::StandIns;
 
 pub(crate) use self::setup::{Setup, set_up};
 use self::{
-    joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
+    crowd::Crowd, joiner::Arrivals, ledger::Ledger, load::Sender, observers::Observers, peer::Peer,
     side_room::SideRoom,
 };
 use crate::{
@@ -62,6 +63,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let mut background = JoinSet::new();
     background.spawn(meter::sample(lab.clone()));
 
+    let crowd = Crowd::gather(lab).await?;
     let side_room = SideRoom::open(lab, machines).await?.play(lab);
     let overhead = meter::Overhead::begin(lab);
     let senders = stages::load(lab, machines).await?;
@@ -69,6 +71,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     let unseen = stages::settle(lab, machines, senders).await?;
 
     drop(side_room);
+    crowd.dismiss().await;
     lab.observers.dismiss_all();
     machines.exchange(()).await?;
     lab.enter(Stage::Audit);
