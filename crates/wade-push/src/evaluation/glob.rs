@@ -1,20 +1,28 @@
 //! Patterns with `*` and `?` (Appendices, "Glob-style matching"), which ignore case.
 
+use super::body::{Body, Pairs};
+
 pub(crate) struct Glob {
     /// The lowercase stretches between the stars. There is always one.
     parts: Vec<String>,
     /// False for a name, in which `?` stands only for itself.
     has_wildcards: bool,
+    /// Some of those that a text must have in order to match.
+    pairs: Pairs,
 }
 
 impl Glob {
     pub(crate) fn new(pattern: &str) -> Self {
+        if !pattern.contains(['*', '?']) {
+            return Self::literal(pattern);
+        }
         let parts = pattern.to_lowercase().split('*').map(String::from).collect();
-        Self { parts, has_wildcards: pattern.contains(['*', '?']) }
+        Self { parts, has_wildcards: true, pairs: Pairs::default() }
     }
 
     pub(crate) fn literal(text: &str) -> Self {
-        Self { parts: vec![text.to_lowercase()], has_wildcards: false }
+        let text = text.to_lowercase();
+        Self { pairs: Pairs::of(&text), parts: vec![text], has_wildcards: false }
     }
 
     pub(super) fn as_literal(&self) -> Option<&str> {
@@ -30,8 +38,11 @@ impl Glob {
         self.search(&text, |start| start == 0, |end| end == text.len())
     }
 
-    /// Whether it matches a stretch of the lowercase `text` that starts and ends at word boundaries.
-    pub(super) fn is_in(&self, text: &str) -> bool {
+    /// Whether it matches a stretch of the text that starts and ends at word boundaries.
+    pub(super) fn is_in(&self, Body { text, pairs }: &Body) -> bool {
+        if !pairs.include(self.pairs) {
+            return false;
+        }
         if let Some(literal) = self.as_literal()
             && (literal.is_empty() || !text.contains(literal))
         {

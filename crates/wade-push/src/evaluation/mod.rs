@@ -3,6 +3,7 @@
 //! ruma has an evaluator, but it flattens the event and compiles each pattern anew for every user
 //! and event. Here an event is parsed once for all users, and rules are compiled once for all events.
 
+mod body;
 mod common;
 mod condition;
 mod glob;

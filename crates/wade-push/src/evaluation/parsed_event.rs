@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 use wade_graph::EventIndex;
 
-use super::Common;
+use super::{Common, body::Body};
 
 /// Hostile JSON takes a hundred times its length as a tree. The largest honest event takes less
 /// than this.
@@ -18,8 +18,7 @@ pub(crate) struct ParsedEvent {
     pub sender: OwnedUserId,
     pub state_key: Option<String>,
     pub content: Value,
-    /// `content.body` in lowercase.
-    pub body: Option<String>,
+    pub(super) body: Option<Body>,
     /// How many were joined when it was sent. `None` where that is unknown, as in partial state.
     pub member_count: Option<UInt>,
     /// `None` for an invite to a room that we are not in.
@@ -48,7 +47,7 @@ impl ParsedEvent {
             event_type: r#type,
             sender,
             state_key,
-            body: content["body"].as_str().map(str::to_lowercase),
+            body: content["body"].as_str().map(Body::new),
             common: OnceLock::new(),
             content,
             member_count: None,
@@ -58,7 +57,9 @@ impl ParsedEvent {
 
     /// Roughly the bytes of memory that it holds.
     pub(crate) fn weight(&self) -> usize {
-        2 * size_of::<Self>() + bytes_of(&self.content) + self.body.as_ref().map_or(0, String::len)
+        2 * size_of::<Self>()
+            + bytes_of(&self.content)
+            + self.body.as_ref().map_or(0, |it| it.text.len())
     }
 }
 

@@ -2,7 +2,7 @@ use futures_util::FutureExt;
 use ruma::{push::PushConditionRoomCtx, room_id, serde::Raw, uint, user_id};
 use serde_json::{Value, json, value::to_raw_value};
 
-use super::*;
+use super::{body::Body, *};
 use crate::PushRulesContent;
 
 #[test]
@@ -22,10 +22,10 @@ fn globs_match_as_the_specification_says() {
         ("", "text", false, false),
     ] {
         let glob = Glob::new(pattern);
-        let found = (glob.matches(text), glob.is_in(&text.to_lowercase()));
+        let found = (glob.matches(text), glob.is_in(&Body::new(text)));
         assert_eq!(found, (is_whole, is_word), "{pattern} in {text}");
     }
-    assert!(!Glob::literal("wh?").is_in("who"));
+    assert!(!Glob::literal("wh?").is_in(&Body::new("who")));
 }
 
 /// ruma's evaluator is too slow to serve, but it is a second opinion.
