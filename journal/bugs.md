@@ -48,3 +48,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | the saved databases | The lease's table is outside the versioned schema, and gained a column that older PostgreSQL databases lacked. | `every_older_postgresql_database_opens_and_answers_as_before` | |
 | simulator, with clock jumps | A message was shown early after a deeper one of its sender, because the graph could not yet say which came first. | `an_old_message_from_a_fast_clock_is_not_shown_after_its_senders_later_ones` | |
 | simulator, 4 seeds in 9,000 | A branch from beside our first join turned up after we had joined again. It was left to that first gap, which nothing filled unasked. | `a_branch_from_beside_our_first_join_is_fetched_unasked_though_we_have_joined_again` | |
+| Element Web | An accepted direct chat was filed as an ordinary room, because the user's join had no `prev_content` in `state_after`. And an invite to another server did not name its target. | `a_direct_chat_across_servers_can_be_named_and_recognized_on_both_sides` | |

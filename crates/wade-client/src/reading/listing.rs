@@ -1,17 +1,19 @@
 //! Lists of state events that may be as long as a whole state. They hold four bytes an event, and
 //! read the events themselves while they are being written out.
 
+use std::sync::Arc;
+
 use ruma::api::client::filter::RoomEventFilter;
 use serde::{
     Serialize, Serializer,
     ser::{self, SerializeMap, SerializeSeq},
 };
 use serde_json::Value;
-use wade_graph::EventIndex;
+use wade_graph::{Event, EventIndex, Graph, Slot, State};
 use wade_http::JsonStream;
 use wade_rooms::{Shown, View};
 
-use super::{ClientEvent, Context, Format, allows_event};
+use super::{ClientEvent, Context, Format, Viewer, allows_event};
 
 /// Answers with `body`, which is serialized on a thread that may block.
 pub(crate) fn stream(body: impl Serialize + Send + 'static) -> JsonStream {
@@ -25,6 +27,8 @@ pub(crate) struct Listing {
     context: Context,
     filter: RoomEventFilter,
     format: Format,
+    /// One of the events, and the event that it replaced.
+    replacement: Option<(EventIndex, Arc<Event>)>,
 }
 
 impl Listing {
@@ -37,11 +41,23 @@ impl Listing {
             context,
             filter: RoomEventFilter::default(),
             format: Format::default(),
+            replacement: None,
         }
     }
 
     pub(crate) fn filtered(self, filter: RoomEventFilter, format: Format) -> Self {
         Self { filter, format, ..self }
+    }
+
+    /// Gives the viewer's own member event its `prev_content`, from which a client learns that it
+    /// has accepted a direct chat. For every other event that would double what is read.
+    pub(crate) fn for_viewer(self, viewer: &Viewer, state: State) -> wade_rooms::Result<Self> {
+        let own = state.get(&self.view, Slot::member(&viewer.session.user_id))?;
+        let Some(own) = own.filter(|own| self.events.binary_search(&own.event).is_ok()) else {
+            return Ok(self);
+        };
+        let replaced = viewer.replaced_by(&*self.view.event(own.event)?)?;
+        Ok(Self { replacement: replaced.map(|replaced| (own.event, replaced)), ..self })
     }
 
     /// Before the filter.
@@ -68,9 +84,10 @@ impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (mut array, version) = (serializer.serialize_seq(None)?, self.view.version());
         self.visit(|shown| {
-            array.serialize_element(
-                &ClientEvent::new(shown, version, self.context).formatted(&self.format),
-            )
+            let replacement = self.replacement.as_ref().filter(|(it, _)| *it == shown.event.index);
+            let mut event = ClientEvent::new(shown, version, self.context);
+            event.replaced = replacement.map(|(_, replaced)| replaced.clone());
+            array.serialize_element(&event.formatted(&self.format))
         })?;
         array.end()
     }

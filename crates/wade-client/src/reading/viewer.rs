@@ -85,13 +85,13 @@ impl Viewer {
         let transactions: HashMap<_, _> =
             transactions.filter(|(_, made)| made.device == self.session.device_id).collect();
         let present = |event: Arc<Event>| {
-            let replaced = self.replaced_by(&event)?.map(|it| self.view.shown(it)).transpose()?;
+            let replaced = self.replaced_by(&event)?;
             let transaction_id = transactions.get(&event.index).map(|made| made.id.clone());
             let membership = self.membership_after(&event)?;
             let mut presented =
                 ClientEvent::new(self.view.shown(event)?, self.view.version(), context);
             presented.membership = membership;
-            presented.replaced = replaced.map(|shown| shown.event);
+            presented.replaced = replaced;
             presented.transaction_id = transaction_id;
             Ok(presented)
         };
@@ -132,13 +132,16 @@ impl Viewer {
         })
     }
 
-    fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
+    /// With redactions applied.
+    pub(super) fn replaced_by(&self, event: &Event) -> Result<Option<Arc<Event>>> {
         let Some(slot) = event.slot() else { return Ok(None) };
         let before = self.view.meta(event.index)?.state_before();
-        match before.map(|state| state.known().event(&self.view, slot)).transpose()?.flatten() {
-            Some(replaced) if replaced.index != event.index => Ok(Some(replaced)),
-            _ => self.cited(event, slot),
-        }
+        let replaced = before.map(|state| state.known().event(&self.view, slot)).transpose()?;
+        let replaced = match replaced.flatten() {
+            Some(replaced) if replaced.index != event.index => Some(replaced),
+            _ => self.cited(event, slot)?,
+        };
+        replaced.map(|replaced| Ok(self.view.shown(replaced)?.event)).transpose()
     }
 
     fn cited(&self, event: &Event, slot: Slot) -> Result<Option<Arc<Event>>> {

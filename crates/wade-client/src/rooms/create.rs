@@ -48,7 +48,7 @@ pub(crate) async fn create(
     let mut drafts = blueprint.drafts(memberships.introduction(&creator, None).await?)?;
     let mut invites_abroad = Vec::new();
     for invitee in &request.invite {
-        let mut content = memberships.introduction(invitee, None).await?;
+        let mut content = memberships.invitation(&creator, invitee, None).await?;
         content.extend(request.is_direct.then(|| ("is_direct".to_owned(), true.into())));
         let invite = Draft::membership(&creator, invitee, Membership::Invite, content);
         match invitee.server_name() == settings.server_name {

@@ -107,7 +107,8 @@ pub(crate) async fn invite(
     let InvitationRecipient::UserId(invitee) = request.recipient else {
         return Err(MatrixError::forbidden("This server invites only by user ID"));
     };
-    let content = memberships.introduction(&invitee.user_id, invitee.reason).await?;
+    let content =
+        memberships.invitation(&session.user_id, &invitee.user_id, invitee.reason).await?;
     let draft = Draft::membership(&session.user_id, &invitee.user_id, Membership::Invite, content);
     memberships.set(&find(&rooms, &request.room_id).await?, draft).await?;
     Ok(invite::Response::new())

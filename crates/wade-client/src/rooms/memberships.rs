@@ -1,17 +1,26 @@
 //! Changing who is in a room: here when we can judge it, and otherwise through other servers.
 
+use std::time::Duration;
+
 use ruma::{
     CanonicalJsonObject, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, UserId,
     api::error::ErrorCode, events::StateEventType,
 };
 use serde_json::Value;
+use tokio::time::timeout;
 use wade_federation::{AUTHORISER, Remote, vouch_for};
 use wade_graph::{Draft, Membership, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
-use wade_store::{Batch, Store};
+use wade_store::{Batch, Store, accounts::Profile};
 
 use super::{Patience, not_in_room, texts};
+use crate::lookups::{Enquirer, Lookups};
+
+/// An invite is sent without the invitee's profile if their server takes longer to give it.
+const PROFILE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Otherwise another server's profile could make an invite too large to send.
+const MAX_PROFILE_FIELD_BYTES: usize = 1024;
 
 /// Changes our users' memberships. Cheap to clone.
 #[derive(Clone)]
@@ -19,12 +28,19 @@ pub struct Memberships {
     store: Store,
     rooms: Rooms,
     remote: Remote,
+    lookups: Lookups,
     patience: Patience,
 }
 
 impl Memberships {
-    pub(crate) fn new(store: Store, rooms: Rooms, remote: Remote, patience: Patience) -> Self {
-        Self { store, rooms, remote, patience }
+    pub(crate) fn new(
+        store: Store,
+        rooms: Rooms,
+        remote: Remote,
+        lookups: Lookups,
+        patience: Patience,
+    ) -> Self {
+        Self { store, rooms, remote, lookups, patience }
     }
 
     pub(super) async fn join(
@@ -211,17 +227,38 @@ impl Memberships {
     ) -> Result<CanonicalJsonObject> {
         let user = user.to_owned();
         let profile = self.store.read(move |store| store.profile(&user)).await?.unwrap_or_default();
-        Ok(texts([
-            ("displayname", profile.displayname),
-            ("avatar_url", profile.avatar_url.map(String::from)),
-            ("reason", reason),
-        ]))
+        Ok(member_content(profile, reason))
+    }
+
+    /// What an invite says of its target. Clients name a new direct chat by it.
+    pub(super) async fn invitation(
+        &self,
+        sender: &UserId,
+        target: &UserId,
+        reason: Option<String>,
+    ) -> Result<CanonicalJsonObject> {
+        if target.server_name() == sender.server_name() {
+            return self.introduction(target, reason).await;
+        }
+        let lookup = timeout(PROFILE_TIMEOUT, self.lookups.profile(Enquirer::user(sender), target));
+        let mut profile = lookup.await.ok().and_then(Result::ok).unwrap_or_default();
+        profile.displayname.take_if(|name| name.len() > MAX_PROFILE_FIELD_BYTES);
+        profile.avatar_url.take_if(|url| url.as_str().len() > MAX_PROFILE_FIELD_BYTES);
+        Ok(member_content(profile, reason))
     }
 
     async fn record(&self, id: &RoomId, user: &UserId) -> Result<Option<MembershipRecord>> {
         let (id, user) = (id.to_owned(), user.to_owned());
         Ok(self.store.read(move |store| store.membership(&user, &id)).await?)
     }
+}
+
+fn member_content(profile: Profile, reason: Option<String>) -> CanonicalJsonObject {
+    texts([
+        ("displayname", profile.displayname),
+        ("avatar_url", profile.avatar_url.map(String::from)),
+        ("reason", reason),
+    ])
 }
 
 /// Whether we can judge a newcomer ourselves. A partial state may have omitted their ban.

@@ -197,7 +197,8 @@ impl Window<'_> {
         if state.events.len() <= MAX_PRELOADED {
             viewer.view.preload(state.events.iter().copied())?;
         }
-        let listing = Listing::new(&viewer.view, state.events, Context::InRoom);
+        let listing = Listing::new(&viewer.view, state.events, Context::InRoom)
+            .for_viewer(viewer, self.end.state.known())?;
         let listing = Box::new(listing.filtered(ask.filter.room.state.clone(), ask.format.clone()));
         let withdrawn =
             since.map(|since| viewer.view.withdrawn(since, now.position)).transpose()?;

@@ -15,6 +15,29 @@ async fn is_invited(user: &User, room: &str) -> bool {
     user.sync(None).await["rooms"]["invite"].get(room).is_some()
 }
 
+/// Element takes the chat's name from the invite, and files it under "People" by the join's `prev_content`.
+#[tokio::test]
+async fn a_direct_chat_across_servers_can_be_named_and_recognized_on_both_sides() {
+    let world = World::new();
+    let (one, other) = tokio::join!(world.wade(), world.wade());
+    let (ada, bob) = tokio::join!(one.user("ada"), other.user("bob"));
+    let name = json!({ "displayname": "Bob Weir" });
+    bob.put(&format!("/profile/{}/displayname", bob.id), name).await.ok();
+
+    let room = ada.create_room(json!({ "is_direct": true, "invite": [&bob.id] })).await;
+    let invite = ada.content(&room, &format!("m.room.member/{}", bob.id)).await.ok();
+    assert_eq!(invite["displayname"], "Bob Weir");
+
+    is_listed(&bob, "invite", &room).await;
+    bob.join(&room, one.name()).await;
+    let filter = escape(r#"{"room":{"state":{"lazy_load_members":true}}}"#);
+    let sync = bob.get(&format!("/sync?use_state_after=true&filter={filter}")).await.ok();
+    let state = sync["rooms"]["join"][&room]["state_after"]["events"].as_array().unwrap();
+    let unsigned = &state.iter().find(|event| event["state_key"] == bob.id).unwrap()["unsigned"];
+    assert_eq!(unsigned["prev_content"]["is_direct"], true);
+    assert_eq!(unsigned["prev_sender"], ada.id);
+}
+
 #[tokio::test]
 async fn a_join_passes_over_servers_that_are_dead_silent_or_not_in_the_room() {
     let world = World::new();
