@@ -59,7 +59,10 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 
 ## Clients
 
+- [Sliding sync is a window on the same sync](sliding-sync.md)
 - [Device lists across a partial join](device-lists.md)
+- [Files are streamed to a folder, and images are decoded one at a time](media.md)
+- [Search keeps a Bloom filter for each block of the log](search.md)
 
 ## Operating
 
