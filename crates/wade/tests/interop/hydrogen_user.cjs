@@ -21,6 +21,7 @@ const TYPES = {
 };
 const PAGE = `<!doctype html><meta charset="utf-8">
 <link rel="stylesheet" href="/assets/theme-element-light.css">
+<style>.DateHeader { position: static } /* Or the date covers a message in the screenshots. */</style>
 <body class="hydrogen"><script type="module" src="/app.js"></script>`;
 
 // Serves the client on a free port, and returns its address.
