@@ -40,6 +40,18 @@ Unproven events are a door, and each attack on it was written as a test.
 - If any witness's silence removed an unproven event, a liar could remove a dead moderator's bans while it knew their
   key. So a witness is asked for the key before its silence counts.
 
+**A small room had no witness at all.** Where the founder is the only moderator, its server has nobody to ask. If a server
+joined and died while the founder's was down, its events could never be verified, and every later event waited behind them for good.
+That was 12 of the 35 failures in 9,000 seeds of the simulator.
+
+| | |
+|---|---|
+| Any member's word, where no witness knows the owner (not built) | Any member could speak as a dead administrator whose key is lost. An upgraded room's power levels often name one. |
+| Leave it to a notary | None is configured by default. |
+| **The word of the member that brings the event, for a server that the room has never heard of** | It gains a name without power or history, and names are free. |
+
+The keys of the servers that the power levels name are now fetched before they are needed, since no member may vouch for those.
+
 ## Whether it still stands
 
 Yes. What it leaves open is listed in the threat model.

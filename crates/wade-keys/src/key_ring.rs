@@ -158,6 +158,13 @@ impl KeyRing {
         })
     }
 
+    /// Whether `event` is of `room`, and bears our own signature.
+    pub(crate) fn have_we_signed(&self, room: &RoomId, event: &Unverified) -> bool {
+        let (us, at) = (&self.0.identity.server_name, event.origin_server_ts());
+        let key = |id: &str| self.0.ring.read(us, |held| held.for_event(id, at, SecondHand::None));
+        event.room_id() == room && event.is_signed_by(us, |id| Some(key(id)?.0))
+    }
+
     /// Whether a key at hand meets `need` for an event of `room`.
     pub(crate) fn meets(&self, need: &KeyNeed, room: &RoomId, key_use: KeyUse) -> bool {
         let is_good = |(key, provenance): (VerifyKey, Provenance)| {

@@ -14,7 +14,9 @@ use tokio::{
     sync::Semaphore,
     time::{self, Instant},
 };
-use wade_graph::{MAX_PDU_BYTES, Malformed, RoomVersion, SignatureError, Unverified, Verified};
+use wade_graph::{
+    MAX_PDU_BYTES, Malformed, Pdu, RoomVersion, SignatureError, Unverified, Verified,
+};
 use wade_rooms::Room;
 use wade_tasks::spawn;
 
@@ -246,11 +248,26 @@ impl Verifier {
         if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
             let (keys, copy) = (self.keys.clone(), way.clone());
             let search = spawn(async move {
-                let witnesses = copy.witnesses().await;
-                keys.search(needs, &witnesses, copy.route.key_use(), copy.asker()).await;
+                let (witnesses, unheard_of) =
+                    tokio::join!(copy.witnesses(), copy.origin_may_vouch_for(&needs));
+                let with_origin = witnesses.and_bearer(&copy.origin);
+                let (new, known) =
+                    needs.into_iter().partition(|it| unheard_of.contains(it.server()));
+                let (key_use, asker) = (copy.route.key_use(), copy.asker());
+                tokio::join!(
+                    keys.search(known, &witnesses, key_use, asker),
+                    keys.search(new, &with_origin, key_use, asker)
+                );
             });
             time::timeout_at(way.deadline, search).await.ok();
         }
+    }
+
+    /// An event that we signed ourselves, and that is for no room to take. So it does not matter
+    /// whether the authoriser of a restricted join, who signed it too, is still there to ask.
+    #[expect(clippy::disallowed_methods, reason = "it comes back as a bare PDU")]
+    pub fn our_own(&self, room: &RoomId, event: Unverified) -> Option<Pdu> {
+        self.keys.have_we_signed(room, &event).then(|| event.take_without_proof().into_pdu())
     }
 
     /// Whether the keys at hand verify an event that `room` holds.

@@ -7,10 +7,11 @@ use std::{
     time::Instant,
 };
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use ruma::OwnedServerName;
 use tokio::{sync::mpsc, task::JoinSet, time};
 use wade_graph::EventHash;
+use wade_keys::witnesses::MAX_MODERATORS;
 use wade_protocol::Extension;
 use wade_rooms::{LogIndex, Result, Room, Status, View};
 use wade_tasks::spawn_worker;
@@ -87,12 +88,24 @@ impl Driver {
         // Until we know who was in the room when, we cannot tell what may be pushed to whom.
         if status.state.is_partial() {
             peers.plain.clear();
+        } else if status.local_members > 0 {
+            self.fetch_privileged_keys().await;
         }
         // A server that is out takes its turn among the plain peers, so that few visit it at once.
         peers.plain.extend(status.removed.iter().filter(|it| status.acl.allows(it)).cloned());
         peers.plain.shuffle(&mut rand::rng());
         for (peer, job) in self.machine.rounds(Instant::now(), &peers) {
             self.round(peer, job);
+        }
+    }
+
+    /// Only a witness may vouch for these, and there may be none that knows them once they are gone.
+    async fn fetch_privileged_keys(&self) {
+        let (keys, us) = (&self.shared.peer_clients.keys, &self.shared.us);
+        let servers = self.room.read(|view| view.privileged_servers()).await.unwrap_or_default();
+        let unmet = servers.into_iter().filter(|server| server != us && !keys.has_met(server));
+        for server in unmet.sample(&mut rand::rng(), MAX_MODERATORS) {
+            keys.ask_ahead(&server);
         }
     }
 

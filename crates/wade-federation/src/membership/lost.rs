@@ -14,10 +14,7 @@ use ruma::{
 use tokio::{sync::mpsc, time};
 use wade_delivery::inbound::Reminder;
 use wade_graph::{Membership, Pdu, RoomVersion};
-use wade_keys::{
-    Route, WayIn,
-    verify::{parse, usable},
-};
+use wade_keys::verify::{parse, usable};
 use wade_resync::{
     failure::{Failure, RemoteError, Result},
     peer_client::TEMPLATE_LIMITS,
@@ -97,12 +94,11 @@ impl Remote {
             return None;
         };
         let join = usable(parse(terms.version, room, join))?;
-        let way = WayIn::outside(Route::Handshake, room, origin);
-        let join = usable(self.peer_clients.verifier.verify_one(&way, join).await)?;
+        let join = self.peer_clients.verifier.our_own(room, join)?;
         let is_it = join.membership() == Some(Membership::Join)
             && join.sender() == user
             && terms.auth_events.iter().any(|id| id == join.id());
-        is_it.then(|| (terms.version, join.into_pdu()))
+        is_it.then_some((terms.version, join))
     }
 
     /// Whoever made the rules that `join` cites. An ID is a hash, so `origin` has no say in who those

@@ -82,6 +82,17 @@ impl AuthEvents {
         users
     }
 
+    /// The creators, and the users whom the power levels put above the default.
+    pub fn privileged(&self, version: RoomVersion) -> Vec<OwnedUserId> {
+        let (rules, levels) = (&version.rules().authorization, self.power_levels());
+        let listed = levels.as_ref().and_then(|levels| levels.users(rules).ok()?);
+        let usual =
+            levels.as_ref().and_then(|it| it.get_as_int(Level::UsersDefault, rules).ok()?);
+        let usual = usual.unwrap_or_else(|| Level::UsersDefault.default_value());
+        let above = listed.into_iter().flatten().filter(|&(_, &power)| power > usual);
+        self.creators(version).into_iter().chain(above.map(|(user, _)| user.clone())).collect()
+    }
+
     fn reaches(&self, version: RoomVersion, user: &UserId, level: Level) -> bool {
         let rules = &version.rules().authorization;
         let stated = self.power_levels().and_then(|levels| levels.get_as_int(level, rules).ok()?);

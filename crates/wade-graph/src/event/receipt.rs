@@ -204,6 +204,16 @@ impl Unverified {
         self.check_signatures(key).is_ok()
     }
 
+    /// Whether `server` has had to sign it and has, whatever other signatures it needs.
+    pub fn is_signed_by(
+        &self,
+        server: &ServerName,
+        key: impl Fn(&str) -> Option<VerifyKey>,
+    ) -> bool {
+        let theirs = self.required.iter().find(|signatures| signatures.server() == server);
+        theirs.is_some_and(|it| it.verify(self.signed_bytes.as_bytes(), key).is_ok())
+    }
+
     fn check_signatures(
         &self,
         key: impl Fn(&ServerName, &str) -> Option<VerifyKey>,

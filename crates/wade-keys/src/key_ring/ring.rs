@@ -7,6 +7,7 @@ use std::{
     collections::{HashMap, HashSet, VecDeque},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -14,11 +15,16 @@ use ruma::{OwnedServerName, ServerName};
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
+    time,
 };
 use wade_limits::strangers::CACHED_KEY_BYTES;
 use wade_store::{Batch, Error, Result, Store};
+use wade_tasks::Backoff;
 
 use super::{Announced, held::HeldKeys};
+
+/// While the disk fails. A key's owner may be gone by the next start, and its events are still here.
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 
 pub(super) struct Ring {
     servers: RwLock<Servers>,
@@ -139,8 +145,11 @@ impl Ring {
         if unsaved.is_empty() {
             let ring = self.clone();
             self.runtime.spawn(async move {
-                if let Err(error) = ring.save().await {
-                    tracing::warn!(%error, "some keys will be fetched again after a restart");
+                let mut pause = Duration::ZERO;
+                while let Err(error) = ring.save().await {
+                    tracing::warn!(%error, "some keys are not saved yet");
+                    pause = BACKOFF.after(pause);
+                    time::sleep(pause).await;
                 }
             });
         }
@@ -151,13 +160,13 @@ impl Ring {
         let store = self.store.lock().await;
         let mut batch = Batch::default();
         let unsaved = mem::take(&mut *self.unsaved.lock());
-        for server in unsaved {
-            if let Some(json) = self.read(&server, |held| serde_json::to_string(held).ok()) {
-                batch.put_server_keys(&server, json);
+        for server in &unsaved {
+            if let Some(json) = self.read(server, |held| serde_json::to_string(held).ok()) {
+                batch.put_server_keys(server, json);
             }
         }
         if !batch.is_empty() {
-            store.commit(batch).await?;
+            store.commit(batch).await.inspect_err(|_| self.unsaved.lock().extend(unsaved))?;
         }
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! The servers that a room's own rules already trust with it (ruling 9).
 
-use ruma::{OwnedServerName, OwnedUserId};
-use wade_graph::{Membership, Slot};
+use std::collections::BTreeSet;
+
+use ruma::{OwnedServerName, OwnedUserId, events::StateEventType};
+use wade_graph::{AuthEvents, Membership, Slot};
 
 use crate::{Result, View, engine::moderators_in};
 
@@ -13,6 +15,34 @@ impl View {
 
     fn moderators(&self) -> Result<Vec<OwnedUserId>> {
         moderators_in(self, self.version(), self.status.confirmed_state)
+    }
+
+    /// The servers of the users who have more power than most, whether or not they are in the room.
+    pub fn privileged_servers(&self) -> Result<BTreeSet<OwnedServerName>> {
+        let slots = [StateEventType::RoomCreate, StateEventType::RoomPowerLevels].map(Slot::of);
+        let state = self.status.confirmed_state;
+        let events = slots.into_iter().filter_map(|slot| state.event(self, slot).transpose());
+        let users = events.collect::<Result<AuthEvents>>()?.privileged(self.version());
+        Ok(users.iter().map(|user| user.server_name().to_owned()).collect())
+    }
+
+    /// Those of `servers` that have neither power in the room nor a user with any membership of it.
+    /// Partial state cannot tell, and gives none.
+    pub fn unheard_of(
+        &self,
+        servers: BTreeSet<OwnedServerName>,
+    ) -> Result<BTreeSet<OwnedServerName>> {
+        let (state, mut unheard_of) = (self.status.state, BTreeSet::new());
+        for server in servers.into_iter().filter(|_| !state.is_partial()) {
+            if state.known_on(self, &server)?.entries == 0 {
+                unheard_of.insert(server);
+            }
+        }
+        Ok(if unheard_of.is_empty() {
+            unheard_of
+        } else {
+            &unheard_of - &self.privileged_servers()?
+        })
     }
 
     /// Up to `limit` other servers with a member who may ban, the most powerful first, and those
