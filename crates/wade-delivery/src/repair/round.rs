@@ -85,7 +85,8 @@ impl Round {
             RoundKind::Compare | RoundKind::PushToPlain(_) => {
                 let _turn = self.shared.asking.acquire().await;
                 let answer = self.source(&self.peer).heads(&self.shared.us).await?;
-                if answer.is_out {
+                // Between a server that is out and any other, nobody follows up the heads named.
+                if answer.is_out || self.is_out_with_more_than(&answer.heads).await? {
                     self.introduce().await.ok();
                 }
                 (answer.heads, answer.tips)
@@ -114,6 +115,10 @@ impl Round {
             _ if difference.lacking.is_empty() => Outcome::Level,
             _ => Outcome::Fruitless,
         })
+    }
+
+    async fn is_out_with_more_than(&self, heads: &[OwnedEventId]) -> Result<bool> {
+        Ok(self.room.status().local_members == 0 && !self.difference(heads).await?.has_all_ours)
     }
 
     pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {

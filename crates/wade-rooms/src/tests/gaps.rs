@@ -133,7 +133,7 @@ fn the_events_of_a_gap_are_still_sought_once_a_peer_has_supplied_the_state_and_a
 }
 
 #[test]
-fn an_event_with_lost_ancestors_is_passed_on_to_those_who_were_there_until_they_turn_up() {
+fn an_event_with_lost_ancestors_is_passed_on_until_they_turn_up() {
     let mut story = Story::with_users(2);
     let (early, parent) =
         ("@ada:early", story.model.add(member("@ada:early", "@ada:early", "join")));
@@ -154,10 +154,10 @@ fn an_event_with_lost_ancestors_is_passed_on_to_those_who_were_there_until_they_
     story.server.restart();
     assert_eq!(owed_to(&story, "early"), limb[1..]);
     assert!(story.server.serves("early", &limb[0]));
-    assert!(owed_to(&story, "late").is_empty());
+    assert_eq!(owed_to(&story, "late"), limb[1..], "they are no ancestors of its join");
 
     story.push(&[lost]);
-    assert!(owed_to(&story, "early").is_empty());
+    assert!(owed_to(&story, "early").is_empty() && owed_to(&story, "late").is_empty());
 }
 
 #[test]

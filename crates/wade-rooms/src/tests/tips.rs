@@ -161,3 +161,29 @@ fn a_parent_of_our_join_that_came_before_its_key_is_no_longer_missing_once_it_is
     server.resync(&model);
     server.assert_agrees(&model);
 }
+
+#[test]
+fn a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later() {
+    let mut model = room();
+    let mut early = ada_joins(&mut model);
+    early.resync(&model);
+    let mut trunk = model.heads();
+    let [_lost, first, last] = ["Lost", "First", "Last"].map(|it| model.add(message(MALLORY, it)));
+    let start = model.order.len();
+    let since = (0..5).map(|_| message(FOUNDER, "Meanwhile"));
+    for draft in since.chain([member("@bob:late", "@bob:late", "join")]) {
+        trunk = vec![model.add_after(draft, &trunk, &[])];
+    }
+    follow(&mut early, &model, start);
+    [&first, &last].into_iter().for_each(|id| early.push(&model, id));
+    assert_eq!(early.tips_for("late"), slice::from_ref(&last));
+
+    let mut late = Server::new(&Store::new(Sqlite::in_memory().unwrap()).unwrap(), "late", &model);
+    late.join(&model, &trunk[0]);
+    late.resync(&model);
+    late.push(&model, &last);
+    late.engine.set_aside(&last).unwrap();
+    late.run();
+
+    assert!(late.view().gap(1).unwrap().unwrap().frontier.contains(&first));
+}

@@ -13,14 +13,16 @@ const MAX_CHANGES: usize = 16;
 
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
-    /// A later comer would have to ask for the state at each.
+    /// A later comer would have to ask for the state at each, so it gets only those that are still
+    /// pending here. They may be cut off by a lost event, and then no history leads to them.
     pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
         let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
         for tip in tips {
             let copy = self.find_copy_for(server, &tip.event_id())?;
+            let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
             let was_there =
                 |tip: &Disclosed| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
-            owed.extend(copy.filter(was_there));
+            owed.extend(copy.filter(|tip| is_pending || was_there(tip)));
         }
         Ok(owed)
     }

@@ -25,6 +25,10 @@ impl Engine {
             self.request_parents(&boundary_event, &origin)?;
         }
         self.add_auth_events_to_graph(&boundary_event)?;
+        if self.is_boundary_event(&boundary_event) && self.pending.get(id).is_some() {
+            // Its branch may be cut off by a lost event, and then nothing else leads to its parents.
+            self.keep_as_history(&boundary_event)?;
+        }
         for (child, origin) in self.pending.children_of(id) {
             let stored = self.buffer.find_meta(&child)?;
             if stored

@@ -209,7 +209,7 @@ impl Engine {
 
     /// Keeps news that seems older than our join, without asking for the state before it. If it
     /// matters to the state, a server that was there will merge it.
-    fn keep_as_history(&mut self, event: &Event) -> Result<()> {
+    pub(crate) fn keep_as_history(&mut self, event: &Event) -> Result<()> {
         self.add_lasting_tip(event)?;
         if event.depth() + MOST_UNASKED >= self.log.join_boundary().depth {
             self.widen_gap(event)?;

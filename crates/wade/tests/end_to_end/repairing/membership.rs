@@ -171,6 +171,26 @@ async fn a_server_that_lost_a_join_with_its_disk_is_reminded_in_a_silent_room() 
     user.sees(room, &hub.user.say(room, "Welcome back").await).await;
 }
 
+/// A restricted join is also signed by the server that authorised it, whose key went with the disk.
+#[tokio::test]
+async fn it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    let lobby = hub.user.create_public_room().await;
+    let allow = json!([{ "type": "m.room_membership", "room_id": lobby }]);
+    let rule = json!({ "join_rule": "restricted", "allow": allow });
+    other.gets(room, &promote(&hub.user, room, &other.user.id).await).await;
+    other.user.join(&lobby, hub.name()).await;
+    hub.gets(room, &other.user.set_state(room, "m.room.join_rules", rule).await).await;
+    home.user.join(&lobby, hub.name()).await;
+    has_membership(&other.user, &lobby, &home.user, "join").await;
+    home.user.join(room, other.name()).await;
+    has_membership(&hub.user, room, &home.user, "join").await;
+    other.server.kill();
+    keep_only_the_key(&mut home.server).await;
+
+    is_back(&home.server.user("ada").await, room).await;
+}
+
 #[tokio::test]
 async fn a_user_whose_ban_is_undone_after_their_server_has_gone_is_back() {
     let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
@@ -224,6 +244,39 @@ async fn a_server_that_has_left_hands_over_an_event_that_only_it_was_sent() {
 #[tokio::test]
 async fn so_does_one_without_extensions() {
     a_server_leaves_with_the_only_copy(Speaks::PlainMatrix).await;
+}
+
+/// The event is a head there and no tip, and nobody follows up the heads of a server that is out.
+#[tokio::test]
+async fn a_server_that_was_kicked_hands_over_a_head_that_only_it_has() {
+    let Scene { room, hub, other, home, .. } = &Scene::with_all_inside().await;
+    hub.cut_off_from(other);
+    hub.gate.shut_out(home.name());
+    let message = other.user.say(room, "Only to the one who is kicked").await;
+    home.gets(room, &message).await;
+    hub.user.act(room, "kick", &home.user).await.ok();
+    has_left(&home.user, room).await;
+
+    hub.gate.release();
+    hub.gate.shut_out(other.name());
+
+    hub.gets(room, &message).await;
+}
+
+/// The hub's own user is the only moderator, so the room has no witness for it to ask.
+#[tokio::test]
+async fn a_server_that_came_and_died_while_the_founder_was_away_counts_there_too() {
+    let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    hub.server.stop().await;
+    home.user.join(room, other.name()).await;
+    let last_words = home.user.say(room, "Last words").await;
+    other.gets(room, &last_words).await;
+    home.server.kill();
+
+    hub.server.start().await;
+
+    hub.gets(room, &last_words).await;
+    converge(&hub.user, &other.user, room).await;
 }
 
 /// The hub does not know of the join when it bans, and its ban is shallower than the join.
