@@ -35,7 +35,10 @@ a failure, none of 550 did. Two tests with Synapse in the room show that it ends
 ## What failed
 
 **A banned user can keep a head in which they are joined,** and would be shown ever newer heads while we waited. So the wait
-ends after 256 events. A new branch earns its server newer heads only in a public room, where it could join under another name anyway.
+ends after 256 events. A new branch earns its server newer heads in a public room, where it could join under another name anyway.
+
+**In a closed room it earned nothing,** so an invited user whose join crossed their ban stayed joined at home, in 3 of 9,000 seeds. Now each ban or kick
+earns its server our heads once, within the same 256 events after it. That is no more than a banned member could learn.
 
 **Comparing heads leaked them.** Following a removed server's claim pulled from it, and a pull names our present heads (`1726793`).
 

@@ -84,20 +84,41 @@ fn a_server_that_left_by_itself_is_owed_nothing() {
 
 /// The resident that let it in had not heard of the ban, and we never counted it.
 #[test]
-fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_only_if_the_room_is_public() {
-    for rule in ["public", "invite"] {
+fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_unless_a_closed_room_has_long_moved_on()
+{
+    for (rule, since, is_shown) in
+        [("public", 300, true), ("invite", 3, true), ("invite", 300, false)]
+    {
         let (mut server, mut model) = scene();
         let (fork, start) = (model.heads(), model.order.len());
         model.add(member(FOUNDER, "@eve:far", "ban"));
         model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": rule})));
+        (0..since).for_each(|_| drop(model.add(message(FOUNDER, "Secret"))));
         model.add_after(member("@eve:far", "@eve:far", "join"), &fork, &[]);
         follow(&mut server, &model, start);
 
         server.merge_any_fork(&mut model);
 
         let is_due = server.engine.status().removed.contains(server_name!("far"));
-        assert_eq!(is_due, rule == "public");
+        assert_eq!(is_due, is_shown, "{rule}, {since} events later");
     }
+}
+
+#[test]
+fn in_a_closed_room_one_ban_earns_a_server_our_heads_only_once() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    let fork =
+        [model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})))];
+    let ban = model.add(member(FOUNDER, MALLORY, "ban"));
+    follow(&mut server, &model, start);
+    model.add(message(FOUNDER, "Secret"));
+    model.add_after(message(MALLORY, "Still here"), &fork, &[]);
+    follow(&mut server, &model, start);
+
+    server.merge_any_fork(&mut model);
+
+    assert_eq!(due(&server), Some(vec![ban]));
 }
 
 #[test]

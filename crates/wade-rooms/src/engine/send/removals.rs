@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedServerName, ServerName, events::StateEventType};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId, events::StateEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot, State};
 use wade_store::{Batch, rooms::LogIndex};
@@ -55,12 +55,11 @@ impl Removal {
 }
 
 /// Why a server that is not in the room seems to believe that it is.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Sign {
     /// It has pushed us something.
     Pushed,
-    /// We have accepted an event after which it is joined.
-    JoinedOnABranch,
+    /// We have accepted an event after which this user of its own is joined.
+    JoinedOnABranch(OwnedUserId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -142,7 +141,9 @@ impl Engine {
             && server != self.identity.server_name
             && !self.outbox.destinations().contains(server)
         {
-            self.removals.signs.insert(server.to_owned(), Sign::JoinedOnABranch);
+            self.removals
+                .signs
+                .insert(server.to_owned(), Sign::JoinedOnABranch(event.sender().to_owned()));
         }
     }
 
@@ -179,19 +180,49 @@ impl Engine {
 
     fn heed_sign(&mut self, server: OwnedServerName, sign: Sign) -> Result<()> {
         let earlier = Removal::read(self.cache(), &server)?;
-        // Anybody who was ever let in can make such events for ever. So they earn newer heads only
-        // where their server could see those anyway, by joining under another name.
-        if sign == Sign::JoinedOnABranch
-            && !self.join.is_partial()
-            && self.is_public_in(self.current.state())?
-        {
+        let since = match sign {
+            Sign::JoinedOnABranch(user) => self.start_of_new_wait(&user, earlier.as_ref())?,
+            Sign::Pushed => None,
+        };
+        if let Some(since) = since {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
-            let waiting = Waiting { since: self.log.end(), readable_until };
+            let waiting = Waiting { since, readable_until };
             self.removals.waiting.insert(server, waiting);
         } else if earlier.is_some() {
             self.removals.make_due(server);
         }
         Ok(())
+    }
+
+    /// The row from which to wait for heads that leave `user` out, if their server earns newer ones.
+    ///
+    /// Anybody who was ever let in can make events on old parents for ever. In a public room they
+    /// could see our heads anyway, by joining under another name. In any other they earn them only
+    /// for a recent event that keeps them out and that they have not been shown, and only for as
+    /// many rows after it as a member who is banned.
+    fn start_of_new_wait(
+        &mut self,
+        user: &UserId,
+        earlier: Option<&Removal>,
+    ) -> Result<Option<LogIndex>> {
+        let (state, end) = (self.current.state(), self.log.end());
+        if self.join.is_partial() {
+            return Ok(None);
+        } else if self.is_public_in(state)? {
+            return Ok(Some(end));
+        }
+        // A join also loses to a change of the join rule that it crossed.
+        let rule = earlier.is_none().then(|| Slot::of(StateEventType::RoomJoinRules));
+        for slot in [Slot::member(user)].into_iter().chain(rule) {
+            if let Some(entry) = state.get(&self.buffer, slot)?
+                && earlier.is_none_or(|earlier| !earlier.covers(entry.event))
+                && let Some(row) = self.buffer.meta(entry.event)?.log_index
+                && end.0.saturating_sub(row.0) < MAX_WAIT_IN_ROWS
+            {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
     }
 
     fn conclude_removal(&mut self, server: OwnedServerName, waiting: Waiting) -> Result<()> {
