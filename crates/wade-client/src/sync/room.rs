@@ -166,7 +166,9 @@ pub(super) fn left(
         state.events.retain(|&event| outdated.is_none_or(|outdated| outdated.event != event));
         let entry =
             view.log_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
-        let entry = entry.filter(|entry| entry.log_index >= seen);
+        // One from before our join has been shown, even if that was before we had the room's graph.
+        let is_history = view.status().join_boundary.is_after(&last);
+        let entry = entry.filter(|entry| entry.log_index >= seen && !is_history);
         let entry = entry.filter(|entry| allows_event(&ask.filter.room.timeline, &entry.event));
         if entry.is_none() || ask.style != Style::StateBefore {
             state.events.push(last.index);

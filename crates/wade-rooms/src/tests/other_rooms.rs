@@ -2,6 +2,7 @@
 
 use std::slice;
 
+use ruma::OwnedEventId;
 use serde_json::json;
 use wade_graph::RoomVersion;
 
@@ -112,4 +113,60 @@ fn a_branch_that_turns_up_after_all_other_history_comes_after_the_rooms_creation
     scroll_back(&mut server, &model);
 
     assert_eq!(server.shown(Display::Quiet)[..2], [model.order[0].clone(), parent]);
+}
+
+/// Mallory leaves, and Ada's server joins without hearing of that. Gives Mallory's old join.
+fn after_mallory_has_left(model: &mut Model) -> (Server, [OwnedEventId; 1]) {
+    let join = model.add(member(MALLORY, MALLORY, "join"));
+    model.add(member(MALLORY, MALLORY, "leave"));
+    chatter(model);
+    (ada_joins(model), [join])
+}
+
+#[test]
+fn what_full_state_has_rejected_is_not_shown_after_a_rejoin() {
+    let mut model = room();
+    let (mut server, old_join) = after_mallory_has_left(&mut model);
+    server.resync(&model);
+    let leave = [server.send(&mut model, member(ADA, ADA, "leave")).unwrap()];
+    let join = model.add_after(member(ADA, ADA, "join"), &leave, &[]);
+    let spam = model.add_after(message(MALLORY, "Spam"), &leave, &old_join);
+    server.push(&model, &spam);
+    server.fetch_all(&model);
+
+    server.join(&model, &join);
+    server.push(&model, &spam);
+    server.fetch_all(&model);
+    server.resync(&model);
+
+    assert!(!server.shown(Display::Quiet).contains(&spam));
+}
+
+/// The first participation ends under partial state, so nothing authorizes its events again in turn.
+#[test]
+fn a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin() {
+    for events_since in [0, 5] {
+        let mut model = room();
+        model.add(member("@bob:far", "@bob:far", "join"));
+        let (mut server, old_join) = after_mallory_has_left(&mut model);
+        let start = model.order.len();
+        let mut levels = model.levels(MALLORY, json!({MALLORY: 50}));
+        levels.content.insert("events_default".into(), ruma::int!(50).into());
+        let forged = [model.add_after(levels, &model.heads(), &old_join)];
+        let honest = model.add_after(message("@bob:far", "Hello"), &forged, &[]);
+        model.add(member(FOUNDER, ADA, "leave"));
+        follow(&mut server, &model, start);
+        assert!(!server.shown(Display::Quiet).contains(&honest));
+        (0..events_since).for_each(|_| drop(model.add(message(FOUNDER, "Meanwhile"))));
+        model.add(message(FOUNDER, "Unheard"));
+        let join = model.add(member(ADA, ADA, "join"));
+
+        server.join(&model, &join);
+        if events_since == 0 {
+            server.push(&model, &honest);
+        }
+        server.resync(&model);
+
+        assert!(server.shown(Display::Quiet).contains(&honest), "{events_since}");
+    }
 }

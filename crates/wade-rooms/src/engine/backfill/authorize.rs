@@ -11,7 +11,7 @@ use std::{
 
 use ruma::{OwnedEventId, api::Direction};
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, RoomState, State};
-use wade_store::rooms::{Display, LogIndex, LogRow};
+use wade_store::rooms::{Display, LogIndex, LogRow, Verdict};
 
 use super::{lineage::Lineage, states::Derived};
 use crate::{
@@ -173,11 +173,13 @@ impl Engine {
             if let Some(before) = before.filter(|_| is_backfilled) {
                 self.buffer.set_log_row(LogRow { state: RoomState::Full(full(before)), ..row });
             }
+            let provisional = self.buffer.meta(row.event)?.provisional;
             if self.authorize_backfilled(&mut auth, &event)? != BackfillVerdict::Good {
                 self.withdraw(row.event)?;
-            } else if is_backfilled
-                && (before.is_some() || self.supplied.was_corrected())
-                && !self.unproven.unlisted.contains(&row.event)
+            } else if provisional.is_some_and(|it| it.auth_result.verdict == Verdict::Rejected)
+                || is_backfilled
+                    && (before.is_some() || self.supplied.was_corrected())
+                    && !self.unproven.unlisted.contains(&row.event)
             {
                 // Otherwise it may be hidden because a peer disowned it.
                 self.reinstate(row.event)?;

@@ -24,12 +24,17 @@ impl Engine {
         if mode == AuthMode::Full {
             self.checkpoint_if_due(log_index, None);
         }
+        let earlier = self.buffer.meta(event.index)?.provisional.map(|it| it.auth_result.verdict);
         let auth_result = self.authorize(mode, event, basis, log_index)?;
         if auth_result.verdict == Verdict::Rejected && self.early_row(event.index)?.is_some() {
             self.withdraw(event.index)?;
         }
         let is_shown =
             auth_result.verdict == Verdict::Accepted && !self.soft_fails(event, auth_result)?;
+        if is_shown && earlier == Some(Verdict::Rejected) {
+            // That was in a participation that ended before its state was full.
+            self.reinstate(event.index)?;
+        }
         let display = if is_shown { self.display(event, arrival)? } else { Display::Hidden };
         let display = self.append(event.index, display)?;
         if display == Display::Live {

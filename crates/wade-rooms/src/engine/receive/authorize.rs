@@ -87,7 +87,8 @@ impl Engine {
         let meta = self.buffer.meta(event.index)?;
         // What came with the join's answer is older than the state that we would check it against.
         let is_behind = matches!(mode, AuthMode::Provisional { join } if event.index < join);
-        let verdict = if meta.fails_auth_events {
+        // Partial state does not overrule what an earlier participation's full state has rejected.
+        let verdict = if meta.fails_auth_events || mode != AuthMode::Full && meta.is_rejected() {
             Verdict::Rejected
         } else if is_behind {
             Verdict::Accepted
