@@ -1,8 +1,8 @@
-//! Getting the content of an event that a third server gave us without it (journal/redacted-copies.md).
+//! Getting the content of an event that was given to us without it (journal/redacted-copies.md).
 //!
 //! It may have stripped it to censor it, or because it could not tell whether we may see it. The
-//! event's own server can tell, so its answer is final. While it gives none, any other server's
-//! intact copy will do, since the hash proves it.
+//! event's own server can tell, but only once it agrees with us that we are in the room, so its
+//! answer is final only after a while. Any other server's intact copy will do, since the hash proves it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -66,7 +66,10 @@ impl PeerClient {
     /// What to give the room for a `copy` that this server has pushed. Clients are shown an event
     /// once, and a stripped ACL shuts everybody out, so news is not left to be mended later.
     pub async fn best_copy(&self, copy: Verified) -> Verified {
-        let Some(author) = self.better_source(&copy) else { return copy };
+        let Some(author) = self.better_source(&copy) else {
+            self.recover_content_later(&copy).await;
+            return copy;
+        };
         let age = copy.origin_server_ts().to_system_time().and_then(|made| made.elapsed().ok());
         let (id, silent) = (copy.id().to_owned(), &self.clients.recoveries.silent);
         if age < Some(FRESH_FOR)
@@ -79,8 +82,10 @@ impl PeerClient {
             if asked.elapsed() > AUTHORS_TIMEOUT / 2 {
                 silent.insert(author.server, asked);
             }
-            if let Ok(Ok(mut answer)) = answer {
-                return answer.events.pop().unwrap_or(copy);
+            if let Ok(Ok(mut answer)) = answer
+                && let Some(intact) = answer.events.pop()
+            {
+                return intact;
             }
         }
         self.recover_content_later(&copy).await;
@@ -99,7 +104,7 @@ impl PeerClient {
 
     /// `copy` is what this server gave us, and the room is yet to take it.
     pub async fn recover_content_later(&self, copy: &Verified) {
-        if self.better_source(copy).is_some() {
+        if copy.body() == Body::Redacted {
             self.note_stripped(copy.hash()).await;
         }
     }
@@ -172,6 +177,9 @@ impl PeerClient {
             Ok(event) => event.sender().server_name().to_owned(),
             Err(is_done) => return Ok(is_done),
         };
+        if self.room.status().local_members == 0 {
+            return Ok(false);
+        }
         let ask = async |server| {
             self.clients
                 .source(&self.room, server)
@@ -179,9 +187,13 @@ impl PeerClient {
                 .ask_only(question.clone())
                 .await
         };
-        if let Ok(answer) = ask(author.clone()).await {
+        // Our own events come back from others after a lost disk.
+        if author != self.room.status().us
+            && let Ok(answer) = ask(author.clone()).await
+        {
+            let is_final = is_overdue || !answer.events.is_empty();
             self.room.store_outliers(answer.events).await?;
-            return Ok(true);
+            return Ok(is_final);
         }
         let status = self.room.status();
         let others =

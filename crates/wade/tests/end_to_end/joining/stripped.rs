@@ -1,6 +1,12 @@
 //! Events whose first copy came without its content.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
 use super::{Pen, converge, pdu, public_room, push};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
@@ -63,6 +69,27 @@ impl Scene {
 async fn a_message_that_could_only_be_had_without_its_words_gets_them_from_its_own_server() {
     let scene = Scene::new().await;
     scene.authors_gate.release();
+    scene.the_words_come().await;
+}
+
+/// As it does for a server that it counts out, until resolution undoes the kick.
+#[tokio::test]
+async fn a_message_gets_its_words_though_its_own_server_first_withholds_them() {
+    let scene = Scene::new().await;
+    let (is_withholding, refusals) = (Arc::new(AtomicBool::new(true)), Arc::new(Notify::new()));
+    let (withholds, refused) = (is_withholding.clone(), refusals.clone());
+    scene.authors_gate.falsify("/v1/event/", move |answer| {
+        if withholds.load(Relaxed) {
+            answer["pdus"][0]["content"] = json!({});
+            refused.notify_one();
+        }
+    });
+    scene.authors_gate.hold("/send/");
+    scene.authors_gate.shut_out_nobody();
+    refusals.notified().await;
+
+    is_withholding.store(false, Relaxed);
+
     scene.the_words_come().await;
 }
 
