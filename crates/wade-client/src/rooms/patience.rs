@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use ruma::{OwnedEventId, RoomId, UserId, events::TimelineEventType};
+use http::StatusCode;
+use ruma::{
+    OwnedEventId, RoomId, UserId,
+    api::error::ErrorCode,
+    events::{StateEventType, TimelineEventType},
+};
 use tokio::time::timeout;
 use wade_graph::{Draft, Entry, FullState, Lookup, Slot};
-use wade_http::Result;
+use wade_http::{MatrixError, Result};
 use wade_rooms::{ClientTransaction, Error, Room, Rooms, View};
 
 use super::{find, not_in_room};
@@ -89,8 +94,27 @@ impl Patience {
     pub(super) async fn set_state(self, room: &Room, draft: Draft) -> Result<OwnedEventId> {
         match room.read(|view| already_set(view, &draft).map(|id| (id, draft))).await? {
             (Some(event_id), _) => Ok(event_id),
-            (None, draft) => self.send(room, draft, None).await,
+            (None, draft) => {
+                self.confirm_original(room, &draft).await?;
+                self.send(room, draft, None).await
+            }
         }
+    }
+
+    /// A client changes the power levels or the ACL by editing the event that it was shown. If that
+    /// one is provisional it may be a forgery, whose content the edit would make valid.
+    async fn confirm_original(self, room: &Room, draft: &Draft) -> Result<()> {
+        let edited = [StateEventType::RoomPowerLevels, StateEventType::RoomServerAcl].map(Slot::of);
+        let Some(slot) = draft.slot().filter(|slot| edited.contains(slot)) else { return Ok(()) };
+        let original = room.read(move |view| view.provisional_in(slot)).await?;
+        let Some(original) = original else { return Ok(()) };
+        self.full_state(room).await?;
+        let meta = room.read(move |view| view.meta(original.event)).await?;
+        if meta.under_full_state.is_none() || meta.is_rejected() {
+            let why = "The event that this would replace has been withdrawn. Read the state again.";
+            return Err(MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, why));
+        }
+        Ok(())
     }
 }
 

@@ -17,7 +17,8 @@ use std::{ops::Range, sync::Arc};
 
 use ruma::{EventId, OwnedEventId, RoomId, api::Direction};
 use wade_graph::{
-    Body, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion, Slot,
+    Body, Entry, Event, EventHash, EventIndex, Graph, Lookup, Node, NodeId, RoomState, RoomVersion,
+    Slot,
 };
 use wade_store::{
     Store, StreamPosition,
@@ -107,6 +108,12 @@ impl View {
             Lookup::Absent if state.is_partial() && may_be_omitted => Lookup::Unknown,
             known => known,
         })
+    }
+
+    /// What the current state has in `slot`, if another server put it there under partial state.
+    pub fn provisional_in(&self, slot: Slot) -> Result<Option<Entry>> {
+        let confirmed = self.status.confirmed_state.get(self, slot)?;
+        Ok(self.status.state.known().get(self, slot)?.filter(|&entry| Some(entry) != confirmed))
     }
 
     /// How far the room had come at `position`. `None` if it was not here yet.

@@ -155,6 +155,33 @@ async fn a_soft_failed_event_reaches_the_state_but_not_the_timeline() {
 }
 
 #[tokio::test]
+async fn a_moderator_does_not_make_forged_power_levels_valid_by_editing_them() {
+    let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
+    let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
+    let users = json!({ rogue.puppet.user(): 50, &bob.id: 50 });
+    ada.set_state(&room, "m.room.power_levels", json!({ "users": users })).await;
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.puppet.user() })).await.ok();
+    ada.say(&room, "Good riddance").await;
+    bob.join(&room, hub.name()).await;
+    let (parent, mut levels) = (bob.say(&room, "Hello").await, json!({ "users": users }));
+    levels["events_default"] = 50.into();
+    let forged = rogue.set(&newcomer, "m.room.power_levels", levels.clone(), &parent).await;
+    until_held(&bob, &room, &forged).await;
+
+    levels["invite"] = 10.into();
+    let path = format!("/rooms/{room}/state/m.room.power_levels");
+    let release = async {
+        // Long enough for the edit to be waiting.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        gate.release();
+    };
+    let (edit, ()) = tokio::join!(bob.put(&path, levels), release);
+
+    edit.refused(409, "M_UNKNOWN");
+    assert_eq!(bob.content(&room, "m.room.power_levels").await.ok()["events_default"], Value::Null);
+}
+
+#[tokio::test]
 async fn what_a_banned_user_slipped_into_a_partial_state_is_withdrawn() {
     let Scene { world, hub, gate, newcomer, room, ada, bob, .. } = Scene::new(600).await;
     let rogue = Moderator::appoint(&world, &hub, &ada, &room).await;
