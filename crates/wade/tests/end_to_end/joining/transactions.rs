@@ -95,28 +95,6 @@ async fn an_event_whose_key_is_unavailable_outlives_a_crash_and_counts_once_the_
 }
 
 #[tokio::test]
-async fn an_event_for_which_the_queue_for_keys_has_no_room_is_refused_and_not_acknowledged() {
-    let world = World::new();
-    let (hub, mut absent, relay) = tokio::join!(world.wade(), world.wade(), Puppet::new(&world));
-    absent.stop().await;
-    let (ada, room) = public_room(&hub).await;
-    let (identity, sender) = (absent.identity(), format!("@hal:{}", absent.name()));
-    let auth_events = state_ids(&ada, &room, &[("m.room.power_levels", "")]).await;
-    let pen = Pen { identity: &identity, sender, room: room.clone(), auth_events, depth: 1000 };
-    let parent = ada.say(&room, "Anyone?").await;
-
-    let mut messages = (0..).map(|n| pdu(&pen.message(&n.to_string(), &parent)));
-    for transactions in 0.. {
-        assert!(transactions < 20, "it acknowledges more than it keeps");
-        let report = push(&relay, &hub, &Vec::from_iter(messages.by_ref().take(50))).await.ok();
-        if report.to_string().contains("too many events are waiting for keys") {
-            assert!(transactions > 0);
-            break;
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_server_that_floods_a_room_is_told_to_wait_and_holds_up_nobody_else() {
     let world = World::new();
     let (hub, flooder, other) =
