@@ -31,6 +31,7 @@ mod full_state;
 mod import;
 mod join_boundary;
 mod notifier;
+mod read_ahead;
 mod room;
 mod rooms;
 mod scratch;

@@ -196,6 +196,7 @@ impl Room {
         origin: OwnedServerName,
         arrival: Arrival,
     ) -> Result<()> {
+        let events = self.read_ahead(events).await?;
         self.writer.call(move |engine| engine.receive(events, &origin, arrival)).await
     }
 
@@ -215,6 +216,7 @@ impl Room {
             ..WORTH_A_COMMIT => Urgency::Batched(origin.clone()),
             _ => Urgency::AtOnce,
         };
+        let events = self.read_ahead(events).await?;
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, Arrival::Pushed);
         self.writer.call_with(urgency, receive).await
     }

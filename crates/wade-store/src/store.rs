@@ -158,6 +158,11 @@ impl Store {
         }
     }
 
+    /// See [`Database::is_remote`].
+    pub fn is_remote(&self) -> bool {
+        self.database.is_remote()
+    }
+
     /// Applies `read` to every item, such as each of a user's rooms, and keeps their order. It blocks.
     /// On PostgreSQL several items are read at once, so that their round trips overlap.
     pub fn map_in_parallel<T: Send, U: Send, E: Send>(

@@ -7,8 +7,8 @@ use wade_graph::{EventHash, EventIndex};
 use crate::{
     Result, Store,
     numbers::{RoomNumber, index_of},
-    tables::{Table, fingerprint},
-    value::{Row, params},
+    tables::{Query, Table, fingerprint},
+    value::{Row, pack, params, unpack},
 };
 
 impl Store {
@@ -65,7 +65,16 @@ impl Store {
 
     fn swept_like(&self, hash: EventHash) -> Result<Vec<(RoomNumber, EventIndex)>> {
         let sql = "SELECT key FROM event_ids WHERE fingerprint = ?1";
-        let keys = self.values(sql, params![i64::from(fingerprint(&hash.0))])?;
+        let read = || self.values::<u64>(sql, params![i64::from(fingerprint(&hash.0))]);
+        // The writer looks for each new event several times, and finds nothing.
+        let keys = match self.remembered(|memory| memory.cache.clone())? {
+            Some(cache) => {
+                let read = || Ok(read()?.iter().map(pack).collect());
+                let keys = cache.answer(Query::Swept(fingerprint(&hash.0)), read)?;
+                keys.iter().map(|key| unpack(key)).collect::<Result<_>>()?
+            }
+            None => read()?,
+        };
         Ok(keys.into_iter().map(|key| (RoomNumber::of_key(key), index_of(key))).collect())
     }
 

@@ -1,5 +1,6 @@
 //! Reading and tidying what [`crate::tables`] has written, whether or not it has been flushed.
 
+mod citers;
 mod finding;
 mod reading;
 

@@ -7,18 +7,16 @@ use std::{
 };
 
 use ruma::api::Direction;
-use wade_graph::EventIndex;
 
 use crate::{
     Result, Store,
     numbers::RoomNumber,
-    tables::{NamedTable, RowCache, Table},
-    value::{Packed, Row, params},
+    tables::{NamedTable, Query, RowCache, Table},
+    value::{Row, params},
 };
 
 /// How many blocks are asked for at once, which is how long a connection is kept.
 const BLOCKS_AT_ONCE: usize = 64;
-const CITERS_AT_ONCE: usize = 32;
 /// Most rooms have fewer fields than this, so one round trip fetches them all.
 const NAMED_AT_ONCE: usize = 32;
 
@@ -189,7 +187,7 @@ impl Store {
             return Ok(recent);
         }
         if let Some(cache) = cache {
-            let rows = cache.first_named(table, room, || {
+            let rows = cache.answer(Query::FirstNamed(table, room), || {
                 let rows =
                     self.rows(table.statements().first, params![room, NAMED_AT_ONCE as u64])?;
                 Ok(rows.into_iter().flat_map(|(name, record)| [name, record]).collect())
@@ -217,35 +215,6 @@ impl Store {
             all.entry(name).or_insert(Some(record));
         }
         Ok(all.into_values().flatten())
-    }
-
-    /// See [`wade_graph::Graph::citers`].
-    pub fn citers(
-        &self,
-        room: RoomNumber,
-        cited: EventIndex,
-        after: EventIndex,
-    ) -> Result<Vec<EventIndex>> {
-        let recent = self.remembered(|memory| {
-            let later =
-                (room, cited, EventIndex(after.0 + 1))..=(room, cited, EventIndex(u32::MAX));
-            memory
-                .changes
-                .citations
-                .range(later)
-                .take(CITERS_AT_ONCE)
-                .map(|&(.., citer)| citer)
-                .collect()
-        })?;
-        let sql = "SELECT last, steps_back FROM citers WHERE key = ?1 AND last > ?2 ORDER BY last LIMIT 1";
-        let row =
-            self.row::<(EventIndex, Packed<Vec<u32>>)>(sql, params![room.key(cited.0), after])?;
-        let Some((last, Packed(steps_back))) = row else { return Ok(recent) };
-        let mut citers = vec![last];
-        for step in steps_back {
-            citers.push(EventIndex(citers[citers.len() - 1].0.saturating_sub(step)));
-        }
-        Ok(citers.into_iter().rev().filter(|&citer| citer > after).collect())
     }
 }
 

@@ -20,7 +20,9 @@ use quick_cache::{
     sync::{Cache, GuardResult},
 };
 
-use super::{NamedTable, Table};
+use wade_graph::EventIndex;
+
+use super::{NamedTable, Table, ids::Fingerprint};
 use crate::{Result, numbers::RoomNumber};
 
 /// Enough for the hashes and verdicts of a room with 400,000 state events, and most of the events.
@@ -36,10 +38,21 @@ const OVERHEAD: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Key {
     Block(Table, RoomNumber, u64),
-    FirstNamed(NamedTable, RoomNumber),
+    Query(Query),
 }
 
-/// One block, or none if there is no such block. For a named table, names and records in turn.
+/// A question whose answer only a flush can change.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Query {
+    /// The first few rows that a room has in a named table.
+    FirstNamed(NamedTable, RoomNumber),
+    /// The first few rows of an event's citers.
+    FirstCiters(RoomNumber, EventIndex),
+    /// What `event_ids` has for a fingerprint.
+    Swept(Fingerprint),
+}
+
+/// One block, or none if there is no such block. For a query, whatever its asker makes of the rows.
 type Rows = Arc<[Vec<u8>]>;
 
 /// A row of a table, with its table, room and number.
@@ -88,33 +101,24 @@ impl RowCache {
         Ok(found)
     }
 
-    /// The first few rows that a room has in a named table.
-    pub(crate) fn first_named(
-        &self,
-        table: NamedTable,
-        room: RoomNumber,
-        read: impl FnOnce() -> Result<Rows>,
-    ) -> Result<Rows> {
-        match self.0.get_value_or_guard(&Key::FirstNamed(table, room), Some(Duration::ZERO)) {
+    /// `read` is asked if the answer is not here.
+    pub(crate) fn answer(&self, query: Query, read: impl FnOnce() -> Result<Rows>) -> Result<Rows> {
+        match self.0.get_value_or_guard(&Key::Query(query), Some(Duration::ZERO)) {
             GuardResult::Value(rows) => Ok(rows),
             GuardResult::Timeout => read(),
             GuardResult::Guard(entry) => read().inspect(|rows| _ = entry.insert(rows.clone())),
         }
     }
 
-    /// Follows a flush that has written `blocks`, and has changed the rooms' rows in `named`.
-    pub(crate) fn follow(
-        &self,
-        blocks: Vec<Block>,
-        named: impl Iterator<Item = (NamedTable, RoomNumber)>,
-    ) {
+    /// Follows a flush that has written `blocks`, and has changed the answers to `queries`.
+    pub(crate) fn follow(&self, blocks: Vec<Block>, queries: impl Iterator<Item = Query>) {
         for (table, room, number, block) in blocks {
             let key = Key::Block(table, room, number);
             self.0.remove(&key);
             self.0.insert(key, [block].into());
         }
-        for (table, room) in named {
-            self.0.remove(&Key::FirstNamed(table, room));
+        for query in queries {
+            self.0.remove(&Key::Query(query));
         }
     }
 }
@@ -136,7 +140,8 @@ mod tests {
 
     #[test]
     fn a_row_that_was_read_before_a_flush_is_not_kept_after_it() {
-        let (cache, table, fields) = (RowCache::default(), Table::Log, NamedTable::Fields);
+        let (cache, table, fields) =
+            (RowCache::default(), Table::Log, Query::FirstNamed(NamedTable::Fields, ROOM));
         let overtaken = |_: &[Range<u64>]| {
             cache.follow(vec![(table, ROOM, 7, b"new".into())], [].into_iter());
             Ok(vec![(7, b"old".into())])
@@ -145,11 +150,11 @@ mod tests {
         assert_eq!(cache.blocks(table, ROOM, &[7], |_| Ok(vec![])).unwrap(), [(7, b"new".into())]);
 
         let overtaken = || {
-            cache.follow(vec![], [(fields, ROOM)].into_iter());
+            cache.follow(vec![], [fields].into_iter());
             Ok([b"old".into()].into())
         };
-        cache.first_named(fields, ROOM, overtaken).unwrap();
-        assert!(cache.first_named(fields, ROOM, || Ok([].into())).unwrap().is_empty());
+        cache.answer(fields, overtaken).unwrap();
+        assert!(cache.answer(fields, || Ok([].into())).unwrap().is_empty());
     }
 
     #[test]

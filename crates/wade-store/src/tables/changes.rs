@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wade_graph::EventIndex;
 
-use super::{NamedTable, Table};
+use super::{NamedTable, Query, Table};
 use crate::numbers::RoomNumber;
 
 /// About what a key costs, in the row of a commit.
@@ -59,6 +59,12 @@ impl Changes {
         let records = self.records.values().chain(self.named.values().flatten());
         let keys = 1 + self.records.len() + self.named.len() + self.citations.len();
         keys * KEY_BYTES + records.map(Vec::len).sum::<usize>()
+    }
+
+    /// The queries whose answers change when it is flushed.
+    pub(crate) fn queries(&self) -> impl Iterator<Item = Query> {
+        let named = self.named.keys().map(|&(table, room, _)| Query::FirstNamed(table, room));
+        named.chain(self.citations.iter().map(|&(room, cited, _)| Query::FirstCiters(room, cited)))
     }
 
     /// The hashes of the events that it adds.

@@ -56,6 +56,12 @@ pub(crate) struct SweepStep {
     next: Option<Fingerprint>,
 }
 
+impl SweepStep {
+    pub(crate) fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.entries.iter().map(|entry| entry.0)
+    }
+}
+
 impl Ids {
     pub(crate) fn load(database: &dyn Database) -> Result<Self> {
         let sql = "SELECT r.room, COALESCE(s.events, 0) FROM rooms r LEFT JOIN swept s ON s.room = r.room";

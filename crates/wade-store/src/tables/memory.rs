@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{
     Changes,
-    cache::{Block, RowCache},
+    cache::{Block, Query, RowCache},
     flush,
     ids::{Ids, SweepStep},
 };
@@ -103,18 +103,17 @@ impl Memory {
 
     /// What was written is on disk.
     pub(crate) fn follow(&mut self, changes: Changes, written: Written) {
+        if let Some(cache) = self.cache.as_ref().filter(|_| written.weight.is_none()) {
+            let swept = written.sweep_step.iter().flat_map(SweepStep::fingerprints);
+            let queries = self.changes.queries().chain(changes.queries());
+            cache.follow(written.blocks, queries.chain(swept.map(Query::Swept)));
+        }
         written.sweep_step.into_iter().for_each(|sweep_step| self.ids.swept(sweep_step));
         changes.hashes().for_each(|(room, index, hash)| self.ids.add(room, index, hash));
         (self.position, self.weight) = (written.position, written.weight.unwrap_or(0));
         match written.weight {
             Some(_) => self.changes.extend(changes),
-            None => {
-                if let Some(cache) = &self.cache {
-                    let named = self.changes.named.keys().chain(changes.named.keys());
-                    cache.follow(written.blocks, named.map(|&(table, room, _)| (table, room)));
-                }
-                self.changes = Changes::default();
-            }
+            None => self.changes = Changes::default(),
         }
     }
 }

@@ -16,7 +16,12 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub use self::memory::Limits;
-pub(crate) use self::{cache::RowCache, changes::Changes, ids::fingerprint, memory::Memory};
+pub(crate) use self::{
+    cache::{Query, RowCache},
+    changes::Changes,
+    ids::fingerprint,
+    memory::Memory,
+};
 use crate::{Error, Result};
 
 /// A table of records that each room numbers.

@@ -97,6 +97,9 @@ fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
             for _ in 0..[3, 3, 3, 80][rng.random_range(0..4)] {
                 models[which].change(ROOMS[which], &mut batch, rng);
             }
+            // The cache must not go on saying so.
+            let newest = *models[which].hashes.last().unwrap();
+            assert_eq!(store.index_of(ROOMS[which], newest).unwrap(), None);
             store.commit_blocking(std::mem::take(&mut batch)).unwrap();
             if rng.random_bool(0.1) {
                 drop(store);
