@@ -67,6 +67,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 ## Operating
 
 - [A purged room is erased after a restart](moderation.md)
+- [A policy server is asked between two turns of the writer](policy-servers.md)
 
 ## Testing
 

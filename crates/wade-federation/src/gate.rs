@@ -46,6 +46,7 @@ impl From<Error> for Denial {
             Error::Busy | Error::CatchingUp => {
                 MatrixError::limit_exceeded(std::time::Duration::from_secs(1))
             }
+            Error::Policy(_) => error.into(),
             Error::Store(error) => MatrixError::internal(error),
         })
     }

@@ -8,6 +8,7 @@ mod features;
 mod gate;
 mod handshake_event;
 mod membership;
+mod policy_servers;
 mod preview;
 mod reports;
 mod restricted;
@@ -108,6 +109,7 @@ impl Federation {
             relay_above,
             ..
         } = settings;
+        rooms.reach_policy_servers_through(policy_servers::Client(transport.clone()));
         let keys = KeyRing::open(
             identity.clone(),
             store.clone(),

@@ -17,6 +17,7 @@ mod hash;
 mod keys;
 mod membership;
 mod packing;
+mod policy;
 mod reconcile;
 mod resolve;
 mod slot;
@@ -35,6 +36,7 @@ pub use self::{
     keys::{Identity, SignatureError, Signatures, verify_json},
     membership::Membership,
     packing::PackedPdu,
+    policy::PolicyServer,
     reconcile::{Trust, reconcile},
     resolve::{Memo, Resolution, SlotResolver, resolve, resolve_partial},
     slot::{Prefix, Slot},

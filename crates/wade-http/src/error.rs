@@ -93,6 +93,10 @@ impl MatrixError {
         self.status
     }
 
+    pub fn message(&self) -> &str {
+        &self.message
+    }
+
     pub fn errcode(&self) -> &ErrorCode {
         &self.errcode
     }
@@ -140,7 +144,7 @@ impl From<wade_store::Error> for MatrixError {
 /// As a client is told. Peers have their own words for some of these.
 impl From<wade_rooms::Error> for MatrixError {
     fn from(error: wade_rooms::Error) -> Self {
-        use wade_rooms::Error;
+        use wade_rooms::{Error, PolicyRefusal};
         let later = |errcode: ErrorCode, error| {
             Self::new(StatusCode::SERVICE_UNAVAILABLE, errcode, error).with_retry_after(RETRY_AFTER)
         };
@@ -151,6 +155,9 @@ impl From<wade_rooms::Error> for MatrixError {
             Error::PartialState => later("ORG.RIVERBENDCOMMONS.PARTIAL_STATE".into(), error),
             Error::CatchingUp => later("ORG.RIVERBENDCOMMONS.CATCHING_UP".into(), error),
             Error::Lacks(_) | Error::Busy => later(ErrorCode::Unknown, error),
+            Error::Policy(PolicyRefusal { status, errcode, message }) => {
+                Self::new(status.try_into().unwrap_or(StatusCode::BAD_GATEWAY), errcode, message)
+            }
             Error::Store(error) => error.into(),
         }
     }

@@ -26,6 +26,9 @@ pub enum Error {
     /// Too many of this server's events are pending already. None of these was taken.
     #[error("too many events are waiting for others")]
     Busy,
+    /// The room's policy server has not signed the event, so it was not sent.
+    #[error("{}", .0.message)]
+    Policy(PolicyRefusal),
     /// Nothing is acknowledged.
     #[error(transparent)]
     Store(#[from] wade_store::Error),
@@ -35,4 +38,12 @@ impl Error {
     pub(crate) fn invalid(why: impl ToString) -> Self {
         Self::Invalid(why.to_string())
     }
+}
+
+/// Why a policy server gave no signature, as the sender is to be told.
+#[derive(Clone, Debug)]
+pub struct PolicyRefusal {
+    pub status: u16,
+    pub errcode: String,
+    pub message: String,
 }

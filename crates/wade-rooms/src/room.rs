@@ -1,5 +1,7 @@
 //! The handle through which a room is changed and read.
 
+mod policy;
+
 use std::{sync::Arc, time::Instant};
 
 use ruma::{
@@ -12,6 +14,9 @@ use wade_graph::{
 };
 use wade_store::rooms::ClientTransaction;
 
+pub use self::policy::PolicyClient;
+use self::policy::SendersTurns;
+pub(crate) use self::policy::SharedPolicyClient;
 use crate::full_state::full;
 use crate::{
     Arrival, Authenticity, Backfilled, CatchingUp, Error, History, KeySearch, Lacking, Members,
@@ -37,6 +42,8 @@ pub struct Room {
     writer: Queue,
     status: watch::Receiver<Status>,
     send_gate: watch::Sender<SendGate>,
+    policy_client: SharedPolicyClient,
+    senders: SendersTurns,
 }
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
@@ -73,10 +80,21 @@ pub struct Comparison {
 }
 
 impl Room {
-    pub(crate) fn start(engine: Engine, news: Arc<Notifier>) -> Self {
+    pub(crate) fn start(
+        engine: Engine,
+        news: Arc<Notifier>,
+        policy_client: SharedPolicyClient,
+    ) -> Self {
         let cache = Arc::new(engine.cache().clone());
         let (writer, status) = Writer::spawn(engine, news);
-        Self { cache, writer, status, send_gate: watch::Sender::default() }
+        Self {
+            cache,
+            writer,
+            status,
+            send_gate: watch::Sender::default(),
+            policy_client,
+            senders: SendersTurns::default(),
+        }
     }
 
     pub fn id(&self) -> &RoomId {
@@ -154,6 +172,9 @@ impl Room {
     ) -> Result<OwnedEventId> {
         blocking::check(&self.cache.store, self.id(), draft.stated_membership()).await?;
         self.caught_up().await;
+        if self.has_policy() {
+            return self.send_under_policy(draft, transaction).await;
+        }
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
     }
@@ -161,6 +182,9 @@ impl Room {
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.
     pub async fn replace(&self, old: EventIndex, draft: Draft) -> Result<Option<OwnedEventId>> {
         self.caught_up().await;
+        if self.has_policy() {
+            return self.replace_under_policy(old, draft).await;
+        }
         let now = MilliSecondsSinceUnixEpoch::now;
         self.writer.call(move |engine| engine.replace(old, &draft, now())).await
     }
@@ -178,6 +202,7 @@ impl Room {
     /// Saves an event that came of [`Self::build`] and queues it for delivery, or refuses it and
     /// changes nothing. Admitting it again is harmless.
     pub async fn admit(&self, event: Verified) -> Result<Arc<Event>> {
+        let event = self.with_policy_signature(event).await?;
         loop {
             let event = event.clone();
             match self.writer.call(move |engine| engine.admit_if_cheap(event)).await? {
@@ -197,12 +222,16 @@ impl Room {
         arrival: Arrival,
     ) -> Result<()> {
         let events = self.read_ahead(events).await?;
-        self.writer.call(move |engine| engine.receive(events, &origin, arrival)).await
+        let (events, refused) = self.screen(events).await?;
+        let receive = move |engine: &mut Engine| engine.receive(events, &origin, arrival);
+        self.writer.call(|engine| engine.receive_screened(refused, receive)).await
     }
 
     /// [`Self::receive`] for a peer's [tips](crate::Tips). Those from before our join are only stored.
     pub async fn receive_tips(&self, tips: Vec<Verified>, origin: OwnedServerName) -> Result<()> {
-        self.writer.call(move |engine| engine.receive_tips(tips, &origin)).await
+        let (tips, refused) = self.screen(tips).await?;
+        let receive = move |engine: &mut Engine| engine.receive_tips(tips, &origin);
+        self.writer.call(|engine| engine.receive_screened(refused, receive)).await
     }
 
     /// [`Self::receive`] for a transaction. While several servers are pushing small ones, it waits
@@ -217,8 +246,9 @@ impl Room {
             _ => Urgency::AtOnce,
         };
         let events = self.read_ahead(events).await?;
+        let (events, refused) = self.screen(events).await?;
         let receive = move |engine: &mut Engine| engine.receive(events, &origin, Arrival::Pushed);
-        self.writer.call_with(urgency, receive).await
+        self.writer.call_with(urgency, |engine| engine.receive_screened(refused, receive)).await
     }
 
     /// Stores events as outliers, in any order, and gives back those whose auth events are neither

@@ -14,10 +14,11 @@ use wade_store::{
 };
 
 use crate::{
-    Error, Result, Room, blocking,
+    Error, PolicyClient, Result, Room, blocking,
     cache::{Caches, ReadCache},
     engine::{Engine, create_event},
     notifier::{DirtyRooms, Notifier},
+    room::SharedPolicyClient,
     tuning::Tuning,
 };
 
@@ -30,6 +31,7 @@ struct Shared {
     identity: Arc<Identity>,
     caches: Arc<Caches>,
     news: Arc<Notifier>,
+    policy_client: SharedPolicyClient,
     /// More than one for an ID only if a resident lied about the version.
     by_id: RwLock<HashMap<OwnedRoomId, Vec<Room>>>,
     by_number: RwLock<HashMap<RoomNumber, Room>>,
@@ -54,6 +56,7 @@ impl Rooms {
             identity,
             caches: Arc::default(),
             news: Arc::default(),
+            policy_client: Arc::default(),
             by_id: RwLock::default(),
             by_number: RwLock::default(),
             adding: parking_lot::Mutex::default(),
@@ -64,6 +67,11 @@ impl Rooms {
         }
         rooms.blocking(Shared::load_the_rest).await?;
         Ok(rooms)
+    }
+
+    /// Call it once, before any event is sent or received.
+    pub fn reach_policy_servers_through(&self, client: impl PolicyClient + 'static) {
+        self.0.policy_client.get_or_init(|| Box::new(client));
     }
 
     /// Refuses a room that an admin has blocked. Ask before a join or a knock through another server.
@@ -307,7 +315,7 @@ impl Shared {
     }
 
     fn start(&self, engine: Engine) -> Room {
-        let room = Room::start(engine, self.news.clone());
+        let room = Room::start(engine, self.news.clone(), self.policy_client.clone());
         self.by_number.write().insert(room.cache().number, room.clone());
         self.by_id.write().entry(room.id().to_owned()).or_default().push(room.clone());
         self.news.report(room.id(), None, &room.status());

@@ -50,6 +50,8 @@ pub struct Status {
     pub destinations: Destinations,
     /// That of `state`.
     pub acl: Arc<ServerAcl>,
+    /// Whether `state` has an `m.room.policy` event, which may name a policy server.
+    pub(crate) has_policy: bool,
 
     /// Events to fetch and give to [`crate::Room::receive`].
     pub missing: imbl::OrdMap<OwnedEventId, MissingEvent>,

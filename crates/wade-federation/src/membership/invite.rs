@@ -14,7 +14,8 @@ use crate::preview;
 impl Remote {
     /// Sends `invite`, a member event about another server's user, to that server and the room.
     pub async fn invite(&self, room: &Room, invite: Draft) -> Result<OwnedEventId, RemoteError> {
-        let event = room.build(invite).await?;
+        // First, so that nobody is shown an invite that the policy server refuses.
+        let event = room.with_policy_signature(room.build(invite).await?).await?;
         let invitee =
             event.target().ok_or_else(|| Error::Invalid("that is not an invite".to_owned()))?;
         let server = invitee.server_name();

@@ -298,12 +298,32 @@ impl Verified {
         Self { pdu: self.pdu.redacted(version), body: Body::Redacted, ..*self }
     }
 
+    /// For a copy of this event to which we ourselves have added a signature.
+    pub(crate) fn with_json_of(&self, copy: Unverified) -> Self {
+        Self { pdu: copy.pdu, ..*self }
+    }
+
     /// This event with the signatures of `copy`, which must be the same event. Those that it needs
     /// must be unchanged, so that only signatures on which no verdict depends can be added.
     pub fn with_signatures_of(&self, version: RoomVersion, copy: Unverified) -> Option<Self> {
         let ours = Unverified::parse(version, self.json()).ok()?;
         ((ours.hash(), ours.body, &ours.required) == (copy.hash(), copy.body, &copy.required))
             .then(|| Self { pdu: copy.pdu, ..*self })
+    }
+}
+
+impl Pdu {
+    /// Whether `server` has signed it with a key that `key` knows, whether or not it had to.
+    pub(crate) fn is_signed_by(
+        &self,
+        version: RoomVersion,
+        server: &ServerName,
+        key: impl Fn(&str) -> Option<VerifyKey>,
+    ) -> bool {
+        let Ok(object) = members_of(self.json()) else { return false };
+        redaction::signed_bytes(version, &object).is_some_and(|signed| {
+            Signatures::of(server, &object).verify(signed.as_bytes(), key).is_ok()
+        })
     }
 }
 

@@ -157,7 +157,9 @@ impl Engine {
     /// Shows a hidden event after all. Its successors have been shown, so it stays out of syncs.
     pub(crate) fn reinstate(&mut self, event: EventIndex) -> Result<()> {
         if let Some(row) = self.row_of(event)?.filter(|row| row.display == Display::Hidden)
-            && !is_dummy(&*self.buffer.event(event)?)
+            && let event = self.buffer.event(event)?
+            && !is_dummy(&event)
+            && !self.is_refused_by_policy(event.id())?
         {
             self.buffer.set_log_row(LogRow { display: Display::Quiet, ..row });
         }

@@ -31,8 +31,9 @@ use self::{
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
-        heads::RoomHeads, pending::Pending, resolve::Merges, sender_order::SenderOrder,
-        soft_failure::SoftFailures, stalled_timeline::StalledMessages, tips::TipTracker,
+        heads::RoomHeads, pending::Pending, policy::Policy, resolve::Merges,
+        sender_order::SenderOrder, soft_failure::SoftFailures, stalled_timeline::StalledMessages,
+        tips::TipTracker,
     },
     recovery::join_confirmation::JoinConfirmation,
     saved::{Part, Saved},
@@ -72,6 +73,7 @@ pub(crate) struct Engine {
     early: EarlyMessages,
     stalled: StalledMessages,
     soft_failures: Saved<SoftFailures>,
+    policy: Policy,
     sender_order: SenderOrder,
 
     // Partial state.
@@ -118,6 +120,7 @@ impl Engine {
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
             soft_failures: Saved::load(&cache, "soft failures")?,
+            policy: Policy::default(),
             sender_order: SenderOrder::load(&cache)?,
             join,
             reauth: Reauthorizer::load(&cache)?,
@@ -141,6 +144,7 @@ impl Engine {
         };
         engine.resume_resync()?;
         engine.refresh_acl()?;
+        engine.refresh_policy()?;
         engine.check_all_unconfirmed_auth()?;
         engine.resume_seeking_holes()?;
         Ok(engine)
@@ -154,12 +158,12 @@ impl Engine {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up,
+            departures, removals, confirmation, catching_up, policy,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up,
+            departures, removals, confirmation, catching_up, policy,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -204,6 +208,7 @@ impl Engine {
         self.flush_sender_order_if_due();
         self.follow_removals()?;
         self.refresh_acl()?;
+        self.refresh_policy()?;
         self.save_parts();
         let mark = self.mark();
         let is_news = mark != self.log.marked().1;
@@ -235,6 +240,7 @@ impl Engine {
             unconfirmed: self.confirmation.unconfirmed(),
             destinations: self.outbox.destinations().clone(),
             acl: self.announced.acl().clone(),
+            has_policy: self.policy.is_set(),
             mark,
             missing: self.pending.missing.clone(),
             boundary_events: self.pending.boundary_events.clone(),

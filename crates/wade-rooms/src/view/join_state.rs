@@ -10,7 +10,7 @@ use crate::{Result, View};
 const MAX_SENT_WITH_A_JOIN: u32 = 250;
 
 /// What a client needs to show a room and to speak in it safely.
-const SETTINGS: [StateEventType; 13] = [
+const SETTINGS: [StateEventType; 14] = [
     StateEventType::RoomAvatar,
     StateEventType::RoomCanonicalAlias,
     StateEventType::RoomCreate,
@@ -20,6 +20,7 @@ const SETTINGS: [StateEventType; 13] = [
     StateEventType::RoomJoinRules,
     StateEventType::RoomName,
     StateEventType::RoomPinnedEvents,
+    StateEventType::RoomPolicy,
     StateEventType::RoomPowerLevels,
     StateEventType::RoomServerAcl,
     StateEventType::RoomTombstone,

@@ -6,6 +6,7 @@ mod heads;
 mod join_state;
 mod moderators;
 mod peer_state;
+mod policy;
 mod redaction;
 mod removal;
 mod signers;

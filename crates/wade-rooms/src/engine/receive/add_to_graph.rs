@@ -123,7 +123,7 @@ impl Engine {
     /// Where an accepted event is shown. A sync timeline gets it only if it would be in order there.
     pub(crate) fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
         // What came with the join's answer is history, and backfill will show it where it belongs.
-        if is_dummy(event) || self.precedes_join(event) {
+        if is_dummy(event) || self.precedes_join(event) || self.is_refused_by_policy(event.id())? {
             return Ok(Display::Hidden);
         }
         let is_history = self.log.join_boundary().is_after(event) && arrival == Arrival::Fetched;

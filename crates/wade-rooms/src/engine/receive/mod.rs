@@ -10,6 +10,7 @@ pub(super) mod intake;
 pub(super) mod merge_queue;
 pub(super) mod outliers;
 pub(super) mod pending;
+pub(super) mod policy;
 mod quotas;
 pub(super) mod resolve;
 pub(super) mod sender_order;

@@ -86,17 +86,31 @@ impl Engine {
         transaction: Option<ClientTransaction>,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<OwnedEventId> {
-        let room = self.cache().number;
-        if let Some(transaction) = &transaction {
-            let made = match self.transactions.0.get(transaction) {
-                Some(&index) => Some(index),
-                None => self.cache().store.event_of_transaction(room, transaction)?,
-            };
-            if let Some(index) = made {
-                return Ok(self.buffer.event(index)?.id().to_owned());
-            }
+        if let Some(made) = self.made_by(transaction.as_ref())? {
+            return Ok(made);
         }
         let event = self.build(draft, now)?;
+        self.send_built(event, transaction)
+    }
+
+    /// The event that a transaction made, if it has been seen before.
+    pub(crate) fn made_by(
+        &self,
+        transaction: Option<&ClientTransaction>,
+    ) -> Result<Option<OwnedEventId>> {
+        let Some(transaction) = transaction else { return Ok(None) };
+        let made = match self.transactions.0.get(transaction) {
+            Some(&index) => Some(index),
+            None => self.cache().store.event_of_transaction(self.cache().number, transaction)?,
+        };
+        made.map(|index| Ok(self.buffer.event(index)?.id().to_owned())).transpose()
+    }
+
+    pub(crate) fn send_built(
+        &mut self,
+        event: Verified,
+        transaction: Option<ClientTransaction>,
+    ) -> Result<OwnedEventId> {
         let event = self.admit(event)?;
         if let Some(transaction) = transaction {
             self.transactions.0.insert(transaction, event.index);
@@ -110,9 +124,12 @@ impl Engine {
         draft: &Draft,
         now: MilliSecondsSinceUnixEpoch,
     ) -> Result<Option<OwnedEventId>> {
+        self.would_replace(old, draft)?.then(|| self.send(draft, None, now)).transpose()
+    }
+
+    pub(crate) fn would_replace(&self, old: EventIndex, draft: &Draft) -> Result<bool> {
         let current = draft.slot().map(|slot| self.current.state().get(&self.buffer, slot));
-        let is_current = current.transpose()?.flatten().is_some_and(|entry| entry.event == old);
-        is_current.then(|| self.send(draft, None, now)).transpose()
+        Ok(current.transpose()?.flatten().is_some_and(|entry| entry.event == old))
     }
 
     pub(crate) fn build(

@@ -17,6 +17,7 @@
 mod attack;
 mod client;
 mod gate;
+mod policy_server;
 mod port;
 mod process;
 mod puppet;
@@ -31,6 +32,7 @@ pub(crate) use self::{
     attack::Victim,
     client::{Answer, Client, content, escape, texts},
     gate::Gate,
+    policy_server::PolicyServer,
     port::Port,
     process::Process,
     puppet::{Puppet, key_document},

@@ -52,22 +52,27 @@ struct Inbox {
 
 impl Puppet {
     pub(crate) async fn new(world: &World) -> Self {
-        Self::on_host(world, "127.0.0.1").await
+        Self::serving(world, Router::new()).await
+    }
+
+    /// One that serves `more` beside its usual routes.
+    pub(crate) async fn serving(world: &World, more: Router) -> Self {
+        Self::on_host(world, "127.0.0.1", more).await
     }
 
     /// One that an ACL can tell from all the others, though ACLs ignore ports.
     pub(crate) async fn on_another_host(world: &World) -> Self {
-        Self::on_host(world, "localhost").await
+        Self::on_host(world, "localhost", Router::new()).await
     }
 
-    async fn on_host(world: &World, host: &str) -> Self {
+    async fn on_host(world: &World, host: &str, more: Router) -> Self {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());
         let stream = async |State(it): State<watch::Sender<Inbox>>| {
             it.subscribe().wait_for(|inbox| !inbox.is_stream_paused).await.unwrap().stream.clone()
         };
-        let router = Router::new()
+        let router = more
             .route(STREAM, get(stream).with_state(inbox.clone()))
             .route("/_matrix/key/v2/server", get(publish).with_state(keys.clone()))
             .route("/_matrix/federation/v1/event/{id}", get(show).with_state(inbox.clone()))

@@ -12,6 +12,7 @@ mod media;
 mod odd_events;
 mod pebble;
 mod person;
+mod policy_servers;
 mod repair;
 mod sliding_sync;
 mod status_page;

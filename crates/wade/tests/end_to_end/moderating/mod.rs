@@ -1,7 +1,9 @@
-//! What an operator does about users, rooms and files, from the command line.
+//! What an operator does about users, rooms and files, from the command line, and what a
+//! room does through its policy server.
 
 mod keys;
 mod media;
+mod policy_servers;
 mod reports;
 mod rooms;
 mod tokens;
