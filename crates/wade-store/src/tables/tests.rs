@@ -113,3 +113,35 @@ fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
         assert!(store.remembered(|memory| memory.ids.has_swept).unwrap());
     }
 }
+
+#[test]
+fn a_purge_erases_one_room_whether_flushed_or_swept_and_leaves_the_other_and_its_number() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for database in TestDatabase::of_each_kind() {
+        let (rng, [kept, purged]) = (&mut StdRng::seed_from_u64(0), ROOMS);
+        let (store, mut batch) = (database.open().within(Limits::TINY), Batch::default());
+        let mut models = ROOMS.map(|_| Model::default());
+        batch.add_room(kept, ruma::room_id!("!kept:hub"), RoomVersion::V12);
+        batch.add_room(purged, ruma::room_id!("!purged:hub"), RoomVersion::V12);
+        batch.purge_room(purged, ruma::room_id!("!purged:hub"));
+        for changes in [600, 600, 600, 1] {
+            for (room, model) in ROOMS.into_iter().zip(&mut models) {
+                (0..changes).for_each(|_| model.change(room, &mut batch, rng));
+            }
+            store.commit_blocking(std::mem::take(&mut batch)).unwrap();
+        }
+        drop(store);
+        let store = database.open();
+        store.unlist_purged_rooms().unwrap();
+        runtime.block_on(store.erase_unlisted_rooms()).unwrap();
+        drop(store);
+
+        let store = database.open();
+        models[0].assert_is_in(&store, kept, rng);
+        Model::default().assert_is_in(&store, purged, rng);
+        assert!(store.records(Table::Hashes, purged, 0..2000).unwrap().is_empty());
+        let is_found = |&hash| store.rooms_with_event(hash).unwrap().contains(&purged);
+        assert!(!models[1].hashes.iter().step_by(20).any(is_found));
+        assert!(store.unused_room_number().unwrap() > purged);
+    }
+}
