@@ -24,6 +24,9 @@ None of the first two was built.
 3. The rest goes by the room's number, which is never used again. It is deleted a thousand rows at a time while the server runs, and the room can
    be joined afresh meanwhile. `a_purge_forgets_no_table_that_has_rows_of_a_room` reads the schema, so that a new table is not missed.
 
+The demo's room of 180,000 members was closed in 21 ms. After the restart the server was ready in 0.2 s and had erased the room in 7 s, which freed 31,241 of the
+database's 31,665 pages. Meanwhile a client's write took 12 ms, and 60 ms at worst. That is one run on an overloaded machine.
+
 Its cost is the restart, and that leaves which were not delivered by then are lost.
 
 ## Smaller choices
