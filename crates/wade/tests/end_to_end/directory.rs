@@ -131,5 +131,5 @@ async fn an_invite_from_another_server_says_who_is_inviting() {
     let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
     let room = ada.create_room(json!({ "invite": [bob.id], "is_direct": true })).await;
     let shown = &bob.sync(None).await["rooms"]["invite"][&room]["invite_state"]["events"];
-    assert_eq!(texts(shown, "/content/displayname"), ["ada"]);
+    assert_eq!(texts(shown, "/content/displayname"), ["ada", "bob"]);
 }
