@@ -37,7 +37,7 @@ impl Bounds {
         for _ in 0..draw.evenly(0..=self.faults) {
             draw.fault(founders);
         }
-        let faults = draw.faults;
+        let faults = without_masking_stalls(&draw.faults);
         toml! {
             room = room
             servers = servers
@@ -219,6 +219,45 @@ impl Draw {
     }
 }
 
+/// A stand-in that stalls while a join comes never tells the lie that was meant for that join. The
+/// stall is left out rather than the lie, since a lie excuses nothing.
+fn without_masking_stalls(faults: &[Table]) -> Vec<Table> {
+    let masks = |stall: &Table, lie: &Table| {
+        let field = |fault: &Table, name| fault[name].as_str().unwrap_or_default().to_owned();
+        let at = |fault| field(fault, "at").trim_end_matches('s').parse::<u64>().unwrap_or(0);
+        let is_covered = matches!(
+            (field(stall, "kind").as_str(), field(lie, "kind").as_str()),
+            ("stall" | "stall-resync", "omit-state" | "stale-state")
+                | ("stall", "omit-servers" | "stall-resync")
+        );
+        // The joiners come in the lie's second second, and ask for the state in its third.
+        let is_during = at(stall) <= at(lie) + 2 && at(lie) + 1 < at(stall) + AROUND_A_JOIN;
+        is_covered && is_during && field(stall, "on") == field(lie, "on")
+    };
+    faults.iter().filter(|stall| !faults.iter().any(|lie| masks(stall, lie))).cloned().collect()
+}
+
 fn seconds(count: u64) -> String {
     format!("{count}s")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stall_that_would_keep_a_lie_from_being_told_is_left_out() {
+        let kept = |faults: &[(&str, u64)]| {
+            let fault = |&(kind, at): &(&str, u64)| {
+                toml! { kind = kind on = "busiest-stand-ins" at = (seconds(at)) }
+            };
+            let kept = without_masking_stalls(&Vec::from_iter(faults.iter().map(fault)));
+            Vec::from_iter(kept.iter().filter_map(|it| it["kind"].as_str().map(str::to_owned)))
+        };
+        assert_eq!(kept(&[("omit-servers", 21), ("stall", 21)]), ["omit-servers"]);
+        let three = [("stall-resync", 41), ("stale-state", 45), ("stall", 49)];
+        assert_eq!(kept(&three), ["stale-state", "stall"]);
+        assert_eq!(kept(&[("omit-state", 21), ("stale-state", 21), ("stall", 9)]).len(), 3);
+        assert_eq!(kept(&[("omit-servers", 21), ("stall-resync", 21)]).len(), 2);
+    }
 }
