@@ -49,7 +49,11 @@ fn check_dependent(
     ix: Ix,
     state: impl Fn(&StateEventType, &str) -> Option<Ix>,
 ) -> Result<Allowed, String> {
-    let fetch = |kind: &StateEventType, key: &str| state(kind, key).map(|ix| &graph[ix].event);
+    let fetch = |kind: &StateEventType, key: &str| {
+        let implied = graph.implied_join_rules.as_ref();
+        let implied = implied.filter(|_| *kind == StateEventType::RoomJoinRules);
+        state(kind, key).map(|ix| &graph[ix].event).or(implied)
+    };
     let check = |event| check_state_dependent_auth_rules(&graph.rules.authorization, event, fetch);
     let event = &graph[ix].event;
     let Err(reason) = check(event) else { return Ok(Allowed::ByBoth) };

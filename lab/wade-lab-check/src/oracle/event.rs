@@ -9,7 +9,7 @@ use ruma::{
     state_res,
 };
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde_json::{json, value::RawValue};
 
 use crate::{Error, history::Id};
 
@@ -22,6 +22,8 @@ pub(crate) struct Event {
     pub pdu: Fields,
     /// The state that an `m.room.member` event gives its user.
     pub membership: Option<MembershipState>,
+    /// What ruma is to take for one more of its `auth_events`.
+    pub(super) implied_auth: Option<OwnedEventId>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -59,7 +61,23 @@ impl Event {
             .then(|| serde_json::from_str::<Member>(pdu.content.get()).ok())
             .flatten()
             .map(|content| content.membership);
-        Ok(Self { short_id: Id::of(id.as_str()), id, pdu, membership })
+        Ok(Self { short_id: Id::of(id.as_str()), id, pdu, membership, implied_auth: None })
+    }
+
+    /// A stand-in for the join rules of this event's room. Where there are none, ruma lets nobody
+    /// join, and Synapse takes the rule to be `invite` (ruling 2).
+    pub(super) fn implied_join_rules(&self, rules: &RoomVersionRules) -> Result<Self, Error> {
+        let pdu = json!({
+            "room_id": self.pdu.room_id,
+            "sender": self.pdu.sender,
+            "origin_server_ts": 0,
+            "type": "m.room.join_rules",
+            "state_key": "",
+            "content": { "join_rule": "invite" },
+            "prev_events": [],
+            "auth_events": [],
+        });
+        Self::parse(&pdu.to_string(), rules)
     }
 
     pub(crate) fn key(&self) -> Option<StateKey> {
@@ -113,7 +131,7 @@ impl state_res::Event for Event {
     }
 
     fn auth_events(&self) -> Box<dyn DoubleEndedIterator<Item = &OwnedEventId> + '_> {
-        Box::new(self.pdu.auth_events.iter())
+        Box::new(self.pdu.auth_events.iter().chain(&self.implied_auth))
     }
 
     fn redacts(&self) -> Option<&OwnedEventId> {

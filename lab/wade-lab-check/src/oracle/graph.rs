@@ -59,6 +59,8 @@ pub(crate) struct Graph {
     key_names: Vec<StateKey>,
     /// The generated room's events come first.
     first_live: Ix,
+    /// See [`Event::implied_join_rules`]. It is in no state and no auth chain.
+    pub(super) implied_join_rules: Option<Event>,
 }
 
 impl Graph {
@@ -66,14 +68,16 @@ impl Graph {
         let version = &history.room.version;
         let rules = RoomVersionId::try_from(version.as_str()).ok().and_then(|id| id.rules());
         let rules = rules.ok_or_else(|| Error::Malformed(format!("no room version {version}")))?;
-        let (nodes, numbers, keys, key_names) = Default::default();
-        let mut graph = Self { rules, nodes, numbers, keys, key_names, first_live: Ix(0) };
+        let (nodes, numbers, keys, key_names, implied_join_rules) = Default::default();
+        let mut graph =
+            Self { rules, nodes, numbers, keys, key_names, first_live: Ix(0), implied_join_rules };
         if let Some(file) = &history.room.file {
             for_each_block(&history.folder.join(file), |block| graph.add(block.par_lines()))?;
         }
         graph.first_live = graph.end();
         graph.add(history.pdus.par_iter().map(|pdu| pdu.0.get()))?;
         graph.link();
+        graph.imply_join_rules()?;
         Ok(graph)
     }
 
@@ -111,6 +115,23 @@ impl Graph {
         }
     }
 
+    /// Has each join that cites no join rules cite the implied ones, for ruma's `resolve` to find.
+    fn imply_join_rules(&mut self) -> Result<(), Error> {
+        let Some(join) = self.nodes.iter().find(|node| node.event.joined().is_some()) else {
+            return Ok(());
+        };
+        let implied = join.event.implied_join_rules(&self.rules)?;
+        let key = self.key(&StateEventType::RoomJoinRules, "");
+        for ix in self.all() {
+            let cites_rules = self[ix].auth.iter().any(|&it| key.is_some() && self[it].key == key);
+            if self[ix].event.joined().is_some() && !cites_rules {
+                self.nodes[ix.at()].event.implied_auth = Some(implied.id.clone());
+            }
+        }
+        self.implied_join_rules = Some(implied);
+        Ok(())
+    }
+
     fn end(&self) -> Ix {
         Ix(self.nodes.len() as u32)
     }
@@ -137,7 +158,8 @@ impl Graph {
     }
 
     pub(super) fn fetch(&self, id: &EventId) -> Option<&Event> {
-        self.find(Id::of(id.as_str())).map(|ix| &self[ix].event)
+        let found = self.find(Id::of(id.as_str())).map(|ix| &self[ix].event);
+        found.or_else(|| self.implied_join_rules.as_ref().filter(|it| it.id == id))
     }
 
     pub(crate) fn key(&self, kind: &StateEventType, state_key: &str) -> Option<Key> {

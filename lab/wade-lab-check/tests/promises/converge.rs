@@ -1,10 +1,12 @@
+use std::collections::HashMap;
+
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use ruma::RoomVersionId;
-use serde_json::json;
-use wade_lab_check::{Promise::Converge, history::*};
+use serde_json::{json, value::to_raw_value};
+use wade_lab_check::{Promise::Converge, Verdict, WholeRoom, history::*};
 
 use crate::{
-    room::{Events, POWER},
+    room::{Events, MEMBER, POWER},
     story::*,
 };
 
@@ -147,4 +149,29 @@ fn an_event_without_a_true_signature_must_not_be_taken() {
     story.assert_kept();
     listed(&mut story.audits[FAR].served).push(id);
     story.assert_breaks(Converge, "in another's name, was taken by far");
+}
+
+#[test]
+fn without_join_rules_the_invited_may_join_and_strangers_may_not() {
+    for version in [RoomVersionId::V10, RoomVersionId::V12] {
+        let (mut events, mut room) = Events::found(version);
+        // The join rules are the last of the founding events.
+        events.pdus.pop();
+        room.state.remove(&("m.room.join_rules".into(), String::new()));
+        room.heads = Vec::from_iter(room.get(POWER, "").cloned());
+        let stranger = events.member(&mut room.clone(), "@eve:far", "@eve:far", "join");
+        let invite = events.member(&mut room, "@alice:hub", "@bob:far", "invite");
+        let join = events.member(&mut room, "@bob:far", "@bob:far", "join");
+
+        let pdus = events.pdus.iter().map(|(_, pdu)| to_raw_value(pdu).unwrap());
+        let oracle = WholeRoom::new(events.version.as_str(), pdus).unwrap();
+        let verdicts = HashMap::<_, _>::from_iter(oracle.events());
+        assert_eq!(
+            [verdicts[&stranger], verdicts[&join]],
+            [Verdict::Unauthorized, Verdict::Accepted]
+        );
+        let merged = oracle.state_after([invite, join]).unwrap();
+        assert_eq!(merged[&(MEMBER.into(), "@bob:far".into())], join);
+        oracle.confirm().unwrap();
+    }
 }
