@@ -18,6 +18,9 @@ use crate::{
     oracle::{Ix, Oracle, Verdict},
 };
 
+/// A server signs this in a member's name to merge a fork (ruling 3). The lab's users never send one.
+const DUMMY_EVENT: &str = "org.matrix.dummy_event";
+
 /// Ranks the run's events so that each sender's lie side by side, parents first. Whether a client has
 /// seen a later event of some sender is then one look at a range.
 pub(super) struct Senders {
@@ -190,7 +193,9 @@ pub(super) fn judge_retries(case: &Case, findings: &mut Findings) {
     let (graph, returned) = (&case.oracle.graph, case.made.iter().filter_map(|made| made.ix));
     let (returned, mut unreturned) =
         (HashSet::<Ix>::from_iter(returned), HashMap::<_, Vec<_>>::new());
-    for ix in graph.live().filter(|ix| graph[*ix].key.is_none() && !returned.contains(ix)) {
+    let is_message =
+        |ix: Ix| graph[ix].key.is_none() && graph[ix].event.pdu.kind.to_string() != DUMMY_EVENT;
+    for ix in graph.live().filter(|ix| !returned.contains(ix) && is_message(*ix)) {
         unreturned.entry(graph[ix].event.pdu.sender.as_str()).or_default().push(ix);
     }
     // Transaction IDs are lost with a disk, and a last attempt may have worked without saying so.

@@ -95,6 +95,20 @@ fn a_retry_may_make_a_second_event_only_if_the_disk_was_lost_in_between() {
 }
 
 #[test]
+fn a_dummy_event_beside_a_retry_is_no_second_message_and_hides_none() {
+    for (messages, violations) in [(0, 0), (1, 1)] {
+        let mut story = Story::honest();
+        story.events.of_type(&mut story.room, "@alice:hub", "org.matrix.dummy_event");
+        (0..messages).for_each(|_| _ = story.events.message(&mut story.room, "@alice:hub"));
+        story.say("retried", HUB, 11_000, &[HUB, FAR, NEWCOMER]);
+        story.sends.last_mut().unwrap().due = ms(10_000);
+        story.sent(Id::of("unanswered"), HUB, 10_000);
+        story.sends.last_mut().unwrap().outcome = Err(Failure::NoAnswer("reset".into()));
+        assert_eq!(story.judge().findings.promises[&Order].violations, violations);
+    }
+}
+
+#[test]
 fn a_stream_that_returns_to_an_old_token_is_caught() {
     let mut story = Story::honest();
     story.more.push(Synced { next: "s1".into(), ..next_sync(&story) }.into());

@@ -62,7 +62,11 @@ impl Events {
     }
 
     pub(crate) fn message(&mut self, on: &mut Branch, sender: &str) -> Id {
-        self.add(on, json!({ "type": "m.room.message", "sender": sender, "content": {} }))
+        self.of_type(on, sender, "m.room.message")
+    }
+
+    pub(crate) fn of_type(&mut self, on: &mut Branch, sender: &str, kind: &str) -> Id {
+        self.add(on, json!({ "type": kind, "sender": sender, "content": {} }))
     }
 
     pub(crate) fn topic(&mut self, on: &mut Branch, sender: &str) -> Id {
