@@ -20,7 +20,7 @@ use wade_lab_room::{Authority, Key};
 
 use crate::{
     client::{Http, User},
-    plan::Part,
+    plan::{Part, Role},
 };
 
 pub(crate) const KEY_FILE: &str = "signing.key";
@@ -41,6 +41,7 @@ pub(crate) struct Template<'a> {
     pub(crate) authority: &'a Authority,
     pub(crate) notary: Option<&'a ServerName>,
     pub(crate) federation: &'a toml::Table,
+    pub(crate) retention: &'a toml::Table,
     pub(crate) limits: Limits,
     pub(crate) disk: DiskModel,
 }
@@ -223,6 +224,9 @@ pub(crate) fn settings(part: &Part, template: &Template) -> toml::Table {
     if let Some(federation) = settings["federation"].as_table_mut() {
         federation.extend(template.federation.clone());
         federation.extend(part.is_plain.then(|| ("extensions".to_owned(), false.into())));
+    }
+    if part.role != Role::Resident && !template.retention.is_empty() {
+        settings.insert("retention".to_owned(), template.retention.clone().into());
     }
     settings
 }

@@ -107,6 +107,9 @@ pub(crate) struct Servers {
     /// Added to the `[federation]` settings of each.
     #[serde(default)]
     pub(crate) federation: toml::Table,
+    /// The `[retention]` settings of each but the residents, which keep everything for the audit.
+    #[serde(default)]
+    pub(crate) retention: toml::Table,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -1,6 +1,6 @@
 //! The run's own facts: what was there, what was done to it, and what it cost.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,17 @@ pub struct Run {
     pub left_out: Vec<String>,
     #[serde(default)]
     pub aims: Aims,
+    #[serde(default)]
+    pub retention: Option<Retention>,
+}
+
+/// The policy under which some servers let old events expire.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retention {
+    pub servers: Vec<String>,
+    pub disk_budget_bytes: u64,
+    /// Nothing younger may expire.
+    pub at_least: Duration,
 }
 
 /// What a run sets out to put the servers through. It is inconclusive if its history shows less.

@@ -80,5 +80,6 @@ records!(
     Followed,
     Lag,
     Impersonation,
-    Recovery
+    Recovery,
+    SpotCheck
 );

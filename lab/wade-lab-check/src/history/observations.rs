@@ -216,6 +216,17 @@ pub struct Delivery {
     pub events: Vec<Id>,
 }
 
+/// Events that no sync had shown, and that a server served when it was asked during the run.
+/// They are recorded for a server under [`Retention`](super::Retention), which cannot be asked at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpotCheck {
+    pub server: String,
+    pub at: Time,
+    pub served: Vec<Id>,
+    /// Those of them that it also gave to a client, by `/event`.
+    pub shown: Vec<Id>,
+}
+
 /// What a real server holds once all is quiet, asked afresh: nothing here comes from earlier syncs.
 ///
 /// Page back through `/messages` to the start of the run, and ask federation `/event` for each event

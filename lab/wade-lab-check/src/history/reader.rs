@@ -41,6 +41,7 @@ pub(crate) struct History {
     pub lags: Vec<Lag>,
     pub impersonations: Vec<Impersonation>,
     pub recoveries: Vec<Recovery>,
+    pub spot_checks: Vec<SpotCheck>,
     sets: HashMap<Id, StoredSet>,
 }
 
@@ -75,6 +76,7 @@ impl History {
                     Record::Lag(lag) => history.lags.push(lag),
                     Record::Impersonation(it) => history.impersonations.push(it),
                     Record::Recovery(recovery) => history.recoveries.push(recovery),
+                    Record::SpotCheck(check) => history.spot_checks.push(check),
                     Record::Synced(_) | Record::Push(_) | Record::Delivery(_) => {
                         return Err(Error::Malformed(
                             "a line is not as the recorder writes it".into(),

@@ -9,7 +9,7 @@ use std::{
 use roaring::RoaringBitmap;
 use ruma::events::{StateEventType, room::member::MembershipState};
 
-use super::outages::Outages;
+use super::{outages::Outages, retention};
 use crate::{
     Error,
     history::{Audit, History, Id, Join, Publish, Push, Sent, ServerKind, Stage, Time},
@@ -63,6 +63,8 @@ pub(crate) struct Holdings<'h> {
     pub audit: &'h Audit,
     pub shown: RoaringBitmap,
     pub held: RoaringBitmap,
+    /// Those of `held` that it had for as long as its retention policy demands, and has no more.
+    pub expired: RoaringBitmap,
     /// What it holds that the history has no PDU of.
     pub unknown: Vec<Id>,
 }
@@ -101,11 +103,13 @@ impl<'h> Case<'h> {
         let first_heads = || oracle.first_heads.iter().copied();
         let error_us = history.machines.iter().map(|machine| machine.clock_error_us).max();
         let last_send = history.sends.iter().map(|send| send.done).max();
+        let (made, mut holdings) = (made(history, oracle, &outages)?, holdings(history, oracle)?);
+        retention::credit_expired(history, oracle, &made, &mut holdings)?;
         Ok(Self {
             kinds: history.servers.iter().map(|it| (it.name.as_str(), it.kind)).collect(),
-            made: made(history, oracle, &outages)?,
+            made,
             stays: stays(history, oracle, &outages),
-            holdings: holdings(history, oracle)?,
+            holdings,
             false_bans: false_bans(oracle),
             first_state: oracle.current_state(first_heads())?,
             last_state: oracle.current_state(first_heads().chain(oracle.graph.live()))?,
@@ -291,7 +295,8 @@ fn holdings<'h>(
         };
         let shown = numbered(&audit.shown)?;
         let held = numbered(&audit.served)? | &shown;
-        holdings.insert(audit.server.as_str(), Holdings { audit, shown, held, unknown });
+        let expired = RoaringBitmap::new();
+        holdings.insert(audit.server.as_str(), Holdings { audit, shown, held, expired, unknown });
     }
     Ok(holdings)
 }

@@ -9,6 +9,7 @@ mod join;
 mod order;
 mod outages;
 mod partial;
+mod retention;
 mod saved;
 mod service;
 mod sightings;
@@ -48,6 +49,7 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     let (streams, sightings) = streams::follow(case, &mut findings)?;
     coverage::judge(case, &streams, &mut findings);
     saved::judge(case, &sightings, &mut findings);
+    retention::judge(case, &mut findings);
     let arrivals = join::judge(case, &streams, &sightings, &mut findings);
     speech::judge(case, &sightings, &arrivals, &mut findings);
     waits::judge(case, &sightings, &arrivals, &mut findings);

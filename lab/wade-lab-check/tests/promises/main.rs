@@ -6,6 +6,7 @@ mod join;
 mod order;
 mod partial;
 mod report;
+mod retention;
 mod room;
 mod saved;
 mod speech;

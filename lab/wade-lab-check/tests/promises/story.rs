@@ -40,6 +40,7 @@ pub(crate) struct Story {
     pub room: Branch,
     names: HashMap<&'static str, Id>,
     pub aims: Aims,
+    pub retention: Option<Retention>,
     pub phases: Vec<Phase>,
     pub sends: Vec<Sent>,
     pub joins: Vec<Join>,
@@ -75,6 +76,7 @@ impl Story {
             room,
             names: HashMap::new(),
             aims: Aims::default(),
+            retention: None,
             sends: Vec::new(),
             joins: Vec::new(),
             probes: Vec::new(),
@@ -259,7 +261,8 @@ impl Story {
         fs::write(folder.path().join("room.jsonl"), lines.join("\n")).expect("it can be written");
         let history =
             Recorder::create(&folder.path().join(FILE_NAME), Clock::start()).expect("it opens");
-        history.record(Run { scenario: "<story>".into(), aims: self.aims, ..Run::default() });
+        let (aims, retention) = (self.aims, self.retention.clone());
+        history.record(Run { scenario: "<story>".into(), aims, retention, ..Run::default() });
         let (id, version) = (self.events.room_id.clone(), self.events.version.to_string());
         history.record(Room { id, version, file: Some("room.jsonl".into()), history_messages: 0 });
         let kinds =

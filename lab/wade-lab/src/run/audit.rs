@@ -11,7 +11,7 @@ use ruma::{CanonicalJsonObject, signatures::content_hash};
 use serde::Deserialize;
 use wade_lab_check::history::{Audit, Id, Question};
 
-use super::{Lab, ledger::Unseen};
+use super::{Lab, ledger::Unseen, retention};
 use crate::{client::User, machines::Machines, node::Node};
 
 /// Each answer to `/state` is tens of megabytes at full size.
@@ -95,13 +95,17 @@ async fn audit_server(
     let early = served(lab, node, events.iter().filter(|id| lacking.contains(&Id::of(id)))).await;
     lacking.retain(|id| !early.contains(id));
     let state = user.ask(&Question::State).await.map(|listing| recorder.set(listing.ids));
-    // Events are never dropped, so if it still lacks the rest, it held the same ones throughout.
+    // No new event is dropped, so if it still lacks the rest, it held the same ones throughout.
     let rest = events.iter().filter(|id| lacking.contains(&Id::of(id)));
     let taken_in_meanwhile = served(lab, node, rest).await.len();
     let shown = &page_back(&user, events).await - &lacking;
     let is_open =
         |id: &&String| [&shown, &early, &lacking].iter().all(|set| !set.contains(&Id::of(id)));
-    let late = served(lab, node, events.iter().filter(is_open)).await;
+    // Whether what a sync showed was allowed to expire is for the checker to say.
+    let expires = retention::applies_to(&lab.plan, node);
+    let may_have_expired = |id| expires && lab.ledger.has_synced(node.part.id, Id::of(id));
+    let open = events.iter().filter(is_open).filter(|id| !may_have_expired(id));
+    let late = served(lab, node, open).await;
     let served = recorder.set(early.difference(&shown).copied().chain(late));
     Audit { server: node.name(), at, state, taken_in_meanwhile, shown: recorder.set(shown), served }
 }

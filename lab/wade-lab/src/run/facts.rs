@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use wade_lab_check::history::{Id, KnownState, Machine, Room, Run, Server, ServerKind};
 use wade_lab_faults::{LINK_MODEL_OMITS, SERVER_MODEL_OMITS};
 
-use super::{Lab, setup::ROOM_FILE};
+use super::{Lab, retention, setup::ROOM_FILE};
 use crate::{machines::Machines, plan::Role, scenario::Size};
 
 pub(super) fn record_cast(lab: &Lab, machines: &Machines) {
@@ -89,6 +89,7 @@ pub(super) async fn record_run(lab: &Lab, machines: &mut Machines, overhead: Str
         build: lab.build.clone(),
         conditions: conditions.chain(remarks.concat()).collect(),
         aims: scenario.aims,
+        retention: retention::policy(&lab.plan),
         left_out: left_out.map(ToString::to_string).collect(),
     });
     Ok(())

@@ -46,6 +46,8 @@ struct Book {
     made: Vec<Made>,
     sent_by: HashMap<HostId, Vec<Id>>,
     had: HashMap<HostId, RoaringBitmap>,
+    /// Those of `had` that a sync showed.
+    synced: HashMap<HostId, RoaringBitmap>,
     /// What was sent by a server that then lost its disk.
     at_risk: Vec<(HostId, Id)>,
 }
@@ -93,18 +95,49 @@ impl Ledger {
         self.book.lock().made.retain(|made| !events.contains(&made.id));
     }
 
-    /// A real server showed these to a client, or served them to a peer.
+    /// A real server showed these in a sync.
     pub(crate) fn shown<'a>(&self, server: HostId, event_ids: impl IntoIterator<Item = &'a str>) {
         let mut book = self.book.lock();
         let ids: Vec<_> = event_ids.into_iter().map(|event_id| book.learn(event_id)).collect();
-        book.credit(server, &ids);
+        let numbers = book.credit(server, ids);
+        book.synced.entry(server).or_default().extend(numbers);
+    }
+
+    /// A real server served these to a peer.
+    pub(crate) fn served(&self, server: HostId, events: &HashSet<Id>) {
+        self.book.lock().credit(server, events.iter().copied());
+    }
+
+    pub(crate) fn has_had(&self, server: HostId, event: Id) -> bool {
+        let book = self.book.lock();
+        book.is_among(book.had.get(&server), event)
+    }
+
+    pub(crate) fn has_synced(&self, server: HostId, event: Id) -> bool {
+        let book = self.book.lock();
+        book.is_among(book.synced.get(&server), event)
     }
 
     /// [`Self::unseen`], as a server can be asked for them.
     pub(crate) fn unseen_ids(&self, server: HostId, owed: &RoaringBitmap) -> Vec<String> {
-        let unseen = self.unseen(server, owed);
+        self.whole_ids(self.unseen(server, owed))
+    }
+
+    /// Those that this machine knows.
+    pub(crate) fn whole_ids(&self, events: impl IntoIterator<Item = Id>) -> Vec<String> {
         let book = self.book.lock();
-        unseen.iter().filter_map(|id| book.event_ids.get(id).cloned()).collect()
+        events.into_iter().filter_map(|id| book.event_ids.get(&id).cloned()).collect()
+    }
+
+    /// Those of `events` whose whole ID only another machine has seen.
+    pub(crate) fn without_whole_ids(&self, events: &[Made]) -> Vec<Id> {
+        let book = self.book.lock();
+        events.iter().map(|made| made.id).filter(|id| !book.event_ids.contains_key(id)).collect()
+    }
+
+    pub(crate) fn learn(&self, event_ids: &[String]) {
+        let mut book = self.book.lock();
+        event_ids.iter().for_each(|event_id| _ = book.learn(event_id));
     }
 
     /// Follows the stand-ins, which write to the history by themselves.
@@ -113,7 +146,9 @@ impl Ledger {
             Record::Publish(it) => {
                 self.book.lock().made.push(Made { id: it.event, due: it.due, by: Maker::StandIn });
             }
-            Record::Delivery(it) => self.book.lock().credit(self.hosts[&it.to], &it.events),
+            Record::Delivery(it) => {
+                self.book.lock().credit(self.hosts[&it.to], it.events.iter().copied());
+            }
             // So that the audit asks every server for it.
             Record::Impersonation(it) => _ = self.book.lock().learn(&it.event_id),
             Record::Pdu(it) => {
@@ -128,7 +163,11 @@ impl Ledger {
     }
 
     pub(crate) fn made(&self) -> Vec<Made> {
-        self.book.lock().made.clone()
+        self.made_after(0)
+    }
+
+    pub(crate) fn made_after(&self, count: usize) -> Vec<Made> {
+        self.book.lock().made.get(count..).unwrap_or_default().to_vec()
     }
 
     pub(crate) fn made_count(&self) -> usize {
@@ -171,8 +210,14 @@ impl Book {
         })
     }
 
-    fn credit(&mut self, server: HostId, ids: &[Id]) {
-        let numbers: Vec<_> = ids.iter().map(|&id| self.number(id)).collect();
-        self.had.entry(server).or_default().extend(numbers);
+    fn is_among(&self, set: Option<&RoaringBitmap>, id: Id) -> bool {
+        set.zip(self.numbers.get(&id)).is_some_and(|(set, &number)| set.contains(number))
+    }
+
+    /// Returns their numbers.
+    fn credit(&mut self, server: HostId, ids: impl IntoIterator<Item = Id>) -> Vec<u32> {
+        let numbers: Vec<_> = ids.into_iter().map(|id| self.number(id)).collect();
+        self.had.entry(server).or_default().extend(&numbers);
+        numbers
     }
 }

@@ -11,6 +11,7 @@ mod load;
 mod meter;
 mod observers;
 mod peer;
+mod retention;
 mod retry;
 mod setup;
 mod side_room;
@@ -62,6 +63,7 @@ pub(crate) async fn conduct(lab: &Arc<Lab>, machines: &mut Machines) -> Result<(
     facts::record_cast(lab, machines);
     let mut background = JoinSet::new();
     background.spawn(meter::sample(lab.clone()));
+    background.spawn(retention::check_in_time(lab.clone()));
 
     let crowd = Crowd::gather(lab).await?;
     let side_room = SideRoom::open(lab, machines).await?.play(lab);

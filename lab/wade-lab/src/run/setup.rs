@@ -180,6 +180,7 @@ fn template<'a>(
         authority,
         notary: notary.map(|part| &*part.name),
         federation: &scenario.servers.federation,
+        retention: &scenario.servers.retention,
         limits: scenario.servers.size.limits(),
         disk: DiskModel {
             unsynced: if loses_power { Unsynced::Losable } else { Unsynced::Kept },

@@ -14,7 +14,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
-use wade_lab_check::history::{Id, Members, Stage, Time};
+use wade_lab_check::history::{Members, Stage, Time};
 use wade_lab_faults::HostId;
 use wade_lab_room::Traffic;
 
@@ -107,7 +107,7 @@ pub(super) async fn settle(
     let deadline = lab.recorder.now() + lab.plan.scenario.patience;
     let lost = machines.exchange(lab.ledger.likely_lost()).await?;
     let lost = HashSet::<_>::from_iter(lost.into_iter().flatten());
-    let mut wait_for = async |what: &str, left: &dyn Fn() -> u64| loop {
+    let wait_for = async |machines: &mut Machines, what: &str, left: &dyn Fn() -> u64| loop {
         let notes = machines.exchange((left(), lab.recorder.now() >= deadline)).await?;
         let left: u64 = notes.iter().map(|&(left, _)| left).sum();
         if left == 0 {
@@ -122,22 +122,33 @@ pub(super) async fn settle(
         task.show(format!("{left} {what}"));
         sleep(TICK).await;
     };
-    let made = wait_for("machines still sending", &|| (!senders.is_finished()).into()).await?;
+    let made =
+        wait_for(machines, "machines still sending", &|| (!senders.is_finished()).into()).await?;
     drop(senders);
 
     // What seems lost is not waited for. If it turns up, the audit must still find who lacks it.
     let mut made = made.concat();
+    share_event_ids(lab, machines, &made).await?;
     let all_owed = owed(lab, &made);
     made.retain(|made| !lost.contains(&made.id));
     let owed = owed(lab, &made);
     let lacking = || owed.iter().map(|(host, owed)| lab.ledger.lacks(*host, owed)).sum();
     let enquiries = join_all(owed.iter().map(|(host, owed)| look_into_gaps(lab, *host, owed)));
     tokio::select! {
-        settled = wait_for("deliveries outstanding", &lacking) => drop(settled?),
+        settled = wait_for(machines, "deliveries outstanding", &lacking) => drop(settled?),
         _ = enquiries.then(|_| pending::<()>()) => {}
     }
     sleep(AFTERMATH).await;
     Ok(all_owed.iter().map(|(host, owed)| (*host, lab.ledger.unseen(*host, owed))).collect())
+}
+
+/// A server must be asked by an event's whole ID, and that of a hidden event may be known only where
+/// it was made.
+async fn share_event_ids(lab: &Lab, machines: &mut Machines, made: &[Made]) -> Result<()> {
+    let wanted = machines.exchange(lab.ledger.without_whole_ids(made)).await?;
+    let known = lab.ledger.whole_ids(HashSet::<_>::from_iter(wanted.concat()));
+    lab.ledger.learn(&machines.exchange(known).await?.concat());
+    Ok(())
 }
 
 /// What a timeline skipped or hid it will never show, so a server that has come to rest is asked for it.
@@ -150,8 +161,7 @@ async fn look_into_gaps(lab: &Lab, host: HostId, owed: &RoaringBitmap) {
         let Some(node) = lab.nodes.get(&host) else { return };
         for some in lab.ledger.unseen_ids(host, owed).chunks(ASKED_AT_A_TIME) {
             let served = audit::served(lab, node, some.iter()).await;
-            let held = some.iter().map(String::as_str).filter(|id| served.contains(&Id::of(id)));
-            lab.ledger.shown(host, held);
+            lab.ledger.served(host, &served);
             if served.is_empty() {
                 break;
             }
