@@ -40,17 +40,17 @@ Unproven events are a door, and each attack on it was written as a test.
 - If any witness's silence removed an unproven event, a liar could remove a dead moderator's bans while it knew their
   key. So a witness is asked for the key before its silence counts.
 
-**A small room had no witness at all.** Where the founder is the only moderator, its server has nobody to ask. If a server
-joined and died while the founder's was down, its events could never be verified, and every later event waited behind them for good.
+**A small room has no witness at all.** Where the founder is the only moderator, its server has nobody to ask. If a server
+joins and dies while the founder's is down, its events can never be verified, and later changes of state wait behind them for good.
 That was 12 of the 35 failures in 9,000 seeds of the simulator.
 
 | | |
 |---|---|
 | Any member's word, where no witness knows the owner (not built) | Any member could speak as a dead administrator whose key is lost. An upgraded room's power levels often name one. |
-| Leave it to a notary | None is configured by default. |
-| **The word of the member that brings the event, for a server that the room has never heard of** | It gains a name without power or history, and names are free. |
+| The word of the member that brings the event, for a server that the room has never heard of (built, and removed) | It cured most of those seeds, and I thought that it gained a member only a name without power. But the name can be that of a well-known server that we cannot reach just then, and each invented key stays on our disk. |
+| **Only a witness or a notary, as before** | Chosen. We would rather lose a dead server's words than accept words that it never said. |
 
-The keys of the servers that the power levels name are now fetched before they are needed, since no member may vouch for those.
+The keys of the servers that the power levels name are now fetched before they are needed. The rest is listed as a [defect](../docs/guarantees.md#saved).
 
 ## Whether it still stands
 

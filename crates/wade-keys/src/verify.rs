@@ -248,16 +248,8 @@ impl Verifier {
         if !needs.is_empty() && Instant::now() < way.deadline && !way.is_banned() {
             let (keys, copy) = (self.keys.clone(), way.clone());
             let search = spawn(async move {
-                let (witnesses, unheard_of) =
-                    tokio::join!(copy.witnesses(), copy.origin_may_vouch_for(&needs));
-                let with_origin = witnesses.and_bearer(&copy.origin);
-                let (new, known) =
-                    needs.into_iter().partition(|it| unheard_of.contains(it.server()));
-                let (key_use, asker) = (copy.route.key_use(), copy.asker());
-                tokio::join!(
-                    keys.search(known, &witnesses, key_use, asker),
-                    keys.search(new, &with_origin, key_use, asker)
-                );
+                let witnesses = copy.witnesses().await;
+                keys.search(needs, &witnesses, copy.route.key_use(), copy.asker()).await;
             });
             time::timeout_at(way.deadline, search).await.ok();
         }

@@ -1,6 +1,6 @@
 //! The routes by which events reach us, and what each of them demands of an event.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::time::Instant;
@@ -8,7 +8,7 @@ use wade_rooms::{Room, Rooms};
 
 use crate::{
     Witnesses,
-    key_ring::{Asker, KeyNeed, KeyUse},
+    key_ring::{Asker, KeyUse},
 };
 
 /// Every way in which a peer can give us an event.
@@ -148,17 +148,6 @@ impl WayIn {
         } else {
             Asker::Outsiders
         }
-    }
-
-    /// The servers among `needs` about whose keys the origin [is heard](Witnesses::and_bearer).
-    pub(crate) async fn origin_may_vouch_for(
-        &self,
-        needs: &[KeyNeed],
-    ) -> BTreeSet<OwnedServerName> {
-        let is_member = |room: &&Room| room.watch().borrow().destinations.contains(&self.origin);
-        let Some(room) = self.room.as_ref().filter(is_member) else { return BTreeSet::new() };
-        let servers = needs.iter().map(|need| need.server().to_owned()).collect();
-        room.read(move |view| view.unheard_of(servers)).await.unwrap_or_default()
     }
 
     /// Failing to read them costs only the keys of dead servers, and only this time.

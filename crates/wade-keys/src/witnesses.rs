@@ -1,8 +1,7 @@
 //! Whose word counts in a room (ruling 9).
 //!
-//! A witness is a server that our user named when joining, or one with a moderator, and what it says
-//! holds for that room alone. Whoever brought the event in question is heard only about a server
-//! that the room has never heard of.
+//! It is never up to whoever sent the event in question. A witness is a server that our user named
+//! when joining, or one with a moderator, and what it says holds for that room alone.
 
 use std::collections::HashSet;
 
@@ -18,7 +17,6 @@ pub struct Witnesses {
     /// The resident, and the rest of the join's `via`.
     chosen: Vec<OwnedServerName>,
     moderators: Vec<OwnedServerName>,
-    bearer: Option<OwnedServerName>,
 }
 
 impl Witnesses {
@@ -31,7 +29,7 @@ impl Witnesses {
         let mut is_new = |server: &OwnedServerName| seen.insert(server.clone());
         let chosen = via.into_iter().filter(&mut is_new).take(MAX_CHOSEN).collect();
         let moderators = moderators.into_iter().filter(is_new).take(MAX_MODERATORS).collect();
-        Self { room: room.to_owned(), chosen, moderators, bearer: None }
+        Self { room: room.to_owned(), chosen, moderators }
     }
 
     /// For a room that we are not in.
@@ -44,17 +42,9 @@ impl Witnesses {
         Ok(Self::new(room.id(), room.status().via.iter().cloned(), moderators))
     }
 
-    /// These and the member that has brought an event, for the keys of a server that has no members
-    /// and no power in the room. By inventing such a key it gains only a name, and names are free.
-    /// Without it, a room whose moderators are all our own would have no witness at all.
-    pub(crate) fn and_bearer(&self, bearer: &ServerName) -> Self {
-        let is_new = self.all().all(|witness| witness != bearer);
-        Self { bearer: is_new.then(|| bearer.to_owned()), ..self.clone() }
-    }
-
     /// Each once, the most trusted first.
     pub fn all(&self) -> impl Iterator<Item = &OwnedServerName> {
-        self.chosen.iter().chain(&self.moderators).chain(&self.bearer)
+        self.chosen.iter().chain(&self.moderators)
     }
 
     /// Whether our user named `server` when joining.

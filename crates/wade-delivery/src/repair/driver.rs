@@ -99,7 +99,7 @@ impl Driver {
         }
     }
 
-    /// Only a witness may vouch for these, and there may be none that knows them once they are gone.
+    /// The state rests on these servers' events, and once they are gone no witness may have their keys.
     async fn fetch_privileged_keys(&self) {
         let (keys, us) = (&self.shared.peer_clients.keys, &self.shared.us);
         let servers = self.room.read(|view| view.privileged_servers()).await.unwrap_or_default();

@@ -187,8 +187,6 @@ impl Resident {
     ) -> Result<Box<RawValue>> {
         let mut event =
             room.build(Draft::membership(user, user, membership, content)).await?.to_object();
-        // So they are on disk before the event is, which nobody could verify without them.
-        self.keys.keep(user.server_name());
         // Our signature would authorize a restricted join that was never shown to us.
         event.remove("signatures");
         event.remove("hashes");

@@ -26,25 +26,6 @@ impl View {
         Ok(users.iter().map(|user| user.server_name().to_owned()).collect())
     }
 
-    /// Those of `servers` that have neither power in the room nor a user with any membership of it.
-    /// Partial state cannot tell, and gives none.
-    pub fn unheard_of(
-        &self,
-        servers: BTreeSet<OwnedServerName>,
-    ) -> Result<BTreeSet<OwnedServerName>> {
-        let (state, mut unheard_of) = (self.status.state, BTreeSet::new());
-        for server in servers.into_iter().filter(|_| !state.is_partial()) {
-            if state.known_on(self, &server)?.entries == 0 {
-                unheard_of.insert(server);
-            }
-        }
-        Ok(if unheard_of.is_empty() {
-            unheard_of
-        } else {
-            &unheard_of - &self.privileged_servers()?
-        })
-    }
-
     /// Up to `limit` other servers with a member who may ban, the most powerful first, and those
     /// that are known to be in the room before any other.
     ///

@@ -263,10 +263,14 @@ async fn a_server_that_was_kicked_hands_over_a_head_that_only_it_has() {
     hub.gets(room, &message).await;
 }
 
-/// The hub's own user is the only moderator, so the room has no witness for it to ask.
+/// The hub has no witness to ask for the key, so it must have fetched that beforehand.
 #[tokio::test]
-async fn a_server_that_came_and_died_while_the_founder_was_away_counts_there_too() {
+async fn a_moderator_who_came_and_died_while_the_founder_was_away_counts_there_too() {
     let Scene { room, hub, other, home, .. } = &mut Scene::new(Speaks::Wade).await;
+    other.gets(room, &promote(&hub.user, room, &home.user.id).await).await;
+    let is_asked = async || home.gate.requests().into_iter().find(|line| line.contains("/key/"));
+    eventually("the hub fetches the key", is_asked).await;
+    other.gets(room, &hub.user.say(room, "Back soon").await).await;
     hub.server.stop().await;
     home.user.join(room, other.name()).await;
     let last_words = home.user.say(room, "Last words").await;
