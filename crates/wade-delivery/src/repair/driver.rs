@@ -48,6 +48,7 @@ impl Driver {
     async fn run(mut self, mut claims: mpsc::Receiver<Claim>) {
         let (mut status, mut end, mut last) = (self.room.watch(), LogIndex::MIN, None);
         status.mark_changed();
+        self.fetch_privileged_keys().await;
         loop {
             let input = tokio::select! {
                 Ok(()) = status.changed() => {
@@ -88,9 +89,8 @@ impl Driver {
         // Until we know who was in the room when, we cannot tell what may be pushed to whom.
         if status.state.is_partial() {
             peers.plain.clear();
-        } else if status.local_members > 0 {
-            self.fetch_privileged_keys().await;
         }
+        self.fetch_privileged_keys().await;
         // A server that is out takes its turn among the plain peers, so that few visit it at once.
         peers.plain.extend(status.removed.iter().filter(|it| status.acl.allows(it)).cloned());
         peers.plain.shuffle(&mut rand::rng());
@@ -101,6 +101,10 @@ impl Driver {
 
     /// The state rests on these servers' events, and once they are gone no witness may have their keys.
     async fn fetch_privileged_keys(&self) {
+        let status = self.room.status();
+        if status.state.is_partial() || status.local_members == 0 {
+            return;
+        }
         let (keys, us) = (&self.shared.peer_clients.keys, &self.shared.us);
         let servers = self.room.read(|view| view.privileged_servers()).await.unwrap_or_default();
         let unmet = servers.into_iter().filter(|server| server != us && !keys.has_met(server));
