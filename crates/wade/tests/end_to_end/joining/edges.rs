@@ -38,8 +38,10 @@ async fn a_ban_in_flight_beside_the_join(
     }
 
     // Each side goes on alone, and the hub's further, so that the ban lies below the join's depth.
+    // Repair is held too, or on a slow machine it would heal the fork before the join.
     for gate in [&gate, &others_gate] {
         gate.hold("/send/");
+        gate.hold(".heads/");
     }
     cleo.post(&format!("/rooms/{room}/ban"), json!({ "user_id": rogue.user() })).await.ok();
     cleo.say(&room, "Good riddance").await;

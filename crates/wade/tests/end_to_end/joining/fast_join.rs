@@ -76,7 +76,7 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
             });
         },
     ];
-    for spoil in spoil {
+    for (spoil, is_forged) in spoil.into_iter().zip([false, true]) {
         let world = World::new();
         let ((hub, gate), newcomer) = tokio::join!(world.gated_wade(), world.wade());
         let ((ada, room), bob) = tokio::join!(public_room(&hub), newcomer.user("bob"));
@@ -84,6 +84,9 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
 
         a_message_beside_the_join(&gate, &ada, &bob, &room).await;
 
+        if is_forged {
+            newcomer.logs("JoinFeed refuses").await;
+        }
         bob.sees(&room, &ada.say(&room, "After").await).await;
         converge(&bob, &ada, &room).await;
         assert_eq!(super::scroll_back(&bob, &room).await, ["Beside", "After"]);
