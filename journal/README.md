@@ -45,6 +45,8 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [The keys of dead servers](keys-of-dead-servers.md)
 - [Witnesses are never counted](whose-word-counts-for-a-key.md)
 - [One way in for a peer's events](one-way-in.md)
+- [One way out for events](one-way-out.md)
+- [One set of budgets](budgets.md)
 - [Fuzzing](fuzzing.md)
 - [No peer's word for a state is taken alone](cross-checking-state.md)
 - [A copy without its content](redacted-copies.md)

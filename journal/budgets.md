@@ -45,8 +45,8 @@ cost has a `Payer`: a stranger's address (a /48 for IPv6, and through trusted pr
 - A route that names no limit takes 64 KiB, or 1 MiB from a user, and a request of ours that names none takes an answer of 64 KiB.
   Forgetting makes a feature fail, and not the server.
 - An answer is charged until its last byte is written. A streamed one whose reader is slow is cut off only while others wait for its turn.
-- A pending event weighs its size, and more for each missing event that it makes us look for. What we fetch is charged to its author
-  if that is a member, so that passing on a flood costs an honest server nothing.
+- A pending event weighs its size, and more for each missing event that it makes us look for. What we fetch is charged to its author,
+  or else to whoever pays for the event that cites it, if either is a member. So passing on a flood costs an honest server nothing.
 - What is over a limit gets `M_LIMIT_EXCEEDED` or `M_TOO_LARGE`. Only a connection that is idle, or whose answer is not being read, is just closed.
 
 With `metrics.listen` set, each limit reports `wade_limit_used`, `wade_limit_capacity` and `wade_limit_refusals_total`.
@@ -67,11 +67,15 @@ Memory is the growth of the peak resident set.
 | 32 members never read their auth chains | a join took 60 s | 15 ms in another room, 46 ms in theirs |
 | 32 members never read their pages of history | 813 MiB | 107 MiB |
 | a flood of joins from one address | all 1,000 were taken | refused after a burst of 100 and the refill |
-@@MORE@@
+| 16 outsiders push large events with invented parents | members' early events were refused for good | 17 MiB, and they are taken |
+| 20,000 events that each cite 30 invented IDs | 734 MiB, and 4,750 requests a second to an honest member | 28 MiB, and 576 requests in 4 s |
+| rejected events | 301 MiB stored in 38 s | 8 MB from all outsiders, and 17 MB from a member |
+| a space of 80 children, full of tiny objects | 474 MiB | 8 MiB |
+| thumbnails of small files that decode to 160 MiB | 574 MiB | 154 MiB |
 
-The commits are "limits: charge connections, bodies and look-ups to budgets that strangers share by address", "federation: bound invites,
-joins and slow readers; keep /members within history visibility", "limits: bound answers in flight, dense lists, and searches on a
-peer's word" and "rooms: charge pending, rejected and keyless events to a member's quota or to the strangers' budget".
+The first three of those last five were first measured on a release build, and all five again on two cores.
+
+The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0ddd5`.
 
 ## What failed
 
@@ -81,6 +85,14 @@ peer's word" and "rooms: charge pending, rejected and keyless events to a member
   bodies, in both directions, are now scanned first for lists with too many items.
 - **The exception for events that need nothing more was a way round every quota.** Such an event can still be left waiting, for a merge or
   for fewer heads. They now have a quota of their own.
+- **A limit that shuts a server out is a weapon against it.** Rejected events were charged to whoever handed them over, and a server
+  that was over its allowance was refused everything. Three members gave an honest server 24 MB of rejected events and built on them.
+  We fetched them from it, and then heard none of its users. Now the cause pays, what we fetch is never refused on that account, and a
+  server's own events have an allowance apart from those that it passes on.
+- **Features that were written beside the budgets were not under them.** The summary of a space parsed contents into trees, two thumbnails
+  were decoded at once and then copied to be turned, and nothing limited how often a peer could fill an inbox. Each was found by trying it.
+- **Telling a member from a stranger looked through every room,** once for each message to a device. A cache hid that in one place.
+  An index of each server's rooms replaced it everywhere (`20e2eda`).
 - **Lowering the default size of an answer broke nothing that a test could see,** though three new features expected megabytes. We found them by reading.
 
 ## Whether it still stands
@@ -92,5 +104,7 @@ Yes, with these gaps.
   it the rest of that transaction. Likewise three members can keep half of a room's total, even after a ban, which leaves the
   others 128 units each.
 - The quotas of pending events are for each room, and have no total over all rooms. Members' can take over 100 MiB in each.
+- A delegate is still charged for what a hostile member has it pass on.
+- Page sizes, and the bounds inside one algorithm, are constants beside the code that uses them, and are not in the metrics.
 - An attacker on an honest server's own address can use up that address's rates of joins and invites.
 - Each of our own users has a share, and together they have no total. A server with open registration trusts whoever registers.

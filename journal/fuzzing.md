@@ -16,17 +16,21 @@ Property tests and 55,000 mutated requests had found no panic, but they are blin
 
 `fuzz/run TARGET SECONDS` runs one, with debug assertions and overflow checks, and with no sanitizer.
 
+Each was run twice: for a few minutes while it was written, and then for most of an hour on a machine of its own. The
+minutes and inputs are the sums, and the edges are those of the longer run.
+
 | target | its input | CPU minutes | inputs tried | edges covered |
 |---|---|---|---|---|
-| `events` | one event, from its bytes to its verdict | 18 | 5,100,000 | 6,885 |
-| `transport` | headers, canonical bodies, compressed answers, key documents | 17 | 8,100,000 | 5,576 |
-| `answers` | whole states, lists of IDs, manifests, chunks, gossip streams | 17 | 15,000,000 | 5,311 |
-| `routes` | a request to any route of a whole server, and what a peer answers if it is asked | 7 | 65,000 | 45,168 |
-| `room_engine` | a sequence of events, with verdicts and states compared to ruma's | 18 | 9,800 | 18,272 |
+| `events` | one event, from its bytes to its verdict | 75 | 18,500,000 | 7,078 |
+| `transport` | headers, canonical bodies, compressed answers, key documents | 74 | 30,400,000 | 5,679 |
+| `answers` | whole states, lists of IDs, manifests, chunks, gossip streams | 66 | 57,400,000 | 5,474 |
+| `routes` | a request to any route of a whole server, and what a peer answers if it is asked | 50 | 640,000 | 48,692 |
+| `room_engine` | a sequence of events, with verdicts and states compared to ruma's | 67 | 37,500 | 18,436 |
 
 ## What failed
 
-Nothing was found. That says most for the first three. The last two try few inputs, and their coverage was still growing.
+Nothing was found. That says most for the first three. The last two try few inputs, and the longer run of `routes` still
+reached 8% more edges than the shorter. Routes that were added since have not been fuzzed, and no target decodes images or multipart answers.
 
 ## Whether it still stands
 

@@ -35,6 +35,19 @@ it is the lint that holds the line, and `cargo build` alone does not.
 The rules were made to fail closed before the escaping went in: one test now decides both that an invite is excused its
 signature and that it is judged as a third party's.
 
+We then planted the surviving bugs again, one at a time, in a build of `072d9dc`.
+
+| taken out | what caught it |
+|---|---|
+| the signature check on gossip, on backfill, and in the key queue | that route's `refuses_a_wrong_signature`, which was shown the event |
+| the same on the events beside a join | the same, and `a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer` |
+| the same on a snapshot's chunks | that route's test, which waited in vain for the refusal |
+| the ACL on gossip | `refuses_a_banned_server`, twice in two runs |
+| the sync before an acknowledgement | `what_was_acknowledged_to_a_client_or_a_peer_survives_a_loss_of_power`, and the lab: `saved` was broken by one `power-loss` |
+| the signature check on `/send` | the lab: `converge` was broken by four events of an `impersonation` |
+
+The same lab run kept every promise with no bug planted. The bugs in what leaves are under [one way out](one-way-out.md).
+
 ## What failed
 
 The table found at once that the join feed ignored the ACL.

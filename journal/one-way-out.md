@@ -42,7 +42,8 @@ that send nothing. A delegate also passes on what its origin gave it, to members
 
 `security/ways_out.rs` asks every route as an old member, a latecomer, a banned server, one that the ACL denies, and an outsider. It takes the
 routes from the server's own table, and fails on one that it does not know.
-@@PLANTED@@
+
+We planted the two bugs again, taking history visibility out of `missed` and then out of the gossip stream. Each failed its test.
 
 ## What failed
 

@@ -36,6 +36,10 @@ words than accept words that it never said. New events from a server that we kno
 Unproven events are a door, and each attack on it was written as a test.
 
 - An event that cited an unproven leftover of a failed join was accepted, in the very step that rejected the leftover.
+- A resident listed a message and a state event in the creator's name in the auth chain of our join, under a key that nobody has. No
+  state had them, so no witness was asked. It then cited them in an old event of its own, and served them as history, which showed
+  whatever was held. The creator's server was up and honest throughout. Now only state events can be unproven, and history shows
+  one only if a key verifies it or the state at our join rests on it (`3c78307`).
 - An event that was taken unproven while its owner was merely slow has to be checked again when the key comes.
 - If any witness's silence removed an unproven event, a liar could remove a dead moderator's bans while it knew their
   key. So a witness is asked for the key before its silence counts.

@@ -3,11 +3,14 @@
 //! The bounds are for each room and for each origin in it, so that a flood in one room, or from
 //! one server, takes nothing from the others.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
-use wade_limits::members::{ALWAYS_WELCOME_BYTES, ARRIVING_IN_ROOM_BYTES, ARRIVING_TRANSACTIONS};
+use wade_limits::{
+    Exceeded,
+    members::{ALWAYS_WELCOME_BYTES, ARRIVING_IN_ROOM_BYTES, ARRIVING_TRANSACTIONS},
+};
 
 /// Clones share their counts.
 #[derive(Clone, Default)]
@@ -43,6 +46,9 @@ impl Admission {
             1..ARRIVING_TRANSACTIONS => load.bytes + bytes <= ARRIVING_IN_ROOM_BYTES / 2,
             _ => false,
         };
+        if !is_welcome {
+            Exceeded::counted("arriving_in_room", Duration::ZERO);
+        }
         is_welcome.then(|| {
             load.bytes += bytes;
             load.by_origin.insert(origin.to_owned(), waiting + 1);

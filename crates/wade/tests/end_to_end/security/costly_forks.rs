@@ -1,6 +1,7 @@
 //! Events whose parents are chosen to make state resolution costly.
 
 use serde_json::json;
+use wade_protocol::heads;
 
 use super::attacker::{Member, Signed, event, push, until_refused};
 use crate::harness::{Puppet, Victim};
@@ -56,4 +57,34 @@ async fn twenty_thousand_joins_on_one_parent_hold_up_nobody() {
     let parent = victim.ada.say(room, "Go on").await;
     let join = || another_join(&member, room, &parent, 1000);
     victim.withstands(until_refused(&member.server, &victim, (50, 20_000), join)).await;
+}
+
+/// Its events are valid on the state before the ban, so each is a head, a tip, or waits to be one.
+#[tokio::test]
+async fn a_banned_server_that_keeps_forking_hears_nothing_new_and_has_nothing_broadcast() {
+    let victim = Victim::new().await;
+    let Victim { server, room, ada, .. } = &victim;
+    let (banned, bystander) = tokio::join!(Member::join(&victim), Member::join(&victim));
+    let before = [ada.say(room, "Go on").await];
+    ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": banned.server.user() })).await.ok();
+    let after = [ada.say(room, "Now that they are gone").await];
+
+    let forks = || match rand::random() {
+        true => banned.message(room, &before, "Spam"),
+        false => banned.message(room, &after, "Spam"),
+    };
+    let taken =
+        victim.withstands(until_refused(&banned.server, &victim, (10, 20_000), forks)).await;
+    assert!(taken < 20_000);
+
+    let last = ada.say(room, "That is all").await;
+    let pushed =
+        bystander.server.is_pushed(|event| event["content"]["body"] == "That is all").await;
+    assert!(!json!(pushed).to_string().contains("Spam"));
+    let heads =
+        banned.server.ask(server.name(), heads::Request::new(room.parse().unwrap(), vec![]));
+    let heard = json!([heads.await.ok(), banned.server.pushed(), banned.server.requests()]);
+    for secret in [&last, "Still here", "dummy_event"] {
+        assert!(!heard.to_string().contains(secret), "it heard {secret}");
+    }
 }
