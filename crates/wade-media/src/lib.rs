@@ -9,6 +9,8 @@
 mod answer;
 mod cache;
 mod folder;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod labels;
 mod moderation;
 mod multipart;

@@ -98,15 +98,7 @@ fn malformed() -> MatrixError {
 
 #[cfg(test)]
 mod tests {
-    use std::slice::Chunks;
-
     use super::*;
-
-    impl Source for Chunks<'_, u8> {
-        async fn chunk(&mut self) -> Result<Option<Bytes>> {
-            Ok(self.next().map(Bytes::copy_from_slice))
-        }
-    }
 
     async fn read(answer: &[u8], chunk_size: usize) -> Result<Vec<u8>> {
         let kind = "multipart/mixed; boundary=\"b\"";

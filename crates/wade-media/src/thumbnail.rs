@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    fs::File,
     io::{self, BufReader, Cursor, Read, Seek},
     sync::Arc,
 };
@@ -147,7 +146,10 @@ impl Thumbnailer {
 
 /// The format is told from the bytes, and the size is checked before any pixel is decoded. Of an
 /// animation only the first frame is read.
-fn shrink(file: File, size: ThumbnailSize) -> ImageResult<(Vec<u8>, ImageFormat)> {
+pub(crate) fn shrink(
+    file: impl Read + Seek,
+    size: ThumbnailSize,
+) -> ImageResult<(Vec<u8>, ImageFormat)> {
     let mut limits = Limits::no_limits();
     limits.max_alloc = Some(DECODED_IMAGE_BYTES);
     (limits.max_image_width, limits.max_image_height) = (Some(IMAGE_SIDE), Some(IMAGE_SIDE));
@@ -174,7 +176,7 @@ fn shrink(file: File, size: ThumbnailSize) -> ImageResult<(Vec<u8>, ImageFormat)
 }
 
 /// Whether the first frame header among a JPEG's segments is the one for baseline coding.
-fn is_baseline_jpeg(file: &mut BufReader<File>) -> io::Result<bool> {
+fn is_baseline_jpeg(file: &mut BufReader<impl Read + Seek>) -> io::Result<bool> {
     let (mut start, mut head) = ([0; 2], [0; 4]);
     file.read_exact(&mut start)?;
     if start != [0xff, 0xd8] {
