@@ -186,7 +186,7 @@ impl KeyRing {
 
     /// Saves the keys of a server that has entered one of our rooms. A stranger's are only cached.
     pub fn keep(&self, server: &ServerName) {
-        self.0.ring.update(server, |_| {});
+        self.0.ring.update_for(Asker::Rooms, server, |_| {});
     }
 
     /// Whether both `server` and we have announced `extension`.

@@ -51,6 +51,11 @@ pub const AWAITING_KEYS: Quota =
     Quota { name: "awaiting_keys", each: 500, light: 50, total: 10_000 };
 pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING_KEYS };
 
+/// Servers whose keys we begin to keep for good, each in up to 25 KiB of memory. A member can name
+/// any number of them as signers. Beyond this their keys are only cached, as strangers' are, until
+/// they are used again. There is room for all the servers of a very large room at once.
+pub const KEPT_KEYS: Rate = Rate::each("kept_keys", 4096, Duration::from_hours(24));
+
 /// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
 pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);
 

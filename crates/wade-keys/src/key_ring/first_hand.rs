@@ -152,10 +152,7 @@ impl KeyRing {
             let answer = transport.send_within(&server, request, OWNER_LIMITS).await;
             match answer.map(|answer| Document::check(answer.server_key.json(), Timestamp::now())) {
                 Ok(Some(document)) if document.server == server => {
-                    ring.update_or_cache(&server, |held| {
-                        held.is_kept |= asker == Asker::Rooms;
-                        held.learn_from_owner(document);
-                    });
+                    ring.update_for(asker, &server, |held| held.learn_from_owner(document));
                     Reach::Answered
                 }
                 Ok(_) => {
@@ -178,8 +175,7 @@ impl KeyRing {
         let mut answers = self.query(needs, &self.0.notaries, Wanted::TheseKeys);
         while let Some(Ok((_, documents))) = answers.join_next().await {
             for Document { server, keys, .. } in documents {
-                self.0.ring.update_or_cache(&server, |held| {
-                    held.is_kept |= asker == Asker::Rooms;
+                self.0.ring.update_for(asker, &server, |held| {
                     keys.into_iter().for_each(|key| held.learn(Provenance::Notary, key));
                 });
             }

@@ -2,6 +2,7 @@
 //!
 //! Those that our rooms have use for are *kept*, and copied to the store as they change. Anybody
 //! can make us fetch the keys of any name, so the rest are only cached, in a fixed amount of memory.
+//! A member can give our rooms use for any name too, so the kept ones grow only at a fixed rate.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -17,11 +18,11 @@ use tokio::{
     sync::{Notify, watch},
     time,
 };
-use wade_limits::strangers::CACHED_KEY_BYTES;
+use wade_limits::{RateLimiter, RateLimits, members::KEPT_KEYS, strangers::CACHED_KEY_BYTES};
 use wade_store::{Batch, Error, Result, Store};
 use wade_tasks::Backoff;
 
-use super::{Announced, held::HeldKeys};
+use super::{Announced, Asker, held::HeldKeys};
 
 /// While the disk fails. A key's owner may be gone by the next start, and its events are still here.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -29,6 +30,7 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_sec
 pub(super) struct Ring {
     servers: RwLock<Servers>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
+    newly_kept: RateLimiter<()>,
     pub(super) contradicted: Notify,
     pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
@@ -65,6 +67,7 @@ impl Ring {
         Ok(Arc::new(Self {
             servers,
             unsaved,
+            newly_kept: RateLimiter::new(KEPT_KEYS, RateLimits::Enforced),
             contradicted,
             announced,
             store: store.into(),
@@ -87,7 +90,8 @@ impl Ring {
         self.servers.read().keys.iter().flat_map(|(server, held)| pick(server, held)).collect()
     }
 
-    /// Changes a server's keys, and keeps them from now on.
+    /// Changes a server's keys, and keeps them from now on whatever the rate. It is for our own keys
+    /// and for what witnesses say, since to forget one witness's word could let another's lie pass.
     pub(super) fn update(
         self: &Arc<Self>,
         server: &ServerName,
@@ -95,6 +99,20 @@ impl Ring {
     ) {
         self.update_or_cache(server, |held| {
             held.is_kept = true;
+            change(held);
+        });
+    }
+
+    /// Changes a server's keys, and keeps them if `asker` is one of our rooms and the rate allows.
+    pub(super) fn update_for(
+        self: &Arc<Self>,
+        asker: Asker,
+        server: &ServerName,
+        change: impl FnOnce(&mut HeldKeys),
+    ) {
+        self.update_or_cache(server, |held| {
+            held.is_kept =
+                held.is_kept || asker == Asker::Rooms && self.newly_kept.admit(&()).is_ok();
             change(held);
         });
     }
