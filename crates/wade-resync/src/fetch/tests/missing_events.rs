@@ -322,6 +322,19 @@ fn a_parent_is_not_asked_for_while_a_backlog_comes_in_unless_that_never_ends() {
 }
 
 #[test]
+fn a_parent_is_asked_for_soon_after_a_backlog_has_been_given_up() {
+    let mut story = Story::in_a_big_room();
+    let start = story.now;
+    story.gaps.expect_backlog(Some(start + Duration::from_secs(30)));
+    story.want("parent", NeededAs::Parent, "child");
+    assert!(story.wait().is_empty());
+
+    story.gaps.expect_backlog(Some(story.now));
+
+    assert!(!story.wait().is_empty() && story.now < start + Duration::from_secs(3));
+}
+
+#[test]
 fn a_hole_is_sought_from_everybody_ever_more_rarely_and_its_childs_state_is_not_asked_again() {
     let mut story = Story::in_a_big_room();
     let mut at_once = story.want("parent", NeededAs::Hole, "child");

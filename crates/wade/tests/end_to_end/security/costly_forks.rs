@@ -7,7 +7,7 @@ use super::attacker::{Member, Signed, event, push, until_refused};
 use crate::harness::{Puppet, Victim};
 
 /// The join of yet another user of the member's server.
-fn another_join(member: &Member, room: &str, parent: &str, depth: usize) -> Signed {
+pub(super) fn another_join(member: &Member, room: &str, parent: &str, depth: usize) -> Signed {
     let user = format!("@{}:{}", rand::random::<u64>(), member.server.name());
     let fields = json!({
         "type": "m.room.member", "sender": user, "state_key": user, "depth": depth,

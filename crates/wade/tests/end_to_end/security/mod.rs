@@ -11,6 +11,7 @@ mod invites;
 mod key_queries;
 mod lookups;
 mod odd_events;
+mod persistent_floods;
 mod planted_keys;
 mod rates;
 mod slow_readers;
