@@ -72,8 +72,10 @@ Memory is the growth of the peak resident set.
 | rejected events | 301 MiB stored in 38 s | 8 MB from all outsiders, and 17 MB from a member |
 | a space of 80 children, full of tiny objects | 474 MiB | 8 MiB |
 | thumbnails of small files that decode to 160 MiB | 574 MiB | 154 MiB |
+| a member names 12,000 signers, each with 32 keys | 300 MiB | 125 MiB |
 
-The first three of those last five were first measured on a release build, and all five again on two cores.
+The three rows about pushed events were first measured on a release build. They and the next two were measured again on two cores.
+The last row's second figure is from a release build.
 
 The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0ddd5`.
 
@@ -91,6 +93,13 @@ The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0dd
   server's own events have an allowance apart from those that it passes on.
 - **Features that were written beside the budgets were not under them.** The summary of a space parsed contents into trees, two thumbnails
   were decoded at once and then copied to be turned, and nothing limited how often a peer could fill an inbox. Each was found by trying it.
+- **A member could grow the key store as a stranger once had.** A signer's keys are fetched before the signature can be checked, and were
+  kept for good since a member had named it. Keeping only the keys of the room's own servers would not help, because a member can push
+  joins under any number of names. So there is one rate for all the keys that we begin to keep. A witness's word is outside it: to
+  forget an honest one's could let a liar's pass.
+- **Our attackers gave up at their first refusal.** Eight members who kept pushing joins at one server delayed its messages to another
+  by 5.4 s. That one pulled the flood until it had too many heads, gave up, and still waited 4 s for the next page before it asked for
+  the one parent that it lacked. Now it asks within a second.
 - **Telling a member from a stranger looked through every room,** once for each message to a device. A cache hid that in one place.
   An index of each server's rooms replaced it everywhere (`20e2eda`).
 - **Lowering the default size of an answer broke nothing that a test could see,** though three new features expected megabytes. We found them by reading.

@@ -10,7 +10,7 @@ Property tests and 55,000 mutated requests had found no panic, but they are blin
 |---|---|
 | More property tests | They stay, and run with every test. They reach only what their generators think of. |
 | A target for each parser | There are dozens, and most are derived by serde. |
-| Five libFuzzer targets, one of which is a whole server | Chosen. They are in `fuzz/`, outside the workspace, so the ordinary build does not pay for them. |
+| Six libFuzzer targets, one of which is a whole server | Chosen. They are in `fuzz/`, outside the workspace, so the ordinary build does not pay for them. |
 
 ## The choice
 
