@@ -79,6 +79,19 @@ The last row's second figure is from a release build.
 
 The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0ddd5`.
 
+### What it cost a join
+
+Nothing that we can measure, except perhaps with dead servers. These are release builds on quiet machines of 8 cores, before any of this
+work and after nearly all of it. Much else changed in between, so the gains are not the budgets'. The referee ran once in each form.
+
+| | time to speak at `736b8f4` | after | full state at `736b8f4` | after |
+|---|---|---|---|---|
+| `lone-join` | 1.53 to 1.71 s | 1.51 to 1.64 s | 23 to 29 s | 22 to 27 s |
+| the referee, plain, with a late surprise, and with hidden servers | 0.1 to 0.4 s | 0.05 to 0.06 s | 34 to 41 s | 23 to 30 s |
+| the referee, with 30% of the servers dead | within that range | **0.51 s** | within that range | 28 s |
+
+A join waits 400 ms for the keys of its answer, which only their owners may now supply. That would account for the 0.51 s, but we have not confirmed it.
+
 ## What failed
 
 - **Auth chains first shared their turns with joins.** A join in the attacked room then took 12 s, since the sockets swallow megabytes
@@ -99,7 +112,7 @@ The commits are `5e5f89e`, `ccf11e7`, `fc61f83`, `7ce926d`, `a29f5d7` and `ff0dd
   forget an honest one's could let a liar's pass.
 - **Our attackers gave up at their first refusal.** Eight members who kept pushing joins at one server delayed its messages to another
   by 5.4 s. That one pulled the flood until it had too many heads, gave up, and still waited 4 s for the next page before it asked for
-  the one parent that it lacked. Now it asks within a second.
+  the one parent that it lacked. Now it asks as soon as the pull has ended.
 - **Telling a member from a stranger looked through every room,** once for each message to a device. A cache hid that in one place.
   An index of each server's rooms replaced it everywhere (`20e2eda`).
 - **Lowering the default size of an answer broke nothing that a test could see,** though three new features expected megabytes. We found them by reading.

@@ -46,7 +46,8 @@ We then planted the surviving bugs again, one at a time, in a build of `072d9dc`
 | the sync before an acknowledgement | `what_was_acknowledged_to_a_client_or_a_peer_survives_a_loss_of_power`, and the lab: `saved` was broken by one `power-loss` |
 | the signature check on `/send` | the lab: `converge` was broken by four events of an `impersonation` |
 
-The same lab run kept every promise with no bug planted. The bugs in what leaves are under [one way out](one-way-out.md).
+The same lab run kept every promise with no bug planted. All were planted once more on a later build, and the same tests caught them.
+The bugs in what leaves are under [one way out](one-way-out.md).
 
 ## What failed
 
