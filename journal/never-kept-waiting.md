@@ -17,6 +17,7 @@ The rule is that **a third server may delay only its own events.**
 | every change of state | a dead one, whose event the room had built on and whose key nobody had | Once the search for the key has failed, we ask for the state before the event's children. |
 | a newcomer's first words | a neighbour or a delegate that did not pass them on | During partial state we push to each server ourselves, if there are no more than 256. |
 | the same | a resident that left servers off its list | Up to three Wade witnesses are [asked for theirs](../docs/extensions.md). |
+| two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, again up to 256. |
 | an event that we push ourselves | a delegate that had the peer's earlier events, and reports only when its slowest peer has answered | We take those back, and push them too. |
 | a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
 

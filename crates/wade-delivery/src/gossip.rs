@@ -74,6 +74,11 @@ pub struct Route {
 }
 
 impl Route {
+    /// Whether gossip has no part in it.
+    pub(crate) fn is_direct(&self) -> bool {
+        self.entries.is_empty() && self.gossiped.is_empty() && self.presumed.is_empty()
+    }
+
     pub(crate) fn reaches(&self, server: &ServerName) -> bool {
         self.gossiped.contains(server) || self.presumed.contains(server)
     }

@@ -7,6 +7,7 @@
 
 mod delegates;
 mod doubts;
+mod fallback;
 mod link;
 mod links;
 mod load;
@@ -69,8 +70,9 @@ pub struct Parts {
     pub rosters: Rosters,
     pub inbox: Inbox,
     pub edus: EduQueue,
-    /// During partial state, in a room with up to this many other servers, we push to each ourselves.
-    pub newcomer_pushes_up_to: usize,
+    /// In a room with up to this many other servers, we push to each ourselves when we cannot wait
+    /// for others to pass our events on.
+    pub push_to_all_up_to: usize,
 }
 
 impl Delivery {
@@ -87,7 +89,7 @@ impl Delivery {
                 rooms.clone(),
                 gossip,
                 delegates.clone(),
-                parts.newcomer_pushes_up_to,
+                parts.push_to_all_up_to,
                 inputs.clone(),
             ),
         );
@@ -135,7 +137,7 @@ async fn follow(
     rooms: Rooms,
     gossip: Gossip,
     delegates: Delegates,
-    newcomer_pushes_up_to: usize,
+    push_to_all_up_to: usize,
     inputs: mpsc::Sender<Input>,
 ) {
     loop {
@@ -143,15 +145,12 @@ async fn follow(
             let status = room.status();
             let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
             let Status { outbox_end: end, destinations, state, .. } = status;
-            // It takes seconds to find out that a server has failed to pass an event on, and a
-            // newcomer's first words cannot wait for that (journal/never-kept-waiting.md).
-            let news = if state.is_partial()
-                && destinations.servers().nth(newcomer_pushes_up_to).is_none()
-            {
-                News { end, destinations, ..News::default() }
-            } else {
-                News { end, destinations, route, carriage }
-            };
+            let may_push_to_all = destinations.servers().nth(push_to_all_up_to).is_none();
+            let news = News { end, destinations, route, carriage, may_push_to_all };
+            // A newcomer's first words cannot wait even for the fallback, since the join has taken
+            // much of their time (journal/never-kept-waiting.md).
+            let news =
+                if may_push_to_all && state.is_partial() { news.pushed_to_all() } else { news };
             if inputs.send(Input::Room(room.id().to_owned(), news)).await.is_err() {
                 return;
             }

@@ -75,8 +75,9 @@ pub struct Settings {
     pub rejoin_after: Duration,
     /// In a room with more other servers than this, Wade servers pass events on for each other.
     pub relay_above: usize,
-    /// In a room with up to this many other servers, a newcomer pushes its events to each itself.
-    pub newcomer_pushes_up_to: usize,
+    /// In a room with up to this many other servers, we push to each ourselves when we cannot wait
+    /// for others to pass our events on.
+    pub push_to_all_up_to: usize,
     pub rate_limits: RateLimits,
 }
 
@@ -200,7 +201,7 @@ impl Federation {
             rosters,
             inbox: inbox.clone(),
             edus: features.edu_queue,
-            newcomer_pushes_up_to: settings.newcomer_pushes_up_to,
+            push_to_all_up_to: settings.push_to_all_up_to,
         };
         let (delivery, delegate_service) = Delivery::start(parts).await?;
         let (delegation, streams) = (Delegation(well_known), Streams::new());

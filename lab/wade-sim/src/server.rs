@@ -43,6 +43,7 @@ pub(crate) enum Manner {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Thresholds {
     pub relay_above: usize,
+    pub push_to_all_up_to: usize,
     pub chunks_above: usize,
 }
 
@@ -73,7 +74,7 @@ impl Server {
     pub(crate) fn new(
         host: Host,
         manner: Manner,
-        Thresholds { relay_above, chunks_above }: Thresholds,
+        Thresholds { relay_above, push_to_all_up_to, chunks_above }: Thresholds,
         network: &Network,
         folder: &Path,
     ) -> Result<Self> {
@@ -88,7 +89,7 @@ impl Server {
             registration.mode = 'open'
             limits.rate_limits = false
             federation.relay_above = {relay_above}
-            federation.newcomer_pushes_up_to = {relay_above}
+            federation.push_to_all_up_to = {push_to_all_up_to}
             federation.chunks_above = {chunks_above}
             federation.extensions = {}
             federation.repair = {}",

@@ -15,6 +15,7 @@ use wade_store::Cursors;
 use super::{
     delegates::{Fate, Finding},
     doubts::{Doubts, Subject},
+    fallback::{self, Fallback},
     link::Outcome,
     links::{Contents, Intervals, Links},
     load::Share,
@@ -77,6 +78,7 @@ pub(super) struct Machine {
 
 struct Room {
     outbox: Outbox,
+    fallback: Fallback,
     /// One save at a time, so that a slow disk gathers cursors instead of commits.
     is_saving: bool,
     is_consigning: bool,
@@ -85,6 +87,7 @@ struct Room {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
+    CheckEntries,
     Consign,
     Save,
 }
@@ -106,7 +109,9 @@ impl Machine {
         match input {
             Input::Room(id, news) => {
                 let new = || Room::new(&self.us, Cursors::default());
-                let outbox = &mut self.rooms.entry(id.clone()).or_insert_with(new).outbox;
+                let Room { outbox, fallback, .. } =
+                    self.rooms.entry(id.clone()).or_insert_with(new);
+                let news = fallback.hear(news);
                 let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);
@@ -161,6 +166,11 @@ impl Machine {
     fn do_chore(&mut self, now: Instant, chore: Chore, id: OwnedRoomId) {
         let Some(room) = self.rooms.get_mut(&id) else { return };
         match chore {
+            Chore::CheckEntries => {
+                let concerned =
+                    room.fallback.check(&room.outbox).map(|news| room.outbox.hear(news));
+                self.review(now, &id, concerned.unwrap_or_default());
+            }
             Chore::Save => {
                 room.outbox.take_has_moved();
                 self.effects.push_back(Effect::Save(id, room.outbox.cursors().clone()));
@@ -175,7 +185,8 @@ impl Machine {
         }
     }
 
-    /// Sees to whatever `peers` need, and to saving the cursors if any has moved.
+    /// Sees to whatever `peers` need, to watching the entries to gossip, and to saving the cursors
+    /// if any has moved.
     fn review(
         &mut self,
         now: Instant,
@@ -198,6 +209,9 @@ impl Machine {
                     self.chores.insert((at, Chore::Consign, id.clone()));
                 }
             }
+        }
+        if room.fallback.start_waiting(&room.outbox) {
+            self.chores.insert((now + fallback::CHECK_INTERVAL, Chore::CheckEntries, id.clone()));
         }
         if !room.is_saving && room.outbox.take_has_moved() {
             room.is_saving = true;
@@ -284,7 +298,7 @@ impl Machine {
 
 impl Room {
     fn new(us: &OwnedServerName, cursors: Cursors) -> Self {
-        let outbox = Outbox::new(us.clone(), cursors);
-        Self { outbox, is_saving: false, is_consigning: false, consigned_at: None }
+        let (outbox, fallback) = (Outbox::new(us.clone(), cursors), Fallback::default());
+        Self { outbox, fallback, is_saving: false, is_consigning: false, consigned_at: None }
     }
 }

@@ -18,12 +18,20 @@ use crate::{gossip::Route, roster::Servers, transaction::MAX_PDUS};
 const SMALL_ROOM: usize = 32;
 
 /// What a room's last commit left, and the ways that are open.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct News {
     pub(super) end: OutboxIndex,
     pub(super) destinations: Destinations,
     pub(super) route: Route,
     pub(super) carriage: DelegateUse,
+    /// Whether the room is small enough for us to do without gossip and delegates if need be.
+    pub(super) may_push_to_all: bool,
+}
+
+impl News {
+    pub(super) fn pushed_to_all(self) -> Self {
+        Self { route: Route::default(), carriage: DelegateUse::ForNobody, ..self }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -118,6 +126,12 @@ impl Outbox {
             self.advance(&name, self.cursor(&self.us).min(self.news.end));
             concerned.push(name);
         }
+        if matches!(self.news.carriage, DelegateUse::ForNobody) {
+            for peer in Vec::from_iter(self.consigned.keys().cloned()) {
+                self.recall(&peer);
+                concerned.push(peer);
+            }
+        }
         concerned
     }
 
@@ -139,6 +153,11 @@ impl Outbox {
                 Next::Nothing
             }
         }
+    }
+
+    /// Whether `peer` has yet to take something that lies before `end`.
+    pub(super) fn owes_before(&self, peer: &ServerName, end: OutboxIndex) -> bool {
+        self.news.destinations.owed(peer, self.cursor(peer)..end).is_some()
     }
 
     /// The first stretch to push to `peer` ourselves.

@@ -32,6 +32,7 @@ struct Story {
     saved: Vec<(OwnedRoomId, Cursors)>,
     route: Route,
     carriage: DelegateUse,
+    may_push_to_all: bool,
     /// The effects that have to do with delegates.
     others: Vec<Effect>,
 }
@@ -63,6 +64,7 @@ impl Story {
             saved,
             route: Route::default(),
             carriage: DelegateUse::ForNobody,
+            may_push_to_all: false,
             others: Vec::new(),
         }
     }
@@ -78,6 +80,7 @@ impl Story {
             destinations: destinations.collect(),
             route: self.route.clone(),
             carriage: self.carriage.clone(),
+            may_push_to_all: self.may_push_to_all,
         };
         self.machine.handle(self.now, Input::Room(room, news));
     }
@@ -299,6 +302,30 @@ fn when_the_gossip_ends_everybody_is_sent_the_rest_even_after_a_restart() {
     assert_eq!(story.outbox(3, &peers), sent("a", 2..3));
     story.route = Route::default();
     assert_eq!(story.outbox(3, &peers), sent("b", 2..3));
+}
+
+#[test]
+fn while_an_entry_to_the_gossip_is_late_everybody_is_pushed_to() {
+    let (mut story, peers) = (Story::new(), ["prompt", "silent", "far"]);
+    (story.route, story.may_push_to_all) = (route(&["prompt", "silent"], &["far"]), true);
+    story.outbox(1, &peers);
+    story.wait(SECOND / 2);
+    story.answer("prompt", Taken);
+    story.answer("silent", Taken);
+    assert_eq!(story.wait(10 * SECOND), []);
+
+    story.outbox(2, &peers);
+    story.wait(SECOND / 2);
+    story.answer("prompt", Taken);
+    assert_eq!(story.wait(SECOND / 2), sent("far", 1..2));
+
+    story.answer("far", Taken);
+    story.answer("silent", Taken);
+    story.wait(SECOND);
+    let mut pushed_to = story.outbox(3, &peers);
+    pushed_to.extend(story.wait(SECOND / 2));
+    pushed_to.sort_by_key(|(peer, _)| peer.clone());
+    assert_eq!(pushed_to, [sent("prompt", 2..3), sent("silent", 2..3)].concat());
 }
 
 #[test]

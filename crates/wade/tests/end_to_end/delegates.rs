@@ -28,7 +28,7 @@ struct Scene {
 pub(crate) async fn wade_in_large_rooms(world: &World) -> Member {
     let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
     server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
-    server.set("federation.newcomer_pushes_up_to", 0);
+    server.set("federation.push_to_all_up_to", 0);
     Member::of(server.started().await, gate).await
 }
 

@@ -30,7 +30,7 @@ impl Scene {
         let member = async |_| {
             let (mut server, gate) = world.behind_a_gate(Speaks::Wade);
             server.set("federation.relay_above", 0).set("federation.catch_up_wait_ms", 0);
-            server.set("federation.newcomer_pushes_up_to", 0);
+            server.set("federation.push_to_all_up_to", 0);
             held.iter().for_each(|pattern| gate.hold(pattern));
             Member::of(server.started().await, gate).await
         };
