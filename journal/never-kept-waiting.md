@@ -15,11 +15,23 @@ The rule is that **a third server may delay only its own events.**
 |---|---|---|
 | every reader | one that had an ancestor of the next message, or the key to it | A message is [shown early](showing-messages-early.md) after 1.5 s, whatever it waits for. |
 | every change of state | a dead one, whose event the room had built on and whose key nobody had | Once the search for the key has failed, we ask for the state before the event's children. |
-| a newcomer's first words | a neighbour or a delegate that did not pass them on | During partial state we push to each server ourselves, if there are no more than 256. |
+| a newcomer's first words | a neighbour or a delegate that did not pass them on | During partial state we push to each server ourselves, if there are no more than 512. |
 | the same | a resident that left servers off its list | Up to three Wade witnesses are [asked for theirs](../docs/extensions.md). |
-| two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, again up to 256. |
+| two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, again up to 512. |
 | an event that we push ourselves | a delegate that had the peer's earlier events, and reports only when its slowest peer has answered | We take those back, and push them too. |
 | a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
+
+## Pushing to all
+
+Gossip and delegates are there to save the sender's uplink, and it takes seconds to find out that one of them has failed. In a room
+of hundreds the sender can afford to do without them for a moment: we start a cold transaction every 0.75 ms on two cores, so 512 take
+0.4 s. The limit was 256 at first. Then in `chaos` (seed 8001, 330 servers) a newcomer's first message reached a plain peer after
+3.5 s, during a partition. That fits the 3 s that a delegate has to answer, though we had no log to prove it.
+
+If every server of an overloaded room pushed to all, that would be the end of it. So a neighbour also has three times as long as the
+quickest of them took last: neighbours that slow down together are waited for, and one that falls silent is not.
+
+In a room of more than 512 servers both waits remain.
 
 ## Passing a missing event
 

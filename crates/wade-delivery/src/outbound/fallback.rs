@@ -8,11 +8,17 @@ use std::time::Duration;
 
 use wade_rooms::OutboxIndex;
 
-use super::outbox::{News, Outbox};
+use super::{
+    links::Links,
+    outbox::{News, Outbox},
+};
 
 /// Time for a cold request that has the other side fetch our key. An event waits for less than two
 /// of these before it is pushed to everybody.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(700);
+const SHORTEST_WAIT: Duration = Duration::from_millis(700);
+/// When even the quickest entry is slow the room is overloaded, and pushing to all would add to
+/// that. So the entries have this many times as long as the quickest took last.
+const ALLOWANCE: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -30,14 +36,15 @@ impl Fallback {
         self.news_to_act_on()
     }
 
-    /// Says whether [`Self::check`] must be called after [`CHECK_INTERVAL`].
-    pub(super) fn start_waiting(&mut self, outbox: &Outbox) -> bool {
-        let has_cause = self.is_in_use || self.is_late(outbox, self.news.end);
-        let is_needed = self.awaited.is_none() && self.is_possible() && has_cause;
-        if is_needed {
-            self.awaited = Some(self.news.end);
+    /// After how long [`Self::check`] must be called, if it must be and that is news.
+    pub(super) fn start_waiting(&mut self, outbox: &Outbox, links: &Links) -> Option<Duration> {
+        let has_cause = || self.is_in_use || self.is_late(outbox, self.news.end);
+        if self.awaited.is_some() || !self.is_possible() || !has_cause() {
+            return None;
         }
-        is_needed
+        self.awaited = Some(self.news.end);
+        let quickest = self.news.route.entries.iter().filter_map(|it| links.last_took(it)).min();
+        Some(SHORTEST_WAIT.max(ALLOWANCE * quickest.unwrap_or_default()))
     }
 
     /// Gives the news that the outbox is to act on, if the fallback begins or ends now.

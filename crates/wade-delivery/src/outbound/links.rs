@@ -66,6 +66,9 @@ struct Peer {
     edus_went_after_shares: bool,
     is_sending_edus: bool,
     wronged: Option<Instant>,
+    last_started: Option<Instant>,
+    /// How long it took over the last transaction that it took.
+    last_took: Option<Duration>,
 }
 
 impl Links {
@@ -84,6 +87,10 @@ impl Links {
         self.peers.get(name).is_some_and(|Peer { link, wronged, .. }| {
             link.is_failing() || wronged.is_some_and(|at| now < at + WRONG_REMEMBERED)
         })
+    }
+
+    pub(super) fn last_took(&self, name: &ServerName) -> Option<Duration> {
+        self.peers.get(name)?.last_took
     }
 
     pub(super) fn was_wronged(&mut self, now: Instant, name: OwnedServerName) {
@@ -165,6 +172,9 @@ impl Links {
 
     pub(super) fn end(&mut self, now: Instant, name: &OwnedServerName, outcome: Outcome) -> Ending {
         let Some(peer) = self.peers.get_mut(name) else { return Ending::default() };
+        if matches!(outcome, Outcome::Taken) {
+            peer.last_took = peer.last_started.map(|started| now - started);
+        }
         let ending = peer.link.end(now, outcome);
         let was_sending_edus = mem::take(&mut peer.is_sending_edus);
         if let Some(until) = ending.backoff_until {
@@ -210,6 +220,7 @@ impl Peer {
         now: Instant,
         mut owed: impl FnMut(&OwnedRoomId) -> Option<Range<OutboxIndex>>,
     ) -> Option<Contents> {
+        self.last_started = Some(now);
         self.shares.retain(|share| !share.has_expired(now));
         let gives_way =
             mem::take(&mut self.was_sent_our_own) && (!self.shares.is_empty() || self.has_edus);

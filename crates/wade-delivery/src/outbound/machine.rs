@@ -15,7 +15,7 @@ use wade_store::Cursors;
 use super::{
     delegates::{Fate, Finding},
     doubts::{Doubts, Subject},
-    fallback::{self, Fallback},
+    fallback::Fallback,
     link::Outcome,
     links::{Contents, Intervals, Links},
     load::Share,
@@ -210,8 +210,8 @@ impl Machine {
                 }
             }
         }
-        if room.fallback.start_waiting(&room.outbox) {
-            self.chores.insert((now + fallback::CHECK_INTERVAL, Chore::CheckEntries, id.clone()));
+        if let Some(wait) = room.fallback.start_waiting(&room.outbox, &self.links) {
+            self.chores.insert((now + wait, Chore::CheckEntries, id.clone()));
         }
         if !room.is_saving && room.outbox.take_has_moved() {
             room.is_saving = true;

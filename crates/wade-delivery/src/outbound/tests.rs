@@ -309,15 +309,15 @@ fn while_an_entry_to_the_gossip_is_late_everybody_is_pushed_to() {
     let (mut story, peers) = (Story::new(), ["prompt", "silent", "far"]);
     (story.route, story.may_push_to_all) = (route(&["prompt", "silent"], &["far"]), true);
     story.outbox(1, &peers);
-    story.wait(SECOND / 2);
+    story.wait(SECOND / 10);
     story.answer("prompt", Taken);
     story.answer("silent", Taken);
     assert_eq!(story.wait(10 * SECOND), []);
 
     story.outbox(2, &peers);
-    story.wait(SECOND / 2);
+    story.wait(SECOND / 10);
     story.answer("prompt", Taken);
-    assert_eq!(story.wait(SECOND / 2), sent("far", 1..2));
+    assert_eq!(story.wait(SECOND), sent("far", 1..2));
 
     story.answer("far", Taken);
     story.answer("silent", Taken);
@@ -326,6 +326,19 @@ fn while_an_entry_to_the_gossip_is_late_everybody_is_pushed_to() {
     pushed_to.extend(story.wait(SECOND / 2));
     pushed_to.sort_by_key(|(peer, _)| peer.clone());
     assert_eq!(pushed_to, [sent("prompt", 2..3), sent("silent", 2..3)].concat());
+}
+
+#[test]
+fn entries_that_all_grow_slow_together_are_waited_for() {
+    let (mut story, peers) = (Story::new(), ["a", "b", "far"]);
+    (story.route, story.may_push_to_all) = (route(&["a", "b"], &["far"]), true);
+    for end in 1..=6 {
+        let mut pushed = story.outbox(end, &peers);
+        pushed.extend(story.wait(SECOND / 4 * (1 << end)));
+        pushed.extend([story.answer("a", Taken), story.answer("b", Taken)].concat());
+        pushed.extend(story.wait(60 * SECOND));
+        assert!(pushed.iter().all(|(peer, _)| peer != "far"), "{pushed:?}");
+    }
 }
 
 #[test]

@@ -240,7 +240,7 @@ impl Federation {
             rejoin_after: Duration::from_secs(rejoin_after_s.map_or(240, |s| s.get().into())),
             rate_limits,
             relay_above: source.take("federation.relay_above")?.unwrap_or(32),
-            push_to_all_up_to: source.take("federation.push_to_all_up_to")?.unwrap_or(256),
+            push_to_all_up_to: source.take("federation.push_to_all_up_to")?.unwrap_or(512),
             extension_mode: match source.take("federation.extensions")? {
                 Some(false) => wade_federation::ExtensionMode::Plain,
                 Some(true) | None => wade_federation::ExtensionMode::Extended,

@@ -69,7 +69,7 @@ impl World {
         let relay_above = [0, count - 2, 32][rng.random_range(..3_usize)];
         let chunks_above = [0, 4, 255][rng.random_range(..3_usize)];
         // In half of the rooms nothing takes the place of gossip, as in one of thousands of servers.
-        let push_to_all_up_to = if count % 2 == 0 { 0 } else { 256 };
+        let push_to_all_up_to = if count % 2 == 0 { 0 } else { 512 };
         let thresholds = Thresholds { relay_above, push_to_all_up_to, chunks_above };
         tracing::info!("{thresholds:?} {twists:?}");
         let server = |host, manner| {
