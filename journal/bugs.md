@@ -56,3 +56,5 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | |
 | simulator, with forgeries | What partial state had rejected stayed hidden if we joined again before the state was full. | `a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin` | |
 | the same | What full state had rejected was accepted by the partial state of a later join, and never withdrawn. | `what_full_state_has_rejected_is_not_shown_after_a_rejoin` | |
+| simulator, with crashes | A resident saved a joiner's key after its join, and after a crash nobody could verify that join. | | |
+| `wild`, seeds 30, 42 and 47 | A user left during partial state and came back. History from before the first join was then checked against that partial state, and showed forged events. | `history_from_before_a_participation_that_never_had_full_state_is_checked_by_the_next` | "rooms: check history by the next full state if a participation never had one" |

@@ -5,7 +5,7 @@ use serde_json::json;
 use wade_store::StreamPosition;
 
 use super::{
-    latecomers::{MALLORY, ada_joins, chatter, follow, room as small_room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room as small_room},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
@@ -120,6 +120,26 @@ fn history_that_was_fetched_during_partial_state_is_withdrawn_if_full_state_reje
         Vec::from_iter(model.order.iter().filter(|id| !model[*id].accepted).cloned());
     rejected.sort();
     assert_eq!(withdrawn(&server), rejected);
+}
+
+#[test]
+fn history_from_before_a_participation_that_never_had_full_state_is_checked_by_the_next() {
+    let mut model = room();
+    a_ban_defied(&mut model);
+    let mut server = ada_joins(&mut model);
+    let before_the_join = Vec::from(&model.order[..model.order.len() - 1]);
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+    server.join(&model, &join);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model);
+
+    let shown = server.shown(Display::Quiet);
+    for id in &before_the_join {
+        assert_eq!(shown.contains(id), model[id].accepted, "event {}", model.number(id));
+    }
 }
 
 #[test]

@@ -61,12 +61,23 @@ impl Engine {
         participation: u32,
         disowned: &'a [OwnedEventId],
     ) -> Result<BackfillAuth<'a>> {
+        let own = self.state_at_start_of(participation)?;
+        // One that ended under partial state never learned who was banned. A later one knows.
+        let mut best = own;
+        for later in participation + 1..=self.log.participation() {
+            if best.is_none_or(|state| state.is_partial()) {
+                best = self.state_at_start_of(later)?;
+            }
+        }
+        let [at_join, best] = [own, best].map(|it| it.map_or(State::EMPTY, RoomState::known));
+        let (lineage, (states, is_allowed)) = (Lineage::of(best, REACH), Default::default());
+        Ok(BackfillAuth { at_join, states, lineage, disowned, is_allowed })
+    }
+
+    fn state_at_start_of(&mut self, participation: u32) -> Result<Option<RoomState>> {
         let first = self.buffer.log_row(LogIndex::start_of(participation))?;
         let first = first.map(|row| self.buffer.meta(row.event)).transpose()?;
-        let state = first.and_then(|first| first.state_before());
-        let at_join = state.map_or(State::EMPTY, RoomState::known);
-        let (lineage, (states, is_allowed)) = (Lineage::of(at_join, REACH), Default::default());
-        Ok(BackfillAuth { at_join, states, lineage, disowned, is_allowed })
+        Ok(first.and_then(|first| first.state_before()))
     }
 
     /// Checks `event` and its auth chain, oldest first, so that a forged chain fails at its first
