@@ -90,7 +90,13 @@ impl Picture {
         self.since = text(&sync["next_batch"]);
         let [joined, left] =
             ["join", "leave"].map(|section| sync["rooms"][section].get(&world.room));
-        let Some(entry) = joined.or(left) else { return Ok(()) };
+        let Some(entry) = joined.or(left) else {
+            // A user whose join lost in resolution can go from `join` straight to one of these.
+            if ["invite", "knock"].iter().any(|it| sync["rooms"][it].get(&world.room).is_some()) {
+                (self.is_joined, self.is_partial, self.joined_members) = (false, false, None);
+            }
+            return Ok(());
+        };
         tracing::debug!("{} syncs {}", me.client.id, sync["rooms"]);
         // A room that a client comes back to starts afresh, as a new one does.
         if joined.is_some() && !self.is_joined {

@@ -4,6 +4,8 @@ mod members;
 mod record;
 mod saved;
 mod shown;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

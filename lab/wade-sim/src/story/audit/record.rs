@@ -1,7 +1,7 @@
 //! Every event that was ever made, who still holds it, and what an independent resolution makes of it.
 //!
-//! The events are read from the disks, those that were lost included. Nothing else is: verdicts and
-//! states come from the lab's oracle, which shares no code with the server.
+//! The events are read from the disks, those that were lost included. So is whose keys each has.
+//! Verdicts and states come from the lab's oracle, which shares no code with the server.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use crate::{
     disk::Events,
     network::Host,
     pdu::{MEMBER, Pdu},
-    server::Manner,
+    server::{Manner, Server},
     story::world::World,
 };
 
@@ -36,7 +36,8 @@ pub(super) enum Fate {
     /// It must spread, but an ancestor is lost, so it need not be shown or counted (limit 1).
     CutOff,
     /// Nothing is demanded, because every copy is destroyed (limit 1), or only other homeservers
-    /// have one (limit 4), or its server signed it for a handshake that was never finished.
+    /// have one (limit 4), or nobody can check its signature any more (ruling 4), or its server
+    /// signed it for a handshake that was never finished.
     Lost,
 }
 
@@ -58,8 +59,17 @@ pub(super) struct Record {
 
 impl Record {
     pub(super) fn read(world: &World) -> Result<Self> {
-        let (mut pdus, mut copies) = gather(world)?;
-        let oracle = WholeRoom::new(&world.version, pdus.values().map(|pdu| pdu.json.clone()))?;
+        let (pdus, copies) = gather(world)?;
+        Self::new(&world.version, pdus, copies, &Hosts::of(world)?)
+    }
+
+    pub(super) fn new(
+        version: &str,
+        mut pdus: BTreeMap<Id, Pdu>,
+        mut copies: Copies,
+        hosts: &Hosts,
+    ) -> Result<Self> {
+        let oracle = WholeRoom::new(version, pdus.values().map(|pdu| pdu.json.clone()))?;
         let cited: BTreeSet<Id> = pdus.values().flat_map(Pdu::cited).collect();
         let (mut entries, mut order) = (BTreeMap::<Id, Entry>::new(), Vec::new());
         for (id, verdict) in oracle.events() {
@@ -69,13 +79,14 @@ impl Record {
             let holders = BTreeMap::from_iter(copies.iter().map(|copy| (copy.host, copy.holding)));
             let is_origin = |host| pdu.origin() == Some(host);
             let passes_it_on = |&host: &Host| {
-                world.servers[host].manner != Manner::Passive
-                    || is_origin(host) && !world.is_rogue(host)
+                !hosts.passive.contains(&host) || is_origin(host) && hosts.rogue != Some(host)
             };
             let is_unfinished = pdu.kind == MEMBER
                 && !cited.contains(&id)
                 && holders.keys().all(|&host| is_origin(host));
-            let fate = if is_unfinished || !holders.keys().any(passes_it_on) {
+            let is_unverifiable = pdu.origin().is_some_and(|it| hosts.is_key_destroyed(it))
+                && hosts.members.iter().any(|it| holders.get(it) != Some(&Holding::Stored));
+            let fate = if is_unfinished || is_unverifiable || !holders.keys().any(passes_it_on) {
                 Fate::Lost
             } else if pdu.cited().all(|id| entries[&id].fate == Fate::Sound) {
                 Fate::Sound
@@ -119,6 +130,27 @@ impl Record {
             }
         }
         reached
+    }
+
+    /// Whether a join of `user` lost in resolution, so that they had to join again.
+    pub(super) fn had_to_join_again(&self, user: &str) -> Result<bool> {
+        let is_join = |it: &Entry| it.verdict == Verdict::Accepted && it.pdu.is_join_of(user);
+        for Entry { pdu, .. } in self.entries().filter(|it| is_join(it)) {
+            let earlier = self.ancestry(pdu.prev_events.iter().copied());
+            if earlier.into_iter().any(|id| is_join(&self[id]))
+                && self.membership(&self.state_before(pdu)?, user) != "join"
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What comes before all of `leaves` that some server still has. A message beside any one of
+    /// them may be soft-failed. `None` if no server has one.
+    pub(super) fn before_all(&self, leaves: &[&Pdu]) -> Option<BTreeSet<Id>> {
+        let held = leaves.iter().filter(|leave| !self[leave.id()].holders.is_empty());
+        held.map(|leave| self.ancestry([leave.id()])).reduce(|these, those| &these & &those)
     }
 
     pub(super) fn state_before(&self, pdu: &Pdu) -> Result<NamedState> {
@@ -173,11 +205,52 @@ impl Index<Id> for Record {
     }
 }
 
+/// What it depends on, beside its copies, whether an event can spread.
+#[derive(Default)]
+pub(super) struct Hosts {
+    pub passive: BTreeSet<Host>,
+    pub rogue: Option<Host>,
+    /// The living servers whose users are shown the room.
+    pub members: BTreeSet<Host>,
+    /// The dead servers whose key was on a disk that is lost.
+    pub keys_lost: BTreeSet<Host>,
+    /// The servers whose key is on a disk that is still in use.
+    pub keys_kept: BTreeSet<Host>,
+}
+
+impl Hosts {
+    fn of(world: &World) -> Result<Self> {
+        let passive = world.servers.iter().filter(|server| server.manner == Manner::Passive);
+        let members = world.living().filter(|person| person.picture.borrow().is_joined);
+        let mut hosts = Self {
+            passive: passive.map(|server| server.host).collect(),
+            rogue: world.rogue.as_ref().map(|rogue| rogue.host),
+            members: members.map(|person| person.client.host).collect(),
+            ..Self::default()
+        };
+        if world.servers.iter().any(Server::is_destroyed) {
+            for server in &world.servers {
+                hosts.keys_kept.extend(server.disk().first_hand_keys()?);
+                for disk in server.lost_disks() {
+                    hosts.keys_lost.extend(disk.first_hand_keys()?);
+                }
+            }
+            hosts.keys_lost.retain(|&it| world.servers.get(it).is_some_and(Server::is_destroyed));
+        }
+        Ok(hosts)
+    }
+
+    /// It takes a lost disk. A key that servers merely failed to save excuses nothing.
+    fn is_key_destroyed(&self, host: Host) -> bool {
+        self.keys_lost.contains(&host) && !self.keys_kept.contains(&host)
+    }
+}
+
 /// An event on a disk that is still in use.
-struct Surviving {
-    host: Host,
-    holding: Holding,
-    content: Value,
+pub(super) struct Surviving {
+    pub host: Host,
+    pub holding: Holding,
+    pub content: Value,
 }
 
 type Copies = BTreeMap<Id, Vec<Surviving>>;

@@ -46,20 +46,27 @@ pub(super) fn check_receipts(world: &World, record: &Record) -> Result<()> {
 /// By the graph, those are all that are not ancestors of a join that it made through a resident,
 /// except for the messages of a branch that forked long before such a join (limit 2). By the clock,
 /// they are also all that were sent once `person` was in for good.
-pub(super) fn owed_to<'a>(world: &World, record: &'a Record, person: &Person) -> Vec<&'a Entry> {
+pub(super) fn owed_to<'a>(
+    world: &World,
+    record: &'a Record,
+    person: &Person,
+) -> Result<Vec<&'a Entry>> {
     let joins = world.network.joins_sent_by(person.client.host);
     let joins = Vec::from_iter(joins.into_iter().filter_map(|id| record.get(id)));
     let mut excused = record.ancestry(joins.iter().map(|join| join.pdu.id()));
     for join in joins {
         excused.extend(on_old_branches(record, &join.pdu));
     }
-    if let Some(since) = person.settled_since(world) {
+    if let Some(mut since) = person.settled_since(world) {
+        if record.had_to_join_again(&person.client.id)? {
+            since = person.joins.borrow().last().copied().unwrap_or(since);
+        }
         for receipt in world.receipts.borrow().iter().filter(|it| it.asked >= since) {
             excused.remove(&receipt.event);
         }
     }
     let is_owed = |entry: &&Entry| entry.fate != Fate::Lost && !excused.contains(&entry.pdu.id());
-    record.entries().filter(is_owed).collect()
+    Ok(record.entries().filter(is_owed).collect())
 }
 
 /// The messages that descend from nothing within [`LONG_BEFORE`] generations of `join`.
@@ -88,7 +95,7 @@ pub(super) async fn check_held(
     let host = person.client.host;
     let asker = room.servers().into_iter().find(|&other| other != host);
     let is_receipt = |id| world.receipts.borrow().iter().any(|it| it.event == id);
-    for Entry { pdu, fate, holders, .. } in owed_to(world, record, person) {
+    for Entry { pdu, fate, holders, .. } in owed_to(world, record, person)? {
         // These were promised to nobody, and the state does not depend on them.
         let is_rogues = pdu.origin().is_some_and(|origin| world.is_rogue(origin));
         if is_rogues || *fate == Fate::CutOff && !is_receipt(pdu.id()) {

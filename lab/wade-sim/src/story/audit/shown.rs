@@ -70,7 +70,7 @@ impl Reader<'_> {
     pub(super) fn check_unasked(&self, timeline: &Timeline) -> Result<()> {
         self.check_allowed(timeline)?;
         self.check_withdrawals()?;
-        self.check_complete(timeline, owed_to(self.world, self.record, self.person), "")
+        self.check_complete(timeline, owed_to(self.world, self.record, self.person)?, "")
     }
 
     /// The rest come on scrolling back (limit 2), and the room then begins at its beginning.
@@ -167,6 +167,7 @@ pub(super) fn honest_messages(
         if first_leave.is_none() && record.membership(state, user) != "join" {
             continue;
         }
+        let before_all = record.before_all(&departures);
         let mut numbers = BTreeSet::new();
         for Entry { pdu, verdict, fate, has_content, .. } in record.entries() {
             let is_while_in = first_leave.as_ref().is_none_or(|it| it.contains(&pdu.id()));
@@ -178,7 +179,8 @@ pub(super) fn honest_messages(
             ensure!(is_new || has_forgotten, "order: one transaction made {pdu} and another");
             if record.membership(&record.state_before(pdu)?, user) == "join" {
                 ensure!(*verdict == Verdict::Accepted, "saved: the honest {pdu} is {verdict:?}");
-                honest.extend(has_content.then(|| pdu.id()));
+                let is_before_all = before_all.as_ref().is_none_or(|it| it.contains(&pdu.id()));
+                honest.extend((*has_content && is_before_all).then(|| pdu.id()));
             }
         }
     }

@@ -1,0 +1,130 @@
+//! Each excuse covers its own case, and not the violation beside it.
+
+use std::collections::BTreeMap;
+
+use ruma::{room_version_rules::RoomVersionRules, signatures::reference_hash};
+use serde_json::{Value, json, value::to_raw_value};
+
+use super::record::{Fate, Holding, Hosts, Record, Surviving};
+use crate::pdu::{MEMBER, MESSAGE, Pdu};
+
+const FOUNDER: &str = "@ada:s0";
+const BOB: &str = "@bob:s1";
+
+/// A public room, all of whose events `s0` holds.
+#[derive(Default)]
+struct Room {
+    events: Vec<Pdu>,
+}
+
+impl Room {
+    /// With Bob's join.
+    fn found() -> (Self, Pdu) {
+        let mut room = Self::default();
+        let create = room.add(FOUNDER, ("m.room.create", Some("")), json!({}), &[], &[]);
+        let founder = room.member(FOUNDER, FOUNDER, "join", &[&create], &[]);
+        let rules = room.join_rule("public", &founder);
+        let join = room.member(BOB, BOB, "join", &[&rules], &[&rules]);
+        (room, join)
+    }
+
+    fn join_rule(&mut self, rule: &str, parent: &Pdu) -> Pdu {
+        let (content, founder) = (json!({ "join_rule": rule }), self.events[1].clone());
+        self.add(FOUNDER, ("m.room.join_rules", Some("")), content, &[parent], &[&founder])
+    }
+
+    fn member(
+        &mut self,
+        sender: &str,
+        user: &str,
+        to: &str,
+        parents: &[&Pdu],
+        auth: &[&Pdu],
+    ) -> Pdu {
+        self.add(sender, (MEMBER, Some(user)), json!({ "membership": to }), parents, auth)
+    }
+
+    fn message(&mut self, parent: &Pdu, join: &Pdu) -> Pdu {
+        self.add(BOB, (MESSAGE, None), json!({}), &[parent], &[join])
+    }
+
+    fn add(
+        &mut self,
+        sender: &str,
+        (kind, key): (&str, Option<&str>),
+        content: Value,
+        parents: &[&Pdu],
+        auth: &[&Pdu],
+    ) -> Pdu {
+        let auth = self.events.first().into_iter().chain(auth.iter().copied());
+        let mut event = json!({
+            "room_id": "!room:s0",
+            "sender": sender,
+            "type": kind,
+            "content": content,
+            "depth": self.events.len(),
+            "origin_server_ts": self.events.len(),
+            "prev_events": Vec::from_iter(parents.iter().map(|it| &it.event_id)),
+            "auth_events": Vec::from_iter(auth.map(|it| &it.event_id)),
+        });
+        key.inspect(|&key| event["state_key"] = key.into());
+        let object = serde_json::from_value(event.clone()).unwrap();
+        let id = format!("${}", reference_hash(&object, &RoomVersionRules::V11).unwrap());
+        let pdu = Pdu::parse(&id, &to_raw_value(&event).unwrap()).unwrap();
+        self.events.push(pdu.clone());
+        pdu
+    }
+
+    fn record(&self, hosts: &Hosts) -> Record {
+        let copy = |pdu: &Pdu| Surviving {
+            host: 0,
+            holding: Holding::Stored,
+            content: pdu.content.clone(),
+        };
+        let copies = BTreeMap::from_iter(self.events.iter().map(|it| (it.id(), vec![copy(it)])));
+        let pdus = self.events.iter().map(|pdu| (pdu.id(), pdu.clone())).collect();
+        Record::new("11", pdus, copies, hosts).unwrap()
+    }
+}
+
+#[test]
+fn a_second_join_restarts_the_clock_only_if_the_first_had_lost() {
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    room.member(BOB, BOB, "join", &[&join], &[&public, &join]);
+    assert!(!room.record(&Hosts::default()).had_to_join_again(BOB).unwrap());
+
+    let closed = room.join_rule("invite", &public);
+    let invite = room.member(FOUNDER, BOB, "invite", &[&closed, &join], &[&founder]);
+    room.member(BOB, BOB, "join", &[&invite], &[&closed, &invite]);
+    assert!(room.record(&Hosts::default()).had_to_join_again(BOB).unwrap());
+}
+
+#[test]
+fn a_message_is_owed_before_every_leave_and_not_beside_one() {
+    let (mut room, join) = Room::found();
+    let before = room.message(&join, &join);
+    let beside = room.message(&before, &join);
+    let one = room.member(BOB, BOB, "leave", &[&beside], &[&join]);
+    let other = room.member(BOB, BOB, "leave", &[&before], &[&join]);
+    let record = room.record(&Hosts::default());
+
+    assert!(record.before_all(&[&one]).unwrap().contains(&beside.id()));
+    let owed = record.before_all(&[&one, &other]).unwrap();
+    assert!(owed.contains(&before.id()) && !owed.contains(&beside.id()));
+}
+
+#[test]
+fn a_dead_servers_events_are_lost_only_with_the_last_disk_that_had_its_key() {
+    let (mut room, join) = Room::found();
+    let message = room.message(&join, &join);
+    let fate = |lost: &[usize], kept: &[usize], members: &[usize]| {
+        let [keys_lost, keys_kept, members] =
+            [lost, kept, members].map(|hosts| hosts.iter().copied().collect());
+        room.record(&Hosts { keys_lost, keys_kept, members, ..Hosts::default() })[message.id()].fate
+    };
+    assert_eq!(fate(&[1], &[], &[0, 2]), Fate::Lost);
+    assert_eq!(fate(&[1], &[1], &[0, 2]), Fate::Sound, "somebody can still serve the key");
+    assert_eq!(fate(&[], &[], &[0, 2]), Fate::Sound, "nobody had saved the key");
+    assert_eq!(fate(&[1], &[], &[0]), Fate::Sound, "every member has the event");
+}
