@@ -139,6 +139,33 @@ that too fails the run as unsettled.
 The checker also let through a retry that made a second event, a join that never succeeded if an outage touched its
 first three seconds, and events out of order after a lost disk.
 
+## When a check was disputed
+
+A check that seemed wrong was not changed along with the server. The case was written down and decided from the design and
+the specification alone. Each change has a test in which the violation next to the excuse is still caught, except the last, which only makes the client stricter.
+
+| The claim | Decision |
+|---|---|
+| The check on retries takes a dummy event for a second message. | Right: ruling 3 has servers sign those. That one type is left out. |
+| A server with a disk budget cannot hold everything at the audit. | Right, but the proposal excused all that was older than the server's oldest event, so a server that lost nearly everything would have passed. An event has expired only if the server was seen to have it, it is older than the policy's minimum, and it leaves no hole. What no sync shows is asked for during the run. The budget must be kept, and must have been at least half used. |
+| Such a server is not owed what would have expired. | Refused. It could then skip any event. |
+| The oracle rejects an invited user's join where there are no join rules. | Right: Synapse's source takes the rule as `invite` (ruling 2). The oracle now does so, in resolution too. |
+| `wild` draws faults that cancel each other, since a stand-in has one at a time. | Partly. A stand-in can have several, and only a stall keeps a lie from being told. A stall over the join that a lie is meant for is left out. Lies that overlap stay. |
+| The simulator owes a user everything since a join that later lost in resolution. | Right (limit 2). The proposal was to count from the last join in every seed that changes the join rule. It counts so only where the oracle finds the user out before a later join. |
+| The events of a dead server whose key is gone cannot be owed. | Right (ruling 4) if a lost disk had the key and no surviving one has. Without the first condition, a server that never saved keys would excuse itself. |
+| The same if a living server has the key, but is nobody's witness. | Refused: no limit covers it, so seed 1005391 still fails. Taking any member's word for the key would break ruling 9, so it is a gap in the design and not only in the code. |
+| A message beside its sender's second leave need not be shown. | Right: the specification soft-fails it. It must still be accepted, and one that comes before every leave must be shown. |
+| The simulator's client stays joined when a sync moves the room to `invite` or `knock`. | Right. It now forgets the state, which the server must then send again. |
+
+Reading the checks again found one that could not fail. The wait for the next message was judged only if a next message was
+ever shown, so a timeline that stopped for good passed. It now counts as a wait until the end.
+
+One excuse is still wider than it should be. In a seed that changes the join rule, the simulator lets any join lose in
+resolution if the oracle agrees, and does not ask that the room be shown within ten minutes.
+
+We looked for a cheap way to check `raid` faster, and found none. The profile is flat, and no function takes a tenth of it.
+Most of it is the hashing and copying of maps around ruma's `resolve`, which is what keeps the oracle independent.
+
 ## Whether it still stands
 
 Yes, and it has been made stricter since.

@@ -119,11 +119,15 @@ fn next_messages<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Wait<'h>> {
     let mut waits = Vec::new();
     for (&server, stays) in &case.stays {
         let news = Vec::from_iter(case.messages().filter(|(_, made)| made.origin != server));
-        let mut next: Option<Time> = None;
+        let is_fit = |ix: Ix| case.holdings.get(server).is_some_and(|it| it.shown.contains(ix.0));
+        let (mut next, mut last_fit): (Option<Time>, Option<Time>) = (None, None);
         for &(ix, made) in news.iter().rev() {
             next = next.into_iter().chain(sightings.first(server, ix)).min();
-            // Whether the run's last messages had to be shown at all is for `saved` to say.
-            if let Some(until) = next
+            // Whether the run's last messages had to be shown at all is for `saved` to say. But a
+            // timeline must not end while messages that the server finds fit to show keep coming.
+            last_fit = last_fit.or(is_fit(ix).then_some(made.due));
+            let has_ended = is_fit(ix) && last_fit.is_some_and(|last| made.due + AT_ONCE < last);
+            if let Some(until) = next.or(has_ended.then_some(case.end))
                 && sightings.first(made.source.0, ix).is_some()
             {
                 waits.extend(wait_for(case, (server, stays), (ix, made), AT_ONCE, until));

@@ -36,6 +36,17 @@ fn a_wait_for_the_next_message_is_caught_on_any_server() {
 }
 
 #[test]
+fn a_timeline_that_stops_for_good_is_caught_though_its_server_has_the_messages() {
+    let mut story = Story::honest();
+    story.aims.no_waits = true;
+    for (name, at) in [("one", 12_000), ("two", 16_000)] {
+        let id = story.say(name, FAR, at, &[FAR, NEWCOMER]);
+        story.audits.iter_mut().for_each(|audit| listed(&mut audit.shown).push(id));
+    }
+    story.assert_breaks(Promise::Join, "hub had 1 waits");
+}
+
+#[test]
 fn a_wait_is_excused_only_by_an_outage_between_the_two_servers() {
     let cut_from = |other: &str| {
         let mut story = slow_to_show();
