@@ -155,6 +155,7 @@ the specification alone. Each change has a test in which the violation next to t
 | The events of a dead server whose key is gone cannot be owed. | Right (ruling 4) if a lost disk had the key and no surviving one has. Without the first condition, a server that never saved keys would excuse itself. |
 | The same if a living server has the key, but is nobody's witness. | Refused: no limit covers it, so seed 1005391 still fails. Taking any member's word for the key would break ruling 9, so it is a gap in the design and not only in the code. |
 | A message beside its sender's second leave need not be shown. | Right: the specification soft-fails it. It must still be accepted, and one that comes before every leave must be shown. |
+| A passive server may obey a kick that only it holds. | Right (limit 4), if the kick is valid, cannot spread, and is not from before the user's last join. A Wade server must pass it on instead. |
 | The simulator's client stays joined when a sync moves the room to `invite` or `knock`. | Right. It now forgets the state, which the server must then send again. |
 
 Reading the checks again found one that could not fail. The wait for the next message was judged only if a next message was

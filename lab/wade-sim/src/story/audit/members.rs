@@ -68,6 +68,13 @@ impl<'a> Room<'a> {
         let event = record.event_in(&self.state, MEMBER, id);
         match (membership == "join", answer) {
             (true, AtHome::Joined(_)) => return Ok(()),
+            // Another homeserver may obey a removal that it was given and passes on to nobody (limit 4).
+            (true, AtHome::Out)
+                if world.home_of(person).manner == Manner::Passive
+                    && event.is_some_and(|join| record.holds_lost_removal(*host, join)) =>
+            {
+                world.count("removals that only a passive server holds");
+            }
             (true, AtHome::Out) => {
                 bail!("saved: the room counts {id} in, and their own server does not")
             }

@@ -146,6 +146,18 @@ impl Record {
         Ok(false)
     }
 
+    /// Whether `host` has a removal that cannot spread, of the user of `join` and not from before it.
+    pub(super) fn holds_lost_removal(&self, host: Host, join: &Pdu) -> bool {
+        let earlier = self.ancestry([join.id()]);
+        self.entries().any(|Entry { pdu, verdict, fate, holders, .. }| {
+            (*verdict, *fate) == (Verdict::Accepted, Fate::Lost)
+                && pdu.state_key == join.state_key
+                && matches!(pdu.membership(), Some((_, "leave" | "ban")))
+                && holders.contains_key(&host)
+                && !earlier.contains(&pdu.id())
+        })
+    }
+
     /// What comes before all of `leaves` that some server still has. A message beside any one of
     /// them may be soft-failed. `None` if no server has one.
     pub(super) fn before_all(&self, leaves: &[&Pdu]) -> Option<BTreeSet<Id>> {

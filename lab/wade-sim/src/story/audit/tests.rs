@@ -128,3 +128,16 @@ fn a_dead_servers_events_are_lost_only_with_the_last_disk_that_had_its_key() {
     assert_eq!(fate(&[], &[], &[0, 2]), Fate::Sound, "nobody had saved the key");
     assert_eq!(fate(&[1], &[], &[0]), Fate::Sound, "every member has the event");
 }
+
+#[test]
+fn a_removal_excuses_only_the_server_that_holds_it_and_only_if_it_cannot_spread() {
+    let (mut room, join) = Room::found();
+    let (founder, public) = (room.events[1].clone(), room.events[2].clone());
+    let kick = room.member(FOUNDER, BOB, "leave", &[&join], &[&founder, &join]);
+    let again = room.member(BOB, BOB, "join", &[&kick], &[&public, &kick]);
+    assert!(!room.record(&Hosts::default()).holds_lost_removal(0, &join));
+
+    let record = room.record(&Hosts { passive: [0].into(), rogue: Some(0), ..Hosts::default() });
+    assert!(record.holds_lost_removal(0, &join));
+    assert!(!record.holds_lost_removal(1, &join) && !record.holds_lost_removal(0, &again));
+}
