@@ -9,6 +9,7 @@ mod knock;
 mod leave;
 mod lost;
 mod membership_at_peer;
+mod omitted;
 mod unasked_backfill;
 
 use std::{sync::Arc, time::Duration};

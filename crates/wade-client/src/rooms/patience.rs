@@ -9,11 +9,15 @@ use ruma::{
     events::{StateEventType, TimelineEventType},
 };
 use tokio::time::timeout;
+use wade_federation::Remote;
 use wade_graph::{Draft, Entry, FullState, Lookup, Slot};
 use wade_http::{MatrixError, Result};
 use wade_rooms::{ClientTransaction, Error, Room, Rooms, View};
 
 use super::{find, not_in_room};
+
+/// Several times what a join takes. The wait for full state comes on top of it.
+const RECOVERY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Patience(pub Duration);
@@ -61,13 +65,28 @@ impl Patience {
     /// One of our own users of whom we have no record may have joined before we lost our disk,
     /// and be among the members whom the resident omitted.
     pub(super) async fn recognize(self, room: &Room, user: &UserId) -> Result<()> {
-        let user = user.to_owned();
-        if room.status().state.is_partial()
-            && room.read(move |view| view.membership(&user)).await?.is_none()
-        {
+        if may_be_omitted(room, user).await? {
             self.full_state(room).await?;
         }
         Ok(())
+    }
+
+    /// The room in which `sender` is about to send. Such a user does not wait for full state if the
+    /// resident can show that they are a member.
+    pub(super) async fn find_for_sender(
+        self,
+        (rooms, remote): (&Rooms, &Remote),
+        id: &RoomId,
+        sender: &UserId,
+    ) -> Result<Room> {
+        let room = find(rooms, id).await?;
+        if may_be_omitted(&room, sender).await? {
+            tokio::select! {
+                _ = timeout(self.0.min(RECOVERY), room.full_state()) => {}
+                () = remote.recover_membership(&room, sender) => {}
+            }
+        }
+        Ok(room)
     }
 
     pub(super) async fn send(
@@ -116,6 +135,12 @@ impl Patience {
         }
         Ok(())
     }
+}
+
+async fn may_be_omitted(room: &Room, user: &UserId) -> Result<bool> {
+    let user = user.to_owned();
+    Ok(room.status().state.is_partial()
+        && room.read(move |view| view.membership(&user)).await?.is_none())
 }
 
 fn already_set(view: &View, draft: &Draft) -> wade_rooms::Result<Option<OwnedEventId>> {

@@ -28,7 +28,7 @@ pub(crate) async fn send_message(
         Draft { sender: session.user_id.clone(), kind: kind.into(), state_key: None, content };
     // A client with messages queued may not wait for the answer to its join, and would drop them.
     remote.arrival_in(&request.room_id).await;
-    let room = find(&rooms, &request.room_id).await?;
+    let room = patience.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
     Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
 }
@@ -55,7 +55,13 @@ pub(crate) async fn redact(
 }
 
 pub(crate) async fn send_state(
-    (rooms, patience, aliases, memberships): (Rooms, Patience, Aliases, Memberships),
+    (rooms, patience, remote, aliases, memberships): (
+        Rooms,
+        Patience,
+        Remote,
+        Aliases,
+        Memberships,
+    ),
     session: Session,
     request: send_state::Request,
 ) -> Result<send_state::Response> {
@@ -65,7 +71,7 @@ pub(crate) async fn send_state(
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
-    let room = find(&rooms, &request.room_id).await?;
+    let room = patience.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     check_state_kind(&draft.kind)?;
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
         aliases.check_canonical(&room, &draft).await?;

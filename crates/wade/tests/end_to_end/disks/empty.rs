@@ -63,6 +63,32 @@ async fn through_a_wade_resident_a_second_user_speaks_again_before_the_state_is_
 }
 
 #[tokio::test]
+async fn through_a_plain_resident_they_do_too_and_a_user_who_had_left_stays_out() {
+    let world = World::new();
+    let ((hub, gate), mut home) = tokio::join!(world.gated(Speaks::PlainMatrix), world.wade());
+    let ada = hub.user("ada").await;
+    let room = ada.create_room(json!({ "preset": "public_chat", "name": "Workshop" })).await;
+    for name in ["bob", "dora", "cleo"] {
+        let user = home.user(name).await;
+        user.join(&room, hub.name()).await;
+        if name == "dora" {
+            user.post(&format!("/rooms/{room}/leave"), json!({})).await.ok();
+        } else {
+            ada.sees(&room, &user.say(&room, "Hello").await).await;
+        }
+    }
+
+    home.set("rooms.partial_state_wait_s", 4).set("federation.rejoin_after_s", u16::MAX);
+    keep_only_the_key(&mut home).await;
+    let (bob, cleo, dora) = tokio::join!(home.user("bob"), home.user("cleo"), home.user("dora"));
+    gate.hold("/state");
+    bob.join(&room, hub.name()).await;
+
+    ada.sees(&room, &cleo.say(&room, "Still here").await).await;
+    dora.try_say(&room, "And me?").await.refused(503, "ORG.RIVERBENDCOMMONS.PARTIAL_STATE");
+}
+
+#[tokio::test]
 async fn what_was_pushed_to_an_empty_server_before_it_joined_again_is_in_its_history() {
     let world = World::new();
     let ((mut home, gate), hub) = tokio::join!(world.gated_wade(), world.wade());
