@@ -20,6 +20,8 @@ The rule is that **a third server may delay only its own events.**
 | two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, again up to 512. |
 | an event that we push ourselves | a delegate that had the peer's earlier events, and reports only when its slowest peer has answered | We take those back, and push them too. |
 | a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
+| the same, on a slow link (`wild-short`, seed 7: 6 s) | all those whose events were in the backlog | A Wade peer says with its heads whether any of the backlog is ours. |
+| a second user after a lost disk, through a plain resident (seeds 72 and 78: 18 s) | the dead, whose keys the resync was seeking | When such a user sends, the resident's `make_join` shows whether it counts a join of theirs, and if so they join again. |
 
 ## Pushing to all
 

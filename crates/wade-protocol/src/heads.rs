@@ -19,11 +19,14 @@ pub struct Request {
     #[ruma_api(path)]
     pub room_id: OwnedRoomId,
     pub heads: Vec<OwnedEventId>,
+    /// The caller has just started, and wants to know [`Response::lacks_own_events`].
+    #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
+    pub has_restarted: bool,
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, heads: Vec<OwnedEventId>) -> Self {
-        Self { room_id, heads }
+        Self { room_id, heads, has_restarted: false }
     }
 }
 
@@ -36,4 +39,7 @@ pub struct Response {
     /// The server believes that it has no member in the room.
     #[serde(default, skip_serializing_if = "ruma::serde::is_default")]
     pub is_out: bool,
+    /// Whether any of the events that the caller lacks are its own, if the server can tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lacks_own_events: Option<bool>,
 }

@@ -2,8 +2,8 @@
 //!
 //! After a start only peers can tell whether it is. So the first request for a room waits until a
 //! few of them have named their heads and we hold those, but only for a while: most starts lose
-//! nothing, and a partition must not silence our users. Nor must an event in the backlog that is slow
-//! to be authorized: to have seen a peer's whole backlog is enough to know whether any of it is ours.
+//! nothing, and a partition must not silence our users. Nor must a backlog that is slow to come or
+//! to be authorized: it is enough to have seen all of it, or to be told that none of it is ours.
 //! A standby that takes over a database which cannot have gone back does not ask again.
 //!
 //! A room that *knows* that it has lost events signs nothing, and goes on asking for as long as it
@@ -18,6 +18,7 @@ use tokio::{
     task::JoinSet,
     time::{self, Instant},
 };
+use wade_protocol::heads;
 use wade_resync::failure::Failure;
 use wade_rooms::{Error, Result, Room, Rooms};
 use wade_store::Store;
@@ -154,9 +155,13 @@ impl CatchUp {
         let round = |peer| Round { room: room.clone(), peer, shared: self.shared.clone() };
         let answers = ask_for_heads(peers.into_iter().take(ASKED).map(round), timeout).await;
         drop(turn);
+        // One peer that has an event of ours outweighs those that have none.
+        if answers.iter().filter_map(|(_, answer)| answer.lacks_own_events).max() == Some(false) {
+            seen_all.notify_one();
+        }
 
         let fetch =
-            answers.iter().map(|(round, heads)| fetch_heads(round, heads, timeout, seen_all));
+            answers.iter().map(|(round, it)| fetch_heads(round, &it.heads, timeout, seen_all));
         Ok(match &future::join_all(fetch).await[..] {
             fetched if !fetched.contains(&true) => LevelWith::Nobody,
             fetched if fetched.contains(&false) => LevelWith::Some,
@@ -168,9 +173,9 @@ impl CatchUp {
 async fn ask_for_heads(
     rounds: impl Iterator<Item = Round>,
     timeout: Duration,
-) -> Vec<(Round, Vec<OwnedEventId>)> {
+) -> Vec<(Round, heads::Response)> {
     let ask = |round: Round| async {
-        let heads = round.heads().await.ok()?;
+        let heads = round.heads_after_restart().await.ok()?;
         Some((round, heads))
     };
     let answers = FuturesUnordered::from_iter(rounds.map(ask)).filter_map(std::future::ready);

@@ -10,7 +10,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::Notify, time};
 use wade_graph::{Event, EventHash, Graph, Verified};
 use wade_keys::{Route, Witnesses};
-use wade_protocol::Extension;
+use wade_protocol::{Extension, heads};
 use wade_resync::{
     failure::{Failure, Result},
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
@@ -121,8 +121,8 @@ impl Round {
         Ok(self.room.status().local_members == 0 && !self.difference(heads).await?.has_all_ours)
     }
 
-    pub(super) async fn heads(&self) -> Result<Vec<OwnedEventId>> {
-        Ok(self.source(&self.peer).heads(&self.shared.us).await?.heads)
+    pub(super) async fn heads_after_restart(&self) -> Result<heads::Response> {
+        self.source(&self.peer).heads_after_restart(&self.shared.us).await
     }
 
     /// For a peer that has not heard that we are in the room, or that it is itself. Our heads lead

@@ -3,11 +3,12 @@
 //! A server that was in the room can still catch up as far as the heads that show why it is out.
 
 use rand::seq::IteratorRandom;
+use ruma::{OwnedEventId, ServerName};
 use wade_delivery::repair::Repair;
 use wade_graph::EventHash;
 use wade_protocol::{heads, missed};
 use wade_resync::peer_client::MAX_HEADS;
-use wade_rooms::{HeadStatus, LaggingPeer, LogIndex, Missed, Removal, Rooms, View};
+use wade_rooms::{HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Removal, Rooms, View};
 
 use super::{
     gate::read_until_removal,
@@ -20,12 +21,16 @@ const MAX_KNOWN: usize = 3 * MAX_HEADS;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 
 pub(crate) async fn heads(
-    (rooms, repair): (Rooms, Repair),
+    (rooms, repair, read_limiter): (Rooms, Repair, ReadLimiter),
     Peer(origin): Peer,
-    heads::Request { room_id, heads: mut theirs, .. }: heads::Request,
+    heads::Request { room_id, heads: mut theirs, has_restarted, .. }: heads::Request,
 ) -> wade_http::Result<heads::Response> {
     theirs.truncate(MAX_HEADS);
-    let read = move |view: &View, _: &_, removal: Option<Removal>| {
+    let read = move |view: &View, server: &_, removal: Option<Removal>| {
+        let lacks_own_events = match has_restarted && removal.is_none() {
+            true => lacks_own_events(view, server, &theirs)?,
+            false => None,
+        };
         // To follow up a claim is to name our own heads, which are not for a removed server.
         let mut has_news = false;
         for head in theirs.iter().filter(|_| removal.is_none()) {
@@ -40,14 +45,33 @@ pub(crate) async fn heads(
             ),
         };
         let [heads, tips] = [heads, tips].map(|it| it.iter().map(EventHash::event_id).collect());
-        let answer = heads::Response { heads, tips, is_out: status.local_members == 0 };
+        let answer =
+            heads::Response { heads, tips, is_out: status.local_members == 0, lacks_own_events };
         Ok((answer, has_news.then_some(theirs)))
     };
-    let (answer, news) = read_until_removal(&rooms, &room_id, &origin, read).await?;
+    let read = read_until_removal(&rooms, &room_id, &origin, read);
+    let (answer, news) = match has_restarted {
+        true => read_limiter.in_turn(ReadKind::Large, read).await?,
+        false => read.await?,
+    };
     if let (Some(room), Some(heads)) = (rooms.get(&room_id), news) {
         repair.hint(room, origin, heads);
     }
     Ok(answer)
+}
+
+/// It takes as much reading as one page of [`missed`], and is `None` if `server` lacks more.
+fn lacks_own_events(
+    view: &View,
+    server: &ServerName,
+    heads: &[OwnedEventId],
+) -> wade_rooms::Result<Option<bool>> {
+    let peer = LaggingPeer { server, known: heads, join_boundary: JoinBoundary::default() };
+    let Missed { events, has_more, .. } =
+        view.missed_by(&peer, LogIndex::MIN..view.status().log_end, missed::MAX_EVENTS)?;
+    let lacks_own = events.iter().any(|event| event.sender().server_name() == server);
+    // We also find nothing if we know none of its heads.
+    Ok((lacks_own || !has_more && !events.is_empty()).then_some(lacks_own))
 }
 
 pub(crate) async fn missed(

@@ -26,15 +26,26 @@ impl PeerClient {
     /// What the server says its heads are. A Wade server hears ours in exchange. A plain one shows
     /// about ten at most, as the parents that it would give to a join by one of our members.
     pub async fn heads(&self, us: &ServerName) -> Result<heads::Response> {
+        self.ask_for_heads(us, false).await
+    }
+
+    /// [`Self::heads`], and a Wade server also says whether we have lost events of our own.
+    pub async fn heads_after_restart(&self, us: &ServerName) -> Result<heads::Response> {
+        self.ask_for_heads(us, true).await
+    }
+
+    async fn ask_for_heads(&self, us: &ServerName, has_restarted: bool) -> Result<heads::Response> {
         let mut answer = if self.clients.keys.shares(&self.server, Extension::Heads) {
             let ours = self.room.read(|view| view.head_ids(MAX_HEADS)).await?;
-            let request = heads::Request::new(self.room.id().to_owned(), ours);
+            let mut request = heads::Request::new(self.room.id().to_owned(), ours);
+            request.has_restarted = has_restarted;
             self.send_within(request, TEMPLATE_LIMITS).await?
         } else {
             heads::Response {
                 heads: self.parents_of_a_join(us).await?,
                 tips: Vec::new(),
                 is_out: false,
+                lacks_own_events: None,
             }
         };
         answer.heads.truncate(MAX_HEADS);

@@ -8,6 +8,28 @@ use crate::{
 };
 
 #[tokio::test]
+async fn a_send_does_not_wait_for_a_backlog_in_which_nothing_is_ours() {
+    let world = World::new();
+    let ((hub, gate), (mut home, homes_gate)) =
+        tokio::join!(world.gated(Speaks::Wade), world.gated(Speaks::Wade));
+    let ((ada, room), bob) = tokio::join!(public_room(&hub), home.user("bob"));
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    home.kill();
+    let missed = ada.say(&room, "Where is Bob?").await;
+    homes_gate.hold("/send/");
+    ["missed", "/event/", "/get_missing_events/"].into_iter().for_each(|path| gate.hold(path));
+    home.start().await;
+
+    ada.sees(&room, &bob.say(&room, "I am back").await).await;
+
+    // Had it waited until its requests failed, it would say that no peer confirmed its heads.
+    home.logs("caught up").await;
+    [&gate, &homes_gate].into_iter().for_each(|gate| gate.release());
+    bob.sees(&room, &missed).await;
+}
+
+#[tokio::test]
 async fn a_send_does_not_wait_for_an_event_in_the_backlog_whose_key_cannot_be_had() {
     let world = World::new();
     let ((hub, hubs_gate), (far, fars_gate), mut home) =
