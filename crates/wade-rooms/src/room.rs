@@ -429,9 +429,14 @@ impl Room {
         self.writer.call(move |engine| engine.set_aside(&boundary_event)).await
     }
 
-    /// Takes a witness's word that `servers` are in the room too. Full state needs nobody's word.
-    pub async fn add_listed_servers(&self, servers: Vec<OwnedServerName>) -> Result<()> {
-        self.update(move |engine| engine.add_listed_servers(&servers)).await
+    /// Takes a witness's word that `servers` are in the room too, if the witness is known to be in
+    /// it or the room is public. Full state needs nobody's word.
+    pub async fn add_listed_servers(
+        &self,
+        witness: OwnedServerName,
+        servers: Vec<OwnedServerName>,
+    ) -> Result<()> {
+        self.writer.call(move |engine| engine.add_listed_servers(&witness, &servers)).await
     }
 
     /// Says that a peer has served a missing event whose key we do not have. Later messages are shown

@@ -47,8 +47,9 @@ async fn add_servers_of(
         |server: &OwnedServerName| *server != status.us && !status.destinations.contains(server);
     let new = Vec::from_iter(listed.chain([witness.clone()]).filter(is_new));
     if !new.is_empty() {
-        tracing::info!(room = %room.id(), %witness, count = new.len(), "a witness knows more servers");
-        room.add_listed_servers(new).await?;
+        let count = new.len();
+        room.add_listed_servers(witness.clone(), new).await?;
+        tracing::info!(room = %room.id(), %witness, count, "a witness knows more servers");
     }
     Ok(())
 }

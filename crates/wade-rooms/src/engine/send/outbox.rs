@@ -91,9 +91,7 @@ impl Engine {
             if is_in && !self.outbox.destinations.contains(server) {
                 // A provisional join may be a banned user's, so it earns nothing that a stranger
                 // could not have by joining (ruling 11). The end of the resync adds the honest ones.
-                if let Some(confirmed) = self.join.confirmed_state()
-                    && !(self.is_public_in(confirmed)? && self.is_public_in(new.known())?)
-                {
+                if self.join.confirmed_state().is_some() && !self.is_surely_public()? {
                     continue;
                 }
                 // During partial state it may have been here all along, unlisted.
@@ -109,12 +107,29 @@ impl Engine {
     }
 
     /// See [`crate::Room::add_listed_servers`]. They are owed what those on the resident's list are.
-    pub(crate) fn add_listed_servers(&mut self, servers: &[OwnedServerName]) {
-        for server in servers {
-            if self.join.is_partial() && !self.outbox.destinations.contains(server) {
-                self.entitle(server, Span { start: self.outbox.floor(), end: None });
+    pub(crate) fn add_listed_servers(
+        &mut self,
+        witness: &ServerName,
+        servers: &[OwnedServerName],
+    ) -> Result<()> {
+        // Anybody can be named in a join's `via`, and a listed server may read the room. A member
+        // could as well pass the events on itself.
+        let is_member =
+            self.outbox.destinations.contains(witness) && self.announced.acl().allows(witness);
+        if self.join.is_partial() && (is_member || self.is_surely_public()?) {
+            for server in servers {
+                if !self.outbox.destinations.contains(server) {
+                    self.entitle(server, Span { start: self.outbox.floor(), end: None });
+                }
             }
         }
+        Ok(())
+    }
+
+    /// Whether anybody may join, both by the current state and by the last that was confirmed.
+    fn is_surely_public(&self) -> Result<bool> {
+        let confirmed = self.join.confirmed_state().map(|state| self.is_public_in(state));
+        Ok(confirmed.transpose()? != Some(false) && self.is_public_in(self.state().known())?)
     }
 
     /// At the end of a resync: the servers that the resident did not list are owed everything

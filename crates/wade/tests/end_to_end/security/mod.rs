@@ -18,3 +18,4 @@ mod slow_readers;
 mod unauthenticated;
 mod ways_in;
 mod ways_out;
+mod witnesses;
