@@ -45,6 +45,7 @@ pub struct Authenticated {
     pub user_id: OwnedUserId,
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
+    token: TokenHash,
 }
 
 /// Cheap to clone.
@@ -115,7 +116,21 @@ impl Sessions {
             }
         }
         let Device { user_id, device_id, is_suspended, .. } = device;
-        Ok(Authenticated { user_id, device_id, is_suspended })
+        Ok(Authenticated { user_id, device_id, is_suspended, token: hash })
+    }
+
+    /// `session` as it is now, unless its device has been logged out. Its token may have been
+    /// refreshed meanwhile, and a client that was refused for that would log out.
+    pub async fn confirm(&self, session: Authenticated) -> Result<Authenticated> {
+        let device = match self.find(session.token).await? {
+            None => {
+                let mut devices = self.devices(&session.user_id).await?.into_iter();
+                devices.find(|device| device.device_id == session.device_id)
+            }
+            found => found,
+        };
+        let Device { is_suspended, .. } = device.ok_or_else(|| unknown_token(false))?;
+        Ok(Authenticated { is_suspended, ..session })
     }
 
     async fn find(&self, hash: TokenHash) -> Result<Option<Device>> {

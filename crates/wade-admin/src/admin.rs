@@ -10,7 +10,7 @@ use ruma::{
     },
 };
 use subtle::ConstantTimeEq;
-use wade_accounts::{Accounts, Role, Sessions};
+use wade_accounts::{Accounts, Authenticated, Role, Sessions};
 use wade_http::{Caller, Incoming, MatrixError, Result};
 use wade_limits::{Payer, sizes};
 
@@ -18,6 +18,8 @@ use wade_limits::{Payer, sizes};
 #[derive(Clone, Debug)]
 pub(crate) struct Admin {
     pub user_id: OwnedUserId,
+    /// The operator has none.
+    session: Option<Authenticated>,
 }
 
 /// Whoever can read the token in the data folder, as the command line does. They have no account.
@@ -49,17 +51,35 @@ where
         let (operator, sessions, accounts) = FromRef::from_ref(services);
         let Operator { token: operators, user_id } = operator;
         if operators.as_bytes().ct_eq(token.as_bytes()).into() {
-            return Ok(Self { user_id });
+            return Ok(Self { user_id, session: None });
         }
         let session = Sessions::authenticate(&sessions, &token, request.address()).await?;
-        match Accounts::role(&accounts, &session.user_id).await? {
-            Role::Admin if !session.is_suspended => Ok(Self { user_id: session.user_id }),
-            _ => Err(MatrixError::forbidden("You are not an admin of this server")),
+        require_admin(&accounts, &session).await?;
+        Ok(Self { user_id: session.user_id.clone(), session: Some(session) })
+    }
+
+    fn recheck(
+        &self,
+        _: &Incoming,
+        services: &S,
+    ) -> impl Future<Output = Result<()>> + Send + 'static {
+        let (_, sessions, accounts): (Operator, Sessions, Accounts) = FromRef::from_ref(services);
+        let session = self.session.clone();
+        async move {
+            let Some(session) = session else { return Ok(()) };
+            require_admin(&accounts, &sessions.confirm(session).await?).await
         }
     }
 
     fn payer(&self, _: &S) -> Option<Payer> {
         Some(Payer::User(self.user_id.clone()))
+    }
+}
+
+async fn require_admin(accounts: &Accounts, session: &Authenticated) -> Result<()> {
+    match accounts.role(&session.user_id).await? {
+        Role::Admin if !session.is_suspended => Ok(()),
+        _ => Err(MatrixError::forbidden("You are not an admin of this server")),
     }
 }
 

@@ -23,6 +23,7 @@ pub(crate) struct Session {
     pub user_id: OwnedUserId,
     pub device_id: OwnedDeviceId,
     pub is_suspended: bool,
+    proof: Arc<Authenticated>,
 }
 
 impl Session {
@@ -48,19 +49,38 @@ where
             MatrixError::new(StatusCode::UNAUTHORIZED, ErrorCode::MissingToken, error)
         })?;
         let (sessions, limiters) = <(Sessions, Arc<Limiters>)>::from_ref(services);
-        let Authenticated { user_id, device_id, is_suspended } =
-            sessions.authenticate(&token, request.address()).await?;
-        let session = Self { user_id, device_id, is_suspended };
-        if !is_read_only(request.http().method(), request.http().uri().path()) {
-            if is_suspended && !suspension::permits(request.http().uri().path()) {
-                return Err(suspension::refusal());
-            }
-            limiters.changes.admit(&session.user_id)?;
+        let proof = sessions.authenticate(&token, request.address()).await?;
+        let Authenticated { user_id, device_id, is_suspended, .. } = proof.clone();
+        if is_suspended && needs_good_standing(request) {
+            return Err(suspension::refusal());
         }
-        Ok(session)
+        if !is_read_only(request.http().method(), request.http().uri().path()) {
+            limiters.changes.admit(&user_id)?;
+        }
+        Ok(Self { user_id, device_id, is_suspended, proof: proof.into() })
+    }
+
+    fn recheck(
+        &self,
+        request: &Incoming,
+        services: &S,
+    ) -> impl Future<Output = Result<()>> + Send + 'static {
+        let (sessions, _) = <(Sessions, Arc<Limiters>)>::from_ref(services);
+        let (proof, needs_good_standing) =
+            (Authenticated::clone(&self.proof), needs_good_standing(request));
+        async move {
+            let is_refused = sessions.confirm(proof).await?.is_suspended && needs_good_standing;
+            if is_refused { Err(suspension::refusal()) } else { Ok(()) }
+        }
     }
 
     fn payer(&self, _: &S) -> Option<Payer> {
         Some(Payer::User(self.user_id.clone()))
     }
+}
+
+/// Whether a suspended user is refused `request`.
+fn needs_good_standing(request: &Incoming) -> bool {
+    let path = request.http().uri().path();
+    !is_read_only(request.http().method(), path) && !suspension::permits(path)
 }

@@ -69,10 +69,12 @@ async fn try_admit<S, C: Caller<S>>(
     let (payer, revoked) = (payer_for(known.as_ref()), CancellationToken::new());
     let budget = connection.arriving_bytes(&payer);
     let mut buffer = Buffer { budget, payer, revoked: &revoked, lease: None, bytes: Vec::new() };
+    let has_body = !body.is_end_stream();
     let arrival = revoked.run_until_cancelled(async {
         time::timeout(BODY_TIMEOUT, buffer.fill(body, body_limit)).await.map_err(too_slow)??;
         request.set_body(std::mem::take(&mut buffer.bytes).into());
         match known {
+            Some(caller) if has_body => caller.recheck(&request, state).await.map(|()| caller),
             Some(caller) => Ok(caller),
             None => C::authenticate(&request, state).await,
         }

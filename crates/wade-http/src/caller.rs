@@ -17,6 +17,17 @@ pub trait Caller<S>: Sized + Send + Sync + 'static {
 
     fn authenticate(request: &Incoming, state: &S) -> impl Future<Output = Result<Self>> + Send;
 
+    /// A check, to be awaited later, that the caller has not lost the right to make `request`.
+    /// A caller decides how long its body takes and how long its answer is waited for, and could
+    /// otherwise outlast a logout.
+    fn recheck(
+        &self,
+        _request: &Incoming,
+        _state: &S,
+    ) -> impl Future<Output = Result<()>> + Send + 'static {
+        async { Ok(()) }
+    }
+
     /// The member or the user whom the request is charged to. Anybody else is a stranger.
     fn payer(&self, _state: &S) -> Option<Payer> {
         None
@@ -58,6 +69,14 @@ impl<S: Sync, C: Caller<S>> Caller<S> for (C, Address) {
 
     async fn authenticate(request: &Incoming, state: &S) -> Result<Self> {
         Ok((C::authenticate(request, state).await?, request.address()))
+    }
+
+    fn recheck(
+        &self,
+        request: &Incoming,
+        state: &S,
+    ) -> impl Future<Output = Result<()>> + Send + 'static {
+        self.0.recheck(request, state)
     }
 
     fn payer(&self, state: &S) -> Option<Payer> {

@@ -154,11 +154,19 @@ impl<S: Send + Sync + 'static> Routes<S> {
                     admit::<S, C>(&state, &connection, head, body, body_limit).await?;
                 let handling = Box::pin(async move {
                     let (_claim, coding) = (claim, request.best_coding());
-                    let answer = handler(T::from_ref(&state), caller, request, unread).await?;
-                    match coding {
-                        Some(coding) => answer.render_compressed(coding),
-                        None => answer.render(),
+                    // A change has been made by then, and may itself have ended the session.
+                    let recheck = is_safe.then(|| caller.recheck(&request, &state));
+                    let answer = {
+                        let answer = handler(T::from_ref(&state), caller, request, unread).await?;
+                        match coding {
+                            Some(coding) => answer.render_compressed(coding)?,
+                            None => answer.render()?,
+                        }
+                    };
+                    if let Some(recheck) = recheck {
+                        recheck.await?;
                     }
+                    Ok(answer)
                 });
                 Ok(connection.charge_answer(payer, run(handling, is_safe).await?))
             })

@@ -52,6 +52,12 @@ impl Batch {
                 device_id = excluded.device_id, json = excluded.json, time = excluded.time",
             params![&*key.user_id, &*key.app_id, &*key.pushkey, device, json, time],
         );
+        // A logout that has overtaken the request would never remove it.
+        self.push(
+            "DELETE FROM pushers WHERE user_id = ?1 AND device_id = ?2
+             AND NOT EXISTS (SELECT 1 FROM devices WHERE user_id = ?1 AND device_id = ?2)",
+            params![&*key.user_id, device],
+        );
         self.touch(&*key.user_id, Kind::Pushers);
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod attacker;
 mod client_features;
 mod costly_forks;
 mod credentials;
+mod ended_sessions;
 mod floods;
 mod framing;
 mod hostile_members;
