@@ -102,6 +102,24 @@ impl From<Failure> for RemoteError {
     }
 }
 
+/// The codes that say something of a request, and nothing of the session or the account behind it.
+/// A client logs out on `M_UNKNOWN_TOKEN` whatever the status, and deletes its encryption keys.
+const PASSED_ON: [&str; 13] = [
+    "M_BAD_ALIAS",
+    "M_BAD_JSON",
+    "M_BAD_STATE",
+    "M_FORBIDDEN",
+    "M_INCOMPATIBLE_ROOM_VERSION",
+    "M_INVALID_PARAM",
+    "M_INVITE_BLOCKED",
+    "M_NOT_FOUND",
+    "M_TOO_LARGE",
+    "M_UNABLE_TO_AUTHORISE_JOIN",
+    "M_UNABLE_TO_GRANT_JOIN",
+    "M_UNRECOGNIZED",
+    "M_UNSUPPORTED_ROOM_VERSION",
+];
+
 /// A peer's refusal, if it is one that a client can act on. A 401 would log the client out.
 fn pass_on(server: &ServerName, refusal: &Refusal) -> Option<MatrixError> {
     let Refusal { status, errcode, message, retry_after, body } = refusal;
@@ -111,6 +129,7 @@ fn pass_on(server: &ServerName, refusal: &Refusal) -> Option<MatrixError> {
     let errcode =
         errcode.as_deref().filter(|_| matches!(status.as_u16(), 400 | 403 | 404 | 413))?;
     let message = format!("{server} says: {}", message.as_deref().unwrap_or(errcode));
+    let errcode = if PASSED_ON.contains(&errcode) { errcode } else { "M_UNKNOWN" };
     let error = MatrixError::new(*status, errcode, message);
     let fields: serde_json::Value = serde_json::from_slice(body).ok()?;
     Some(match fields["room_version"].as_str() {

@@ -2,9 +2,13 @@
 
 use std::future::pending;
 
-use axum::{Router, routing::get};
+use axum::{
+    Router,
+    routing::{any, get},
+};
 use futures_util::future::join_all;
-use http::header::CONTENT_ENCODING;
+use http::{StatusCode, header::CONTENT_ENCODING};
+use serde_json::json;
 
 use crate::harness::{Answer, Port, Victim, World, escape};
 
@@ -60,6 +64,28 @@ async fn a_failed_lookup_says_nothing_about_the_network() {
         ];
         for Answer { body, .. } in answers {
             assert_eq!(body["error"], format!("{name} could not be reached"), "{body}");
+        }
+    }
+}
+
+/// Clients act on the code whatever the status: on the first they log out and delete their keys.
+#[tokio::test]
+async fn another_server_cannot_tell_our_users_that_their_sessions_have_ended() {
+    let world = World::new();
+    let server = world.wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    for errcode in ["M_UNKNOWN_TOKEN", "M_USER_LOCKED", "M_CONSENT_NOT_GIVEN"] {
+        let refusal = json!({ "errcode": errcode, "error": "No" }).to_string();
+        let evil = world.site(Router::new().fallback(any((StatusCode::FORBIDDEN, refusal)))).await;
+        let invite = json!({ "user_id": format!("@x:{evil}") });
+        let answers = [
+            ada.get(&format!("/profile/@x:{evil}")).await,
+            ada.try_join("!room:elsewhere.test", &evil).await,
+            ada.post(&format!("/rooms/{room}/invite"), invite).await,
+        ];
+        for answer in answers {
+            answer.refused(403, "M_UNKNOWN");
         }
     }
 }
