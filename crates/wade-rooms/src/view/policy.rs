@@ -15,6 +15,8 @@ impl View {
             status.state.known().event(self, slot)?.filter(|it| Some(it.index) == confirmed);
         let shown = event.map(|event| self.shown(event)).transpose()?;
         let server = shown.and_then(|shown| PolicyServer::named_by(&shown.event));
-        Ok(server.filter(|it| it.name != status.us && status.destinations.contains(&it.name)))
+        let Some(server) = server.filter(|it| it.name != status.us) else { return Ok(None) };
+        // It is shown every event, which a server that the ACL shuts out must not be.
+        Ok(self.is_open_to(&server.name)?.then_some(server))
     }
 }

@@ -26,10 +26,19 @@ struct Desk {
 
 impl PolicyServer {
     pub(crate) async fn new(world: &World) -> Self {
+        Self::on_host(world, "127.0.0.1").await
+    }
+
+    /// See [`Puppet::on_another_host`].
+    pub(crate) async fn on_another_host(world: &World) -> Self {
+        Self::on_host(world, "localhost").await
+    }
+
+    async fn on_host(world: &World, host: &str) -> Self {
         let desk = Arc::<Desk>::default();
         let router =
             Router::new().route("/_matrix/policy/v1/sign", post(sign).with_state(desk.clone()));
-        let puppet = Puppet::serving(world, router).await;
+        let puppet = Puppet::on_host(world, host, router).await;
         let name = puppet.name().parse().unwrap();
         desk.signer
             .set(Identity::from_seed(name, "policy_server".into(), &rand::random()))

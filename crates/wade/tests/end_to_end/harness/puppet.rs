@@ -65,7 +65,7 @@ impl Puppet {
         Self::on_host(world, "localhost", Router::new()).await
     }
 
-    async fn on_host(world: &World, host: &str, more: Router) -> Self {
+    pub(super) async fn on_host(world: &World, host: &str, more: Router) -> Self {
         // The name has the port in it, which is known only once the router is listening.
         let (keys, inbox) = (Arc::new(OnceLock::new()), watch::Sender::default());
         let publish = async |State(keys): State<Arc<OnceLock<Value>>>| Json(keys.get().cloned());

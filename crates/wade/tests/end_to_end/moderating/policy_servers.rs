@@ -137,3 +137,16 @@ async fn a_signature_under_another_key_is_no_signature_and_keeps_nobody_from_lea
     ada.try_say(&room, "Hello").await.refused(502, "M_UNKNOWN");
     ada.leave(&room).await;
 }
+
+#[tokio::test]
+async fn a_policy_server_that_the_acl_shuts_out_is_shown_nothing_more() {
+    let world = World::new();
+    let (hub, policy) = tokio::join!(world.wade(), PolicyServer::on_another_host(&world));
+    let (ada, room) = public_room(&hub).await;
+    policy.take_charge_of(&room, &ada).await;
+    assert_eq!(policy.times_asked(&ada.say(&room, "Hello").await), 1);
+
+    ada.set_state(&room, "m.room.server_acl", json!({ "allow": ["127.0.0.1"] })).await;
+
+    assert_eq!(policy.times_asked(&ada.say(&room, "It has gone bad").await), 0);
+}
