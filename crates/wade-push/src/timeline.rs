@@ -3,7 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use quick_cache::{Weighter, sync::Cache};
-use ruma::{EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, api::Direction};
+use ruma::{
+    EventId, ID_MAX_BYTES, MilliSecondsSinceUnixEpoch, OwnedEventId, UserId, api::Direction,
+};
 use serde_json::Value;
 use wade_graph::{Event, Graph};
 use wade_rooms::{Display, LogEntry, LogIndex, Mark, Result, View};
@@ -28,7 +30,16 @@ pub(crate) struct TimelineEvent {
     pub is_redacted: bool,
     /// Where the event is that it redacts, if it is a redaction that applies.
     pub redacts: Option<LogIndex>,
+    /// The entry, if only those who were in the room when it was sent may see it.
+    restricted: Option<LogEntry>,
     weight: usize,
+}
+
+impl TimelineEvent {
+    /// For a user who is in the room. An event can arrive after their join and be from before it.
+    pub(crate) fn is_visible_to(&self, view: &View, user: &UserId) -> Result<bool> {
+        self.restricted.as_ref().map_or(Ok(true), |it| view.user_may_see(user, LogIndex::MAX, it))
+    }
 }
 
 /// A withdrawal changes rows that were cached, so the number of withdrawals is part of the key.
@@ -91,13 +102,16 @@ fn parse(view: &View, entry: &LogEntry) -> Result<Option<Arc<TimelineEvent>>> {
     let Some(mut parsed) = ParsedEvent::new(event.json()) else { return Ok(None) };
     let counts = state.full().map(|state| state.member_counts(view)).transpose()?;
     (parsed.member_count, parsed.index) = (counts.map(|it| it.joined.into()), Some(event.index));
+    let restricted = (!view.is_shared(entry)?).then(|| entry.clone());
+    let entry_bytes = restricted.as_ref().map_or(0, |it| it.event.size());
     Ok(Some(Arc::new(TimelineEvent {
         log_index: *log_index,
         time: event.origin_server_ts(),
         thread: thread_of(view, &parsed.content, MAX_RELATION_HOPS)?,
         is_redacted: view.shown(event.clone())?.redacted_because.is_some(),
         redacts: redacted_by(view, event)?,
-        weight: size_of::<TimelineEvent>() + parsed.weight(),
+        weight: size_of::<TimelineEvent>() + parsed.weight() + entry_bytes,
+        restricted,
         parsed,
     })))
 }

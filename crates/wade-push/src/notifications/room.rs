@@ -137,6 +137,7 @@ fn is_speech(event: &TimelineEvent) -> bool {
 /// One user's rules in one room.
 struct Evaluator<'e> {
     preferences: &'e Preferences,
+    view: &'e View,
     rules: RoomRules<'e>,
     context: RoomContext<'e>,
 }
@@ -144,7 +145,7 @@ struct Evaluator<'e> {
 impl<'e> Evaluator<'e> {
     fn new(preferences: &'e Preferences, view: &'e View, display_name: Option<&'e Glob>) -> Self {
         let context = RoomContext { id: view.id(), view: Some(view), display_name };
-        Self { preferences, rules: preferences.rules.in_room(view.id()), context }
+        Self { preferences, view, rules: preferences.rules.in_room(view.id()), context }
     }
 
     fn notifying(&self, event: &TimelineEvent) -> Result<Option<&'e Rule>> {
@@ -153,6 +154,9 @@ impl<'e> Evaluator<'e> {
         if event.is_redacted || sender == user_id || ignored.contains(sender) {
             return Ok(None);
         }
-        self.rules.notifying(&event.parsed, &self.context)
+        match self.rules.notifying(&event.parsed, &self.context)? {
+            Some(rule) if event.is_visible_to(self.view, user_id)? => Ok(Some(rule)),
+            _ => Ok(None),
+        }
     }
 }

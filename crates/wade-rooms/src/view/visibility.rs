@@ -58,11 +58,7 @@ impl View {
         if is_dummy(event) || self.is_void_redaction(event)? {
             return Ok(false);
         }
-        let state = match self.meta(event.index)?.state_before() {
-            Some(state @ RoomState::Full(_)) => state,
-            Some(provisional) if !entry.is_backfilled() => provisional,
-            _ => entry.state,
-        };
+        let state = self.state_when_sent(entry)?;
         let visibility = self.visibility_at(event, state)?;
         if visibility >= HistoryVisibility::Shared && entry.log_index < joined_until {
             return Ok(true);
@@ -73,6 +69,20 @@ impl View {
         let ends_invite = before == Some(Membership::Invite) || before == Some(Membership::Knock);
         Ok(visibility.shows_to(before)
             || is_about_user && (ends_invite || visibility.shows_to(event.membership())))
+    }
+
+    /// Whether the history visibility shows `entry` to every member, whenever they joined.
+    pub fn is_shared(&self, entry: &LogEntry) -> Result<bool> {
+        let visibility = self.visibility_at(&entry.event, self.state_when_sent(entry)?)?;
+        Ok(visibility >= HistoryVisibility::Shared)
+    }
+
+    fn state_when_sent(&self, entry: &LogEntry) -> Result<RoomState> {
+        Ok(match self.meta(entry.event.index)?.state_before() {
+            Some(state @ RoomState::Full(_)) => state,
+            Some(provisional) if !entry.is_backfilled() => provisional,
+            _ => entry.state,
+        })
     }
 
     /// Whether the history visibility lets this server read `event`.

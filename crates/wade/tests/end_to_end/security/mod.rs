@@ -2,6 +2,7 @@
 
 pub(crate) mod attacker;
 mod client_features;
+mod client_reads;
 mod costly_forks;
 mod credentials;
 mod ended_sessions;

@@ -1,0 +1,143 @@
+//! Every way in which a user can read a room, against history visibility and a ban.
+
+use serde_json::{Value, json};
+
+use super::attacker::{Member, event, push};
+use crate::harness::{Puppet, Server, User, World};
+
+/// It is in everything that Cleo must not see.
+const SECRET: &str = "hushhush";
+
+/// Ada's room, in which only those who were there may read a message.
+struct Scene {
+    server: Server,
+    ada: User,
+    cleo: User,
+    room: String,
+    member: Member,
+    /// The IDs of the events that Cleo must not see.
+    secrets: Vec<String>,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let world = World::new();
+        let server = world.wade().await;
+        let (ada, cleo) = tokio::join!(server.user("ada"), server.user("cleo"));
+        let room = ada.create_public_room().await;
+        let member = Member::join_through(Puppet::new(&world).await, &server, &ada, &room).await;
+        let visibility = json!({ "history_visibility": "joined" });
+        ada.set_state(&room, "m.room.history_visibility", visibility).await;
+        Self { server, ada, cleo, room, member, secrets: Vec::new() }
+    }
+
+    /// Ada relates secrets to `parent` in every way that a server knows of.
+    async fn whisper_about(&mut self, parent: &str) {
+        for rel_type in ["m.thread", "m.replace", "m.reference", "m.annotation"] {
+            let key = self.secrets.len().to_string();
+            let content = json!({
+                "body": format!("{SECRET} word"), "m.new_content": { "body": SECRET },
+                "m.mentions": { "user_ids": [self.cleo.id] },
+                "m.relates_to": { "rel_type": rel_type, "event_id": parent, "key": key },
+            });
+            self.secrets.push(self.ada.send(&self.room, "m.room.message", content).await);
+        }
+    }
+
+    /// Cleo asks in every way about the room and about the event `seen`.
+    async fn assert_cleo_learns_nothing(&self, seen: &str) {
+        let Self { cleo, room, secrets, .. } = self;
+        let (v1, v3) = (format!("/_matrix/client/v1/rooms/{room}"), format!("/rooms/{room}"));
+        let mut paths = vec![
+            "/sync".to_owned(),
+            r#"/sync?filter={"room":{"include_leave":true}}"#.replace('"', "%22"),
+            "/notifications".to_owned(),
+            format!("{v3}/messages?dir=b&limit=100"),
+            format!("{v3}/messages?dir=f&limit=100"),
+            format!("{v3}/initialSync"),
+            format!("{v1}/threads"),
+            format!("{v1}/timestamp_to_event?ts=9999999999999&dir=b"),
+        ];
+        for id in secrets.iter().map(String::as_str).chain([seen]) {
+            paths.extend([
+                format!("{v3}/event/{id}"),
+                format!("{v3}/context/{id}?limit=100"),
+                format!("{v1}/relations/{id}?recurse=true"),
+            ]);
+        }
+        let mut answers = Vec::new();
+        for path in paths {
+            answers.push((cleo.get(&path).await.body, path));
+        }
+        let context = json!({ "before_limit": 10, "after_limit": 10, "include_profile": true });
+        let search =
+            json!({ "search_term": "word", "event_context": context, "include_state": true });
+        let wanted = json!({ "timeline_limit": 100, "required_state": [["*", "*"]] });
+        let sliding = json!({ "lists": { "all": wanted }, "room_subscriptions": { room: wanted } });
+        for (path, body) in [
+            ("/search", json!({ "search_categories": { "room_events": search } })),
+            (wade_http::SLIDING_SYNC_PATH, sliding),
+        ] {
+            answers.push((cleo.post(path, body).await.ok(), path.to_owned()));
+        }
+
+        let has_secret = |answer: &Value| {
+            let text = answer.to_string();
+            text.contains(SECRET) || secrets.iter().any(|id| text.contains(id))
+        };
+        let leaks = Vec::from_iter(answers.iter().filter(|(answer, _)| has_secret(answer)));
+        assert!(leaks.is_empty(), "{leaks:#?}");
+    }
+}
+
+#[tokio::test]
+async fn no_way_of_reading_shows_a_user_what_was_said_while_they_were_out_of_the_room() {
+    let mut scene = Scene::new().await;
+    let (ada, cleo, room) = (scene.ada.clone(), scene.cleo.clone(), scene.room.clone());
+    let before = ada.say(&room, &format!("{SECRET} word")).await;
+    scene.secrets.push(before.clone());
+    scene.whisper_about(&before).await;
+    scene.assert_cleo_learns_nothing(&before).await;
+    ada.act(&room, "invite", &cleo).await.ok();
+    scene.whisper_about(&before).await;
+    scene.assert_cleo_learns_nothing(&before).await;
+
+    cleo.join(&room, scene.server.name()).await;
+    let seen = ada.say(&room, "An open word").await;
+    ada.act(&room, "ban", &cleo).await.ok();
+    scene.whisper_about(&seen).await;
+    ada.set_topic(&room, SECRET).await;
+    scene.assert_cleo_learns_nothing(&seen).await;
+
+    // Whoever comes back learns the present state, and what it replaced.
+    for topic in ["Nothing", "Nothing at all"] {
+        ada.set_topic(&room, topic).await;
+    }
+    ada.act(&room, "unban", &cleo).await.ok();
+    cleo.join(&room, scene.server.name()).await;
+    scene.assert_cleo_learns_nothing(&seen).await;
+    cleo.event(&room, &seen).await.ok();
+}
+
+#[tokio::test]
+async fn a_message_from_before_a_users_join_does_not_notify_them_by_arriving_after_it() {
+    let mut scene = Scene::new().await;
+    let Scene { server, ada, cleo, room, member, .. } = &scene;
+    let before = ada.say(room, "Just us").await;
+    let fields = json!({
+        "auth_events": [member.join, member.rules[0]], "prev_events": [before],
+        "content": { "body": format!("{SECRET} word") },
+    });
+    let late = event(&member.server, room, fields);
+    cleo.join(room, server.name()).await;
+    push(&member.server, server.name(), [late.clone()]).await.ok();
+    ada.sees(room, &late.0).await;
+    let seen = ada.say(room, "An open word").await;
+
+    assert_eq!(
+        cleo.get("/notifications").await.ok()["notifications"][0]["event"]["event_id"],
+        seen
+    );
+    scene.secrets.push(late.0);
+    scene.assert_cleo_learns_nothing(&seen).await;
+}
