@@ -24,8 +24,8 @@ use crate::{
     unread::{ReadUpTo, UnreadCounts},
 };
 
-/// Enough for 10,000 users in a few rooms each. Others are worked out again when they return.
-const USERS_BYTES: u64 = 128 << 20;
+/// Enough for 10,000 users in ten rooms each. Others are worked out again when they return.
+const USERS_BYTES: u64 = 256 << 20;
 
 /// How many events that a user has not been through are evaluated in one room. Older ones are not
 /// counted, so that a user who returns to a busy room costs a bounded time.

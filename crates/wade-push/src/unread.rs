@@ -98,6 +98,8 @@ impl Unread {
         let oldest = LogIndex(end.0.saturating_sub(MAX_SPAN));
         self.0.retain(|thread, sets| {
             sets.remove_before(read.in_thread(thread).max(oldest));
+            // In a busy room nearly every event notifies, and as runs they take a few bytes.
+            sets.notifications.optimize();
             !sets.notifications.is_empty()
         });
     }
@@ -147,5 +149,22 @@ impl Sets {
             self.notifications.remove_range(..until.0);
             self.highlights.remove_range(..until.0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A user who is dropped from the cache has thousands of events evaluated again at each sync.
+    #[test]
+    fn a_busy_room_that_is_never_read_takes_little_memory() {
+        let mut unread = Unread::default();
+        for index in (0..20_000).filter(|index| index % 150 != 0) {
+            unread.add(&None, LogIndex(index), false);
+            unread.trim(&ReadUpTo::default(), LogIndex(index + 1));
+        }
+        assert_eq!(unread.counts().main.notification_count, 19_866);
+        assert!(unread.weight() < 2048, "{} bytes", unread.weight());
     }
 }
