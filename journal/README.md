@@ -61,6 +61,8 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 
 ## Clients
 
+- [A sync asks one index what has changed](the-index-of-changes.md)
+- [Unread counts are worked out when a user looks](unread-counts.md)
 - [Sliding sync is a window on the same sync](sliding-sync.md)
 - [Device lists across a partial join](device-lists.md)
 - [Files are streamed to a folder, and images are decoded one at a time](media.md)

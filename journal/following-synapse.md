@@ -134,7 +134,7 @@ any 404, so our refusal during partial state reached its caller as `M_UNRECOGNIZ
 again.
 
 At that time we left these failures, because they test what Synapse happens to do.
-[docs/complement.tsv](../docs/complement.tsv) has the latest results.
+[docs/clients.md](../docs/clients.md#complement) has the latest results.
 
 - `TestMSC4297StateResolutionV2_1_*` and `TestCorruptedAuthChain` wait for us to give up on a gap and
   take a peer's word for the state. We go on asking for the events.

@@ -100,4 +100,4 @@ the peak stays at 62 MiB.
 
 ## Whether it still stands
 
-Yes. A sync now visits only the rooms that an index of changes names.
+Yes. A sync now visits only the rooms that [an index of changes](the-index-of-changes.md) names.
