@@ -72,7 +72,7 @@ pub(crate) struct Engine {
     merges: Merges,
     early: EarlyMessages,
     stalled: StalledMessages,
-    soft_failures: Saved<SoftFailures>,
+    soft_failures: SoftFailures,
     policy: Policy,
     sender_order: SenderOrder,
 
@@ -119,7 +119,7 @@ impl Engine {
             merges: Merges::new(cache.version),
             early: EarlyMessages::default(),
             stalled: StalledMessages::default(),
-            soft_failures: Saved::load(&cache, "soft failures")?,
+            soft_failures: SoftFailures::load(&cache)?,
             policy: Policy::default(),
             sender_order: SenderOrder::load(&cache)?,
             join,

@@ -54,6 +54,24 @@ impl Story {
 }
 
 #[test]
+fn a_message_in_a_gap_is_not_hidden_by_its_senders_leave_that_came_after_it() {
+    let mut story = Story::with_users(2);
+    let fork = story.model.heads();
+    let ban = story.model.add(member(FOUNDER, &user(1), "ban"));
+    let spam = story.model.add_after(message(&user(1), "spam"), &fork, &[]);
+    let goodbye = story.model.add(message(&user(0), "goodbye"));
+    let leave = story.model.add(member(&user(0), &user(0), "leave"));
+    story.push(&[ban]);
+    story.skip_over(&leave);
+
+    story.server.fetch_all(&story.model);
+
+    story.server.assert_agrees(&story.model);
+    let shown = story.server.shown(Display::Quiet);
+    assert!(shown.contains(&goodbye) && !shown.contains(&spam));
+}
+
+#[test]
 fn only_the_events_that_their_own_senders_overtook_stay_out_of_sync_whenever_we_restart() {
     for restart_after in [0, 1, 7, 20, 39] {
         let mut story = Story::with_users(45);

@@ -73,3 +73,23 @@ fn it_reaches_history_if_the_ban_is_undone_and_not_if_its_sender_is_merely_let_i
         assert_eq!(server.shown(Display::Quiet).contains(&hello), is_undone);
     }
 }
+
+#[test]
+fn it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he_is_then_let_in() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let (start, fork) = (model.order.len(), model.heads());
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    let join = model.add_after(member(BOB, BOB, "join"), &fork, &[]);
+    let hello = model.add_after(message(BOB, "Hello"), &[join], &[]);
+    model.add(member(FOUNDER, BOB, "invite"));
+    follow(&mut server, &model, start);
+    server.restart();
+    assert!(!server.shown(Display::Quiet).contains(&hello));
+
+    let join = model.add(member(BOB, BOB, "join"));
+    server.push(&model, &join);
+
+    assert!(server.shown(Display::Quiet).contains(&hello));
+}

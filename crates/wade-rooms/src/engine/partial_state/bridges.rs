@@ -73,8 +73,15 @@ impl Engine {
         range.map(|&(_, child)| child)
     }
 
-    pub(crate) fn check_bridges_from(&mut self, parent: EventHash) -> Result<()> {
-        self.check_bridges(self.bridged_children(parent).collect())
+    /// `parent` has just been added to the graph.
+    pub(crate) fn check_bridges_from(&mut self, parent: &Event) -> Result<()> {
+        let children = BTreeSet::from_iter(self.bridged_children(parent.hash()));
+        for &child in &children {
+            if let Some(row) = self.buffer.meta(child)?.log_index {
+                self.reconsider_ancestors(parent, row)?;
+            }
+        }
+        self.check_bridges(children)
     }
 
     /// For the end of a re-authorization, which passes such an event before it passes the parents.

@@ -78,7 +78,7 @@ impl Engine {
             self.add_lasting_tip(event)?;
         }
         if mode == AuthMode::Full {
-            self.check_bridges_from(event.hash())?;
+            self.check_bridges_from(event)?;
         }
         let (id, parents, verdict) = (event.id(), event.prev_events(), auth_result.verdict);
         tracing::debug!(%id, ?parents, ?verdict, shown = ?is_shown, below_join, "added an event to the graph");

@@ -2,22 +2,31 @@
 //!
 //! This is check 6 of "Checks performed on receipt of a PDU" in the server-server API. It keeps an
 //! event out of every sync, so it must not strike merely because our current state is behind. That happens
-//! whenever the sender's join is on a branch that we have not merged yet. And if resolution later
-//! brings back a sender who was out, their messages are put into `/messages` after all.
+//! whenever the sender's join is on a branch that we have not merged yet. And messages are put into
+//! `/messages` after all if it turns out that they evaded nothing: their sender's removal is undone,
+//! or never happened, or came after them.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+use ruma::OwnedUserId;
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, Membership, Slot, State};
-use wade_store::rooms::{AuthResult, Display, LogIndex};
+use wade_store::{
+    Batch,
+    rooms::{AuthResult, Display, LogIndex},
+};
 
 use super::authorize::AuthMode;
 use crate::{
     Result,
-    engine::{Engine, buffer::WriteBuffer},
+    cache::ReadCache,
+    engine::{
+        Engine,
+        buffer::WriteBuffer,
+        saved::{Part, Saved},
+    },
 };
 
 /// The most auth events that are applied for one event, which bounds what a sender can make us do.
@@ -26,10 +35,42 @@ const MAX_APPLIED: usize = 32;
 /// How many rows are searched for hidden messages, which happens on the room's writer.
 const MAX_RECONSIDERED: u64 = 2048;
 
-#[derive(Default, Serialize, Deserialize)]
+/// Anybody can join on parents from before the room was closed, under any number of names.
+const MAX_NEVER_ADMITTED: usize = 64;
+
 pub(crate) struct SoftFailures {
     /// The row of the last event that soft-failed.
-    last_row: LogIndex,
+    last_row: Saved<LogIndex>,
+    /// The senders who were out although nobody had removed them, each with their first such row.
+    /// Their joins had lost to a change of the join rule.
+    never_admitted: Saved<BTreeMap<OwnedUserId, LogIndex>>,
+}
+
+impl SoftFailures {
+    pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
+        Ok(Self {
+            last_row: Saved::load(cache, "soft failures")?,
+            never_admitted: Saved::load(cache, "never admitted")?,
+        })
+    }
+
+    fn note_never_admitted(&mut self, user: OwnedUserId, row: LogIndex) {
+        if self.never_admitted.contains_key(&user) {
+            return;
+        }
+        if self.never_admitted.len() == MAX_NEVER_ADMITTED {
+            let oldest = self.never_admitted.values().min().copied();
+            self.never_admitted.retain(|_, &mut first| Some(first) > oldest);
+        }
+        self.never_admitted.insert(user, row);
+    }
+}
+
+impl Part for SoftFailures {
+    fn save(&mut self, cache: &ReadCache, batch: &mut Batch) {
+        self.last_row.save(cache, batch);
+        self.never_admitted.save(cache, batch);
+    }
 }
 
 impl Engine {
@@ -40,7 +81,14 @@ impl Engine {
             && current != auth_result.before
             && self.soft_fails_against(event, current)?;
         if fails {
-            self.soft_failures.last_row = self.log.end();
+            *self.soft_failures.last_row = self.log.end();
+            let member = current.get(&self.buffer, Slot::member(event.sender()))?;
+            if matches!(
+                member.and_then(|it| it.membership),
+                None | Some(Membership::Invite | Membership::Knock)
+            ) {
+                self.soft_failures.note_never_admitted(event.sender().to_owned(), self.log.end());
+            }
         }
         Ok(fails)
     }
@@ -54,41 +102,87 @@ impl Engine {
         Ok(!state.allows(event)?)
     }
 
-    /// Shows what was hidden only because the senders of `joins` were out, now that they are back.
-    /// That is so if they sent it under the same unbroken membership, and not if they joined anew.
+    /// Shows what was hidden only because the senders of `joins` were out, now that they are in.
+    /// That is so if they sent it under the same unbroken membership, or were never removed. It is
+    /// not if they have joined anew after a removal.
     pub(crate) fn reconsider_soft_failures(&mut self, joins: &[EventIndex]) -> Result<()> {
         let end = self.soft_failures.last_row.next();
-        let (mut memberships, mut start) = (HashSet::new(), end);
+        let (mut memberships, mut senders, mut start) = (HashSet::new(), HashSet::new(), end);
         for &join in joins.iter().filter(|_| end > self.log.floor()) {
-            let mut line = Some(self.buffer.event(join)?);
-            for _ in 0..MAX_APPLIED {
-                let Some(join) = line.filter(|it| it.membership() == Some(Membership::Join)) else {
-                    break;
-                };
+            let line = self.memberships_back_from(join)?;
+            for join in line.iter().take_while(|it| it.membership() == Some(Membership::Join)) {
                 memberships.insert(join.index);
                 start = start.min(self.buffer.meta(join.index)?.first_cited.unwrap_or(end));
-                let cited = AuthEvents::load(&self.buffer, &join.auth)?;
-                line = join.slot().and_then(|slot| cited.in_slot(slot).cloned());
+            }
+            let sender = line[0].sender().to_owned();
+            let is_removal = |it: &Arc<Event>| {
+                matches!(it.membership(), Some(Membership::Leave | Membership::Ban))
+            };
+            if let Some(&first) = self.soft_failures.never_admitted.get(&sender) {
+                self.soft_failures.never_admitted.remove(&sender);
+                if !line.iter().any(is_removal) {
+                    start = start.min(first);
+                    senders.insert(sender);
+                }
             }
         }
         for row in start.max(self.log.floor()).0.max(end.0.saturating_sub(MAX_RECONSIDERED))..end.0
         {
-            let row =
-                self.buffer.log_row(LogIndex(row))?.filter(|row| row.display == Display::Hidden);
-            let Some(event) = row.map(|row| self.buffer.event(row.event)).transpose()? else {
-                continue;
-            };
-            let meta = self.buffer.meta(event.index)?;
-            if event.auth.iter().any(|cited| memberships.contains(cited))
-                && event.state_key().is_none()
-                && meta.under_full_state.is_some()
-                && !meta.is_rejected()
-                && self.check_at(AuthMode::Full, &event, &event.auth, self.current.state())?.is_ok()
+            if let Some(message) = self.hidden_message(LogIndex(row))?
+                && (senders.contains(message.sender())
+                    || message.auth.iter().any(|cited| memberships.contains(cited)))
+                && self
+                    .check_at(AuthMode::Full, &message, &message.auth, self.current.state())?
+                    .is_ok()
             {
-                self.reinstate(event.index)?;
+                self.reinstate(message.index)?;
             }
         }
         Ok(())
+    }
+
+    /// `parent` has turned up, and its child was added without it at the row `bridge`. Since then the
+    /// current state has had the effects of all its ancestors, so each of them has been tested
+    /// against what came after it. They are tested again, against the state from before the bridge.
+    pub(crate) fn reconsider_ancestors(&mut self, parent: &Event, bridge: LogIndex) -> Result<()> {
+        let Some(then) =
+            self.buffer.log_row(bridge)?.filter(|_| *self.soft_failures.last_row > bridge)
+        else {
+            return Ok(());
+        };
+        let ancestors = self.trace(parent, bridge)?.unwrap_or_default().in_graph;
+        let own_row = self.buffer.meta(parent.index)?.log_index;
+        for row in ancestors.into_iter().map(|(row, _)| row).chain(own_row) {
+            if let Some(message) = self.hidden_message(row)?
+                && let Some(state) = then.state.full()
+                && !self.soft_fails_against(&message, state.state())?
+            {
+                self.reinstate(message.index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The event in `row`, if it is a message that is accepted and hidden.
+    fn hidden_message(&mut self, row: LogIndex) -> Result<Option<Arc<Event>>> {
+        let row = self.buffer.log_row(row)?.filter(|row| row.display == Display::Hidden);
+        let Some(event) = row.map(|row| self.buffer.event(row.event)).transpose()? else {
+            return Ok(None);
+        };
+        let meta = self.buffer.meta(event.index)?;
+        let is_accepted = meta.under_full_state.is_some() && !meta.is_rejected();
+        Ok((is_accepted && event.state_key().is_none()).then_some(event))
+    }
+
+    /// A member event, and those that it replaced one after another.
+    fn memberships_back_from(&self, member: EventIndex) -> Result<Vec<Arc<Event>>> {
+        let (mut line, mut next) = (Vec::new(), Some(self.buffer.event(member)?));
+        while let Some(event) = next.filter(|_| line.len() < MAX_APPLIED) {
+            let cited = AuthEvents::load(&self.buffer, &event.auth)?;
+            next = event.slot().and_then(|slot| cited.in_slot(slot).cloned());
+            line.push(event);
+        }
+        Ok(line)
     }
 }
 
