@@ -60,3 +60,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | `wild`, seeds 30, 42 and 47 | A user left during partial state and came back. History from before the first join was then checked against that partial state, and showed forged events. | `history_from_before_a_participation_that_never_had_full_state_is_checked_by_the_next` | "rooms: check history by the next full state if a participation never had one" |
 | simulator, with a lying resident | A gap was bridged by a peer's state, which had a user's leave. When the gap was filled, her earlier messages soft-failed against it. | `a_message_in_a_gap_is_not_hidden_by_its_senders_leave_that_came_after_it` | |
 | simulator, with changing join rules | A join lost to the closing of the room. The user was then invited, and her first messages stayed hidden though nobody had removed her. | `it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he_is_then_let_in` | |
+| simulator, with lost disks | Nobody could add our join to the graph, and the user was banned meanwhile. We did not join again, and she stayed joined at home. | `a_user_whose_join_nobody_can_add_and_who_is_banned_meanwhile_does_not_stay_joined_at_home` | |

@@ -11,7 +11,7 @@ use ruma::{
     OwnedServerName, ServerName, api::federation::event::get_room_state_ids::v1 as state_ids,
 };
 use tokio::time::{self, Instant};
-use wade_graph::{Event, EventIndex, Graph, Slot};
+use wade_graph::{Draft, Event, EventIndex, Graph, Membership, Slot};
 use wade_keys::Witnesses;
 use wade_resync::failure::Result;
 use wade_rooms::{Room, View};
@@ -33,12 +33,21 @@ const FIRST_BYTE: Duration = Duration::from_secs(45);
 /// How many of our users are brought along, and how many changes to each are looked through.
 const MAX_MEMBERS: usize = 1000;
 const MAX_CHANGES: usize = 16;
+const NOT_LET_IN: &str = "The other servers in the room have not accepted the join";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Testimony {
     Placed,
     Unplaced,
     Abstains,
+}
+
+/// What those who deny our join would do with one of our users.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prospect {
+    LetIn,
+    KeptOut,
+    Unknown,
 }
 
 /// How a server is asked.
@@ -154,7 +163,8 @@ impl Remote {
         })
     }
 
-    /// Joins our users again through witnesses among the `deniers`, unless the room has removed them meanwhile.
+    /// Joins our users again through witnesses among the `deniers`, unless the room has removed them
+    /// meanwhile. If it has removed them all, no new state will tell them so, and they leave.
     async fn join_afresh(
         &self,
         room: &Room,
@@ -173,16 +183,24 @@ impl Remote {
         // The user's own choice of witnesses holds for the new stay too.
         let via = [&deniers, &*room.status().via].concat();
         let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
-        let mut joins = Vec::new();
-        for member in members {
-            if self.is_merely_unknown(&deniers, room, &member).await? {
-                let (room, user) = (room.id().to_owned(), member.sender().to_owned());
-                joins.push(BegunJoin {
-                    room,
-                    user,
+        let (mut joins, mut kept_out) = (Vec::new(), Vec::new());
+        for member in &members {
+            match self.prospect(&deniers, room, member).await? {
+                Prospect::LetIn => joins.push(BegunJoin {
+                    room: room.id().to_owned(),
+                    user: member.sender().to_owned(),
                     via: via.clone(),
-                    content: content_of(&member),
-                });
+                    content: content_of(member),
+                }),
+                Prospect::KeptOut => kept_out.push(member),
+                Prospect::Unknown => {}
+            }
+        }
+        if kept_out.len() == members.len() {
+            for member in kept_out {
+                let (user, why) = (member.sender(), [("reason".to_owned(), NOT_LET_IN.into())]);
+                let leave = Draft::membership(user, user, Membership::Leave, why.into());
+                room.replace(member.index, leave).await?;
             }
         }
         // The first of them ends this watch, and drops the others from our state.
@@ -204,24 +222,29 @@ impl Remote {
         joined(spawn(all)).await
     }
 
-    async fn is_merely_unknown(
+    async fn prospect(
         &self,
         deniers: &[OwnedServerName],
         room: &Room,
         member: &Arc<Event>,
-    ) -> Result<bool> {
+    ) -> Result<Prospect> {
+        let mut prospect = Prospect::Unknown;
         for server in deniers {
-            if let MembershipAtPeer::Welcome(terms) =
-                self.regard(server, room.id(), member.sender()).await
-            {
-                let member = member.clone();
-                return room
-                    .read(move |view| is_news_to_us(view, &terms, &member))
-                    .await
-                    .map(|is| !is);
+            match self.regard(server, room.id(), member.sender()).await {
+                MembershipAtPeer::Welcome(terms) => {
+                    let member = member.clone();
+                    let may_be_kicked = room.read(move |view| is_news_to_us(view, &terms, &member));
+                    return Ok(if may_be_kicked.await? {
+                        Prospect::KeptOut
+                    } else {
+                        Prospect::LetIn
+                    });
+                }
+                MembershipAtPeer::Barred => prospect = Prospect::KeptOut,
+                MembershipAtPeer::Ignorant | MembershipAtPeer::Silent => {}
             }
         }
-        Ok(false)
+        Ok(prospect)
     }
 }
 

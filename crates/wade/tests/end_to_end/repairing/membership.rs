@@ -120,6 +120,22 @@ async fn a_join_that_nobody_can_add_to_the_graph_is_made_again_for_all_who_were_
 }
 
 #[tokio::test]
+async fn a_user_whose_join_nobody_can_add_and_who_is_banned_meanwhile_does_not_stay_joined_at_home()
+{
+    let mut scene = Scene::new(Speaks::Wade).await;
+    scene.other.gate.hold("/state");
+    scene.join_on_a_limb().await;
+    let Scene { room, hub, other, home, .. } = &mut scene;
+    hub.user.act(room, "ban", &home.user).await.ok();
+    other.server.kill();
+
+    [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.release());
+
+    home.server.logs("nobody has placed our join").await;
+    has_left(&home.user, room).await;
+}
+
+#[tokio::test]
 async fn a_user_who_leaves_while_a_denier_takes_its_time_is_not_joined_again() {
     let mut scene = Scene::new(Speaks::Wade).await;
     scene.join_on_a_limb().await;
