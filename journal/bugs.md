@@ -61,3 +61,6 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, with a lying resident | A gap was bridged by a peer's state, which had a user's leave. When the gap was filled, her earlier messages soft-failed against it. | `a_message_in_a_gap_is_not_hidden_by_its_senders_leave_that_came_after_it` | |
 | simulator, with changing join rules | A join lost to the closing of the room. The user was then invited, and her first messages stayed hidden though nobody had removed her. | `it_reaches_history_if_its_senders_join_crossed_the_closing_of_the_room_and_he_is_then_let_in` | |
 | simulator, with lost disks | Nobody could add our join to the graph, and the user was banned meanwhile. We did not join again, and she stayed joined at home. | `a_user_whose_join_nobody_can_add_and_who_is_banned_meanwhile_does_not_stay_joined_at_home` | |
+| simulator, with a lying resident | A resident with the wrong state let a banned user in. The others rejected the join and refused us the state before it, so the user stayed joined at home. | `a_server_whose_join_we_reject_may_have_the_state_before_it` | |
+| simulator, with clocks put back | The room's first events looked newer than our join, so we followed parents to the creation and showed it as news. | `the_creation_comes_first_though_clocks_that_were_put_back_led_us_to_it` | |
+| simulator, with forgeries | A message from before our second join was hidden for backfill to show, and backfill was given only its parents. | `a_message_that_was_waiting_when_we_joined_again_is_shown_as_history` | |

@@ -7,7 +7,7 @@ use serde_json::json;
 use wade_graph::RoomVersion;
 
 use super::{
-    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room},
+    latecomers::{ADA, MALLORY, ada_joins, chatter, follow, room, scroll_back, tie_loose_ends},
     model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
@@ -169,4 +169,45 @@ fn a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin() {
 
         assert!(server.shown(Display::Quiet).contains(&honest), "{events_since}");
     }
+}
+
+#[test]
+fn the_creation_comes_first_though_clocks_that_were_put_back_led_us_to_it() {
+    let mut model = room();
+    let early = model.add(message(FOUNDER, "Before the clocks went back"));
+    model.clock = 0;
+    chatter(&mut model);
+    model.clock = 0;
+    model.add(message(FOUNDER, "And back again"));
+    model.clock = 0;
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    server.push(&model, &early);
+    server.resync(&model);
+
+    scroll_back(&mut server, &model);
+
+    assert_eq!(server.shown(Display::Quiet)[0], model.order[0]);
+}
+
+#[test]
+fn a_message_that_was_waiting_when_we_joined_again_is_shown_as_history() {
+    let mut model = room();
+    let mut server = ada_joins(&mut model);
+    let leave = [server.send(&mut model, member(ADA, ADA, "leave")).unwrap()];
+    let unheard = model.add(message(FOUNDER, "Unheard"));
+    let waiting = model.add(message(FOUNDER, "Beside the second join"));
+    server.push(&model, &waiting);
+    let mut trunk = [model.add_after(message(FOUNDER, "Meanwhile"), &leave, &[])];
+    (0..3).for_each(|_| trunk = [model.add_after(message(FOUNDER, "And on"), &trunk, &[])]);
+    let join = model.add_after(member(ADA, ADA, "join"), &trunk, &[]);
+    server.join(&model, &join);
+    let merge = model.add(message(FOUNDER, "All together"));
+    server.push(&model, &merge);
+    server.resync(&model);
+
+    tie_loose_ends(&mut server, &model);
+
+    let shown = server.shown(Display::Quiet);
+    assert!(shown.contains(&unheard) && shown.contains(&waiting));
 }

@@ -54,6 +54,25 @@ fn a_banned_server_is_owed_the_heads_once_all_leave_it_out_and_gets_nothing_late
     assert_eq!(due(&server), None);
 }
 
+/// It is to check its state with us, and so find out that its resident had the wrong one.
+#[test]
+fn a_server_whose_join_we_reject_may_have_the_state_before_it() {
+    let (mut server, mut model) = scene();
+    let (start, old_join) = (model.order.len(), model.order[model.order.len() - 3].clone());
+    model.add(member(FOUNDER, MALLORY, "ban"));
+    follow(&mut server, &model, start);
+    let (start, parent) = (model.order.len(), model.add(message(FOUNDER, "Later")));
+    let join = model.add_after(member(MALLORY, MALLORY, "join"), &model.heads(), &[old_join]);
+    assert!(!model[&join].accepted);
+
+    follow(&mut server, &model, start);
+
+    let view = server.view();
+    let at = view.find(&parent).unwrap().map(|event| event.index);
+    assert!(view.state_access(server_name!("rogue"), at).unwrap().is_some());
+    assert!(!server.serves("rogue", &parent));
+}
+
 #[test]
 fn a_banned_user_who_keeps_a_branch_alive_learns_no_more_of_a_closed_room() {
     let (mut server, mut model) = scene();

@@ -139,6 +139,12 @@ impl Engine {
         self.add_to_frontier(self.log.participation(), event.prev_events(), in_force)
     }
 
+    /// Has backfill show `event` itself, which is in the graph and hidden as history.
+    pub(crate) fn leave_to_backfill(&mut self, event: &Event) -> Result<()> {
+        let in_force = self.levels_in(self.current.state())?;
+        self.add_to_frontier(self.log.participation(), &[event.id().to_owned()], in_force)
+    }
+
     fn add_to_frontier(
         &mut self,
         participation: u32,

@@ -1,6 +1,6 @@
 //! Adding an event to the graph: it is authorized, gets a row in the log, and may become a head.
 
-use wade_graph::Event;
+use wade_graph::{Event, Membership};
 use wade_store::rooms::{AuthResult, Display, LogIndex, Verdict};
 
 use super::{
@@ -47,6 +47,9 @@ impl Engine {
         {
             self.widen_gap(event)?;
         }
+        if event.state_key().is_none() && self.precedes_join(event) {
+            self.leave_to_backfill(event)?;
+        }
         if self.claims_power_to_redact(event)? {
             // Re-authorization does not weigh these again, so use levels that cannot be forged.
             let confirmed = self.join.confirmed_state().filter(|_| below_join);
@@ -58,8 +61,11 @@ impl Engine {
         self.buffer.amend(event.index, |meta| meta.below_join = below_join)?;
         self.tips.remove(event.hash());
         let is_accepted = auth_result.verdict == Verdict::Accepted;
-        if is_accepted && !self.is_boundary_event(event) {
-            self.record_accepted(event);
+        // A resident with the wrong state accepts a join that we reject.
+        let is_plausible_join = event.membership() == Some(Membership::Join)
+            && !self.buffer.meta(event.index)?.fails_auth_events;
+        if (is_accepted || is_plausible_join) && !self.is_boundary_event(event) {
+            self.record_news(event);
         }
         if is_accepted && !below_join {
             self.advance_heads(
@@ -123,7 +129,13 @@ impl Engine {
     /// Where an accepted event is shown. A sync timeline gets it only if it would be in order there.
     pub(crate) fn display(&mut self, event: &Event, arrival: Arrival) -> Result<Display> {
         // What came with the join's answer is history, and backfill will show it where it belongs.
-        if is_dummy(event) || self.precedes_join(event) || self.is_refused_by_policy(event.id())? {
+        // So is the room's creation, to which only a wrong clock has us follow parents.
+        let is_late_creation = event.prev_events().is_empty() && self.log.end() > self.log.floor();
+        if is_dummy(event)
+            || self.precedes_join(event)
+            || is_late_creation
+            || self.is_refused_by_policy(event.id())?
+        {
             return Ok(Display::Hidden);
         }
         let is_history = self.log.join_boundary().is_after(event) && arrival == Arrival::Fetched;

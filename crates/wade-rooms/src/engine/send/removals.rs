@@ -58,7 +58,7 @@ impl Removal {
 enum Sign {
     /// It has pushed us something.
     Pushed,
-    /// We have accepted an event after which this user of its own is joined.
+    /// It has sent an event after which, by its own state, this user of its own is joined.
     JoinedOnABranch(OwnedUserId),
 }
 
@@ -131,9 +131,9 @@ impl Engine {
         }
     }
 
-    /// We have accepted `event` as news. Its server may have joined through one that had not heard
+    /// `event` has come as news. Its server may have joined through one that had not heard
     /// of its ban, and then nobody but that one has ever counted it in.
-    pub(crate) fn record_accepted(&mut self, event: &Event) {
+    pub(crate) fn record_news(&mut self, event: &Event) {
         let server = event.sender().server_name();
         let is_joined =
             event.target() != Some(event.sender()) || event.membership() == Some(Membership::Join);
