@@ -50,7 +50,8 @@ A peer may also lack the content of history that our users may read, because its
 whatever a page leaves stripped, and then the other peers.
 
 Re-authorization applies both methods again to every row that has no verdict under full state. That includes earlier
-participations which ended under partial state, however often the state at the join is corrected.
+participations which ended under partial state, however often the state at the join is corrected. Where visibility has varied,
+the states that such a participation only assumed are asked for after all, since they decide who may see its events.
 
 ### Redactions (`095c127`)
 

@@ -184,11 +184,13 @@ failures had one of these causes, and each is a rule that was too narrow.
 | An honest message soft-failed against a current state that the lie had allowed. | Re-authorization tests soft failures again. |
 | The lie had lost to the truth at the common descendant, and had hidden a message before that. | In a room of up to 200 state entries each state is compared. |
 | A lie let a removed moderator change the power levels. Our second user's join cited them, and fell with them. | Until the state at the join is checked, messages and our users' own memberships cite the levels and join rules of the join. |
+| A witness that had itself been lied to added a forgery to our true state, after the honest servers had been heard. | After a correction the state is no longer the teller's word. Everybody else is heard again, the teller too. |
+| A witness's answer about a dead server's key was lost, and we took that for a denial. | A witness that does not answer has not been heard. |
 | A witness omitted an event while its signer was down, so we took it for a forgery, for good. | A missing key is not a verdict: whenever a witness lists what we reject, the forgeries' keys are sought again, first-hand. |
 
 One cause is no rule's fault. A witness can only add, so if it adds something false, or our state has something that it
-lacks, comparing cannot tell who is right. The history can. If a difference remains and the room has fewer than 2,000 events,
-we fetch them all, work out the supplied states from the room's creation, and take nobody's word for those again. A larger
+lacks, comparing cannot tell who is right. Nor can a server that joined after us say anything of the state at our join. The history can.
+If a difference remains, or some witness has not answered after 30 s, and the room has fewer than 2,000 events, we fetch them all from any server, work out the supplied states from the room's creation, and take nobody's word for those again. A larger
 room is left with the warning in the log, as limit 8 allows.
 
 Only messages and our users' own memberships cite the older levels, because resolution orders other state events by

@@ -269,17 +269,18 @@ impl Verifier {
 
     /// Those of `events` that no key verifies which we have first-hand or from `witness`. If that
     /// witness's state lacks such an event, it is only one server's word against another's.
+    /// `None` if the witness does not answer.
     pub async fn unproven_to(
         &self,
         witness: &ServerName,
         room: &RoomId,
         events: Vec<Unverified>,
-    ) -> Vec<Unverified> {
+    ) -> Option<Vec<Unverified>> {
         let events = self.unproven_first_hand(room, events).await;
         let needs = events.iter().flat_map(KeyNeed::of).collect();
-        let theirs = self.keys.keys_known_to(witness, needs).await;
+        let theirs = self.keys.keys_known_to(witness, needs).await?;
         let unless_proven = move |event| (!theirs.verify(&event)).then_some(event);
-        self.map(events, unless_proven).await.into_iter().flatten().collect()
+        Some(self.map(events, unless_proven).await.into_iter().flatten().collect())
     }
 
     /// Those of `events` that no key verifies which we can get from its owner or a notary.

@@ -10,8 +10,11 @@
 //!   those again.
 //! - Transactions between Wade servers carry [`digests`] from then on. One that differs has the
 //!   states compared again, with that peer.
+//!
+//! What no witness can settle is settled [`by_history`], if the room is small.
 
 pub(crate) mod at_join;
+mod by_history;
 mod comparison;
 pub mod digests;
 mod driver;

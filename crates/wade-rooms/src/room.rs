@@ -387,9 +387,9 @@ impl Room {
         }
     }
 
-    /// The events that we lack and that [`Self::derive_supplied_states`] needs next. There are none
-    /// if the room's history is too long for that.
-    pub async fn history_to_fetch(&self) -> Result<Vec<OwnedEventId>> {
+    /// The events that we lack and that [`Self::derive_supplied_states`] needs next, or `None` if
+    /// the room's history is too long for that.
+    pub async fn history_to_fetch(&self) -> Result<Option<Vec<OwnedEventId>>> {
         self.writer.call(Engine::history_to_fetch).await
     }
 

@@ -76,9 +76,21 @@ impl KeyRing {
         sources: impl IntoIterator<Item = &'a OwnedServerName>,
         wanted: Wanted,
     ) {
+        for source in sources {
+            for query in self.queries_for(needs, source, wanted) {
+                let (queries, source) = (self.0.queries.clone(), source.clone());
+                let answer = queries.put_in_turn(source.clone(), query);
+                answers.spawn(async move { (source, answer.await.unwrap_or_default()) });
+            }
+        }
+    }
+
+    fn queries_for(&self, needs: &[KeyNeed], source: &ServerName, wanted: Wanted) -> Vec<Request> {
         let us = &self.0.identity.server_name;
         let mut servers = BTreeMap::<_, BTreeMap<_, QueryCriteria>>::new();
-        for need in needs.iter().filter(|need| need.server != *us) {
+        // A server's word on its own keys is taken as an owner's, or not at all.
+        let may_ask = |need: &&KeyNeed| source != us && need.server != *us && need.server != source;
+        for need in needs.iter().filter(may_ask) {
             let keys = servers.entry(need.server.clone()).or_default();
             let ids = need.key_ids.iter().filter(|_| matches!(wanted, Wanted::TheseKeys));
             for id in ids.filter_map(|id| id.as_str().try_into().ok()) {
@@ -86,31 +98,25 @@ impl KeyRing {
                 *minimum = need.at.max(*minimum);
             }
         }
-
-        for source in sources.into_iter().filter(|source| *source != us) {
-            // A server's word on its own keys is taken as an owner's, or not at all.
-            let others = Vec::from_iter(servers.iter().filter(|(server, _)| *server != source));
-            for batch in others.chunks(SERVERS_PER_QUERY) {
-                let batch = batch.iter().map(|&(server, keys)| (server.clone(), keys.clone()));
-                let (queries, source) = (self.0.queries.clone(), source.clone());
-                let answer = queries.put_in_turn(source.clone(), Request::new(batch.collect()));
-                answers.spawn(async move { (source, answer.await.unwrap_or_default()) });
-            }
-        }
+        let servers = Vec::from_iter(servers);
+        let query = |batch: &[_]| Request::new(batch.iter().cloned().collect());
+        servers.chunks(SERVERS_PER_QUERY).map(query).collect()
     }
 
     /// What `witness` alone says of the servers in `needs`. Nothing is remembered of it.
+    /// `None` if it has not answered.
     pub(crate) async fn keys_known_to(
         &self,
         witness: &ServerName,
         needs: Vec<KeyNeed>,
-    ) -> WitnessedKeys {
+    ) -> Option<WitnessedKeys> {
         let mut keys = HashMap::<_, Vec<_>>::new();
-        let answers = self.query(&needs, [&witness.to_owned()], Wanted::AllKeys).join_all().await;
-        for document in answers.into_iter().flat_map(|(_, documents)| documents) {
-            keys.entry(document.server).or_default().extend(document.keys);
+        for query in self.queries_for(&needs, witness, Wanted::AllKeys) {
+            for document in self.0.queries.clone().put_in_turn(witness.to_owned(), query).await? {
+                keys.entry(document.server).or_default().extend(document.keys);
+            }
         }
-        WitnessedKeys(keys)
+        Some(WitnessedKeys(keys))
     }
 }
 
@@ -145,7 +151,12 @@ impl Queries {
         let answer = self.transport.send_within(&source, query, LIMITS).await;
         let answer = answer
             .inspect_err(|error| tracing::debug!(%source, %error, "no answer to a key query"));
-        let documents = answer.ok()?.server_keys;
+        let documents = match answer {
+            Ok(answer) => answer.server_keys,
+            // It passes on no keys.
+            Err(error) if matches!(error.refusal()?.status.as_u16(), 403..=405) => Vec::new(),
+            Err(_) => return None,
+        };
         let check = move || {
             let now = Timestamp::now();
             let checked = documents.iter().filter_map(|it| Document::check(it.json(), now));

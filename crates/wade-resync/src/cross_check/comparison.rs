@@ -3,8 +3,6 @@
 //! A plain peer's answer is tens of megabytes, and a join may have dozens of anchors. So it is asked
 //! about one event that descends from them all, and about each only if we disagree there. That
 //! misses a lie that has lost to the truth by then, and so it is not done in a small room.
-//!
-//! If a difference remains that the server cannot prove, the room's history is asked to settle it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,6 +33,8 @@ pub(super) struct Findings {
     /// The anchors on which the server has had its say.
     pub(super) answered: Vec<EventIndex>,
     pub(super) corrected: usize,
+    /// Whether a difference remains that the server cannot prove.
+    pub(super) is_unresolved: bool,
 }
 
 pub(super) struct Hearing {
@@ -44,7 +44,6 @@ pub(super) struct Hearing {
     trust: Trust,
     findings: Findings,
     fruitless: usize,
-    is_unresolved: bool,
     until: Instant,
 }
 
@@ -63,29 +62,22 @@ impl Hearing {
             trust,
             findings: Findings::default(),
             fruitless: 0,
-            is_unresolved: false,
             until,
         }
     }
 
     pub(super) async fn about(mut self, anchors: &[EventIndex]) -> Findings {
         let outcome = time::timeout_at(self.until, self.by_confluences(anchors.to_vec())).await;
-        self.end(outcome.ok()).await
+        self.end(outcome.ok())
     }
 
     /// For a peer that is known to differ, and whose answers are short where it does not.
     pub(super) async fn about_all(mut self) -> Findings {
         let outcome = time::timeout_at(self.until, self.one_by_one()).await;
-        self.end(outcome.ok()).await
+        self.end(outcome.ok())
     }
 
-    async fn end(mut self, mut outcome: Option<Result<()>>) -> Findings {
-        if self.is_unresolved && matches!(outcome, Some(Ok(()))) {
-            outcome = time::timeout_at(self.until, self.settle_by_history()).await.ok();
-        }
-        if self.is_unresolved {
-            self.findings.answered.clear();
-        }
+    fn end(self, outcome: Option<Result<()>>) -> Findings {
         let (room, witness) = (self.room.id(), &self.witness);
         match outcome {
             Some(Ok(())) => {}
@@ -148,17 +140,6 @@ impl Hearing {
         Ok(())
     }
 
-    async fn settle_by_history(&mut self) -> Result<()> {
-        let corrected = self.source.derive_supplied_states().await?;
-        if corrected > 0 {
-            let room = self.room.id();
-            tracing::warn!(%room, corrected, "the room's history has corrected states that we were told");
-        }
-        self.findings.corrected += corrected;
-        self.is_unresolved = false;
-        Ok(())
-    }
-
     async fn agrees(&self, event: &Event, theirs: Arc<StateIds>) -> Result<bool> {
         self.room.until(|status| status.is_steady).await;
         let index = event.index;
@@ -188,7 +169,7 @@ impl Hearing {
         if let unresolved @ 1.. = differing - corrected {
             tracing::warn!(%room, %witness, %event, unresolved, "a witness differs from us, and cannot prove us wrong");
         }
-        self.is_unresolved |= differing > corrected || has_rejected;
+        self.findings.is_unresolved |= differing > corrected || has_rejected;
         if has_rejected {
             self.source.check_forgeries_again().await?;
         }

@@ -18,7 +18,7 @@ use wade_rooms::{Display, Forgeries, LogIndex, Result, Room, Unchecked, View};
 use wade_tasks::spawn_worker;
 
 use super::{
-    MAX_DISPUTES,
+    MAX_DISPUTES, by_history,
     comparison::Hearing,
     machine::{Candidate, Effect, Machine, Role},
 };
@@ -102,13 +102,24 @@ impl Driver {
             Effect::Hear(witness, anchors) => {
                 let findings = self.hearing(&witness).about(&anchors).await;
                 self.machine.heard(&witness, &anchors, &findings.answered);
+                if findings.corrected > 0 {
+                    self.machine.corrected(&witness, &anchors);
+                }
+                if findings.is_unresolved {
+                    self.machine.left_unresolved(&anchors);
+                    self.settle_by_history(&candidates).await?;
+                }
                 return Ok(());
             }
             Effect::Settle(peer) => {
                 let findings = self.hearing(&peer).about_all().await;
                 self.machine.settled(Instant::now(), &peer, findings.corrected);
+                if findings.is_unresolved {
+                    self.settle_by_history(&candidates).await?;
+                }
                 return Ok(());
             }
+            Effect::SettleByHistory => return self.settle_by_history(&candidates).await,
             Effect::MarkChecked(anchors) => {
                 let count = anchors.len();
                 self.room.mark_checked(anchors).await?;
@@ -123,6 +134,11 @@ impl Driver {
             Some(()) = OptionFuture::from(alarm) => {}
         }
         Ok(())
+    }
+
+    async fn settle_by_history(&self, candidates: &[Candidate]) -> Result<()> {
+        let servers = candidates.iter().map(|candidate| &candidate.server);
+        by_history::derive_supplied_states(&self.peer_clients, &self.room, servers).await
     }
 
     fn hearing(&self, witness: &Candidate) -> Hearing {

@@ -58,17 +58,24 @@ pub(super) enum Effect {
     Hear(Candidate, Vec<EventIndex>),
     /// The same about every anchor, checked or not, until [`Machine::settled`].
     Settle(Candidate),
+    /// The witnesses have left some anchor in doubt.
+    SettleByHistory,
     MarkChecked(Vec<EventIndex>),
     WakeAt(Instant),
     Backoff,
 }
 
 struct Case {
-    teller: OwnedServerName,
+    /// The server whose word the state is, until a witness has changed it.
+    teller: Option<OwnedServerName>,
     /// When the wait for plain peers began.
     since: Instant,
     due: Instant,
     heard: Vec<Candidate>,
+    /// Those among them that have changed the state.
+    correctors: Vec<Candidate>,
+    /// Whether one of them differs from us and cannot prove it.
+    is_unresolved: bool,
     /// Those that have failed since the last pause.
     failed: Vec<Candidate>,
     pause: Duration,
@@ -100,10 +107,12 @@ impl Machine {
         self.cases.retain(|anchor, _| unchecked.contains_key(anchor));
         for (&anchor, teller) in unchecked {
             self.cases.entry(anchor).or_insert_with(|| Case {
-                teller: teller.clone(),
+                teller: Some(teller.clone()),
                 since: now,
                 due: now,
                 heard: Vec::new(),
+                correctors: Vec::new(),
+                is_unresolved: false,
                 failed: Vec::new(),
                 pause: Duration::ZERO,
             });
@@ -133,6 +142,26 @@ impl Machine {
         }
     }
 
+    /// `witness` has changed the state at some of `anchors`. It may have been lied to itself, so all
+    /// the others are heard again, the teller too. A stranger's changes need no such check, since
+    /// they have had to win a resolution.
+    pub(super) fn corrected(&mut self, witness: &Candidate, anchors: &[EventIndex]) {
+        for (_, case) in self.cases.iter_mut().filter(|(anchor, _)| anchors.contains(anchor)) {
+            if witness.trust() == Trust::Vouched && !case.correctors.contains(witness) {
+                case.correctors.push(witness.clone());
+                case.heard.retain(|heard| case.correctors.contains(heard));
+                case.teller = None;
+            }
+        }
+    }
+
+    /// A witness differs from us at some of `anchors`, and cannot prove it.
+    pub(super) fn left_unresolved(&mut self, anchors: &[EventIndex]) {
+        for (anchor, case) in &mut self.cases {
+            case.is_unresolved |= anchors.contains(anchor);
+        }
+    }
+
     /// A dispute with `peer` has ended, and `corrected` so many of our entries.
     pub(super) fn settled(&mut self, now: Instant, peer: &Candidate, corrected: usize) {
         let disputes = &mut self.disputes[peer.trust() as usize];
@@ -150,7 +179,7 @@ impl Machine {
 
     /// What to do next. `candidates` are in the order in which they should be asked.
     pub(super) fn poll(&mut self, now: Instant, candidates: &[Candidate]) -> Effect {
-        let (mut checked, mut next) = (Vec::new(), None);
+        let (mut checked, mut next, mut is_in_doubt) = (Vec::new(), None, false);
         for (&anchor, case) in self.cases.iter_mut().filter(|(_, case)| case.due <= now) {
             let (panel, ripe) = (case.still_to_hear(candidates), case.since + PLAIN_PEERS_WAIT);
             match panel.iter().find(|witness| witness.has_digests || ripe <= now) {
@@ -160,13 +189,16 @@ impl Machine {
                     checked.push(anchor)
                 }
                 None => {
+                    is_in_doubt |= ripe <= now;
                     case.failed.clear();
                     case.pause = BACKOFF.after(case.pause);
                     case.due = now + case.pause;
                 }
             }
         }
-        if !checked.is_empty() {
+        if is_in_doubt {
+            return Effect::SettleByHistory;
+        } else if !checked.is_empty() {
             return Effect::MarkChecked(checked);
         }
         let rested = self.disputes.iter_mut().filter(|d| d.backoff_until <= Some(now));
@@ -206,7 +238,7 @@ impl Case {
             let has_turn = role == Role::Vouched || strangers_failed < MAX_FAILURES;
             candidates.iter().filter(move |Candidate { server, role: its, .. }| {
                 let is_asked = self.heard.iter().chain(&self.failed).any(|c| c.server == *server);
-                has_turn && *its == role && *server != self.teller && !is_asked
+                has_turn && *its == role && self.teller.as_ref() != Some(server) && !is_asked
             })
         };
         let heard = |role| self.heard.iter().filter(|heard| heard.role == role).count();
@@ -224,15 +256,18 @@ impl Case {
         panel
     }
 
-    /// One that has failed may be the honest one, so it has about an hour to do better.
+    /// One that has failed may be the honest one, so it has about an hour to do better. So have
+    /// those who hold the history that would resolve a difference.
     fn awaits_somebody(&self) -> bool {
-        self.pause < BACKOFF.longest && self.failed.iter().any(|failed| failed.role != Role::Listed)
+        let has_failed = self.failed.iter().any(|failed| failed.role != Role::Listed);
+        self.pause < BACKOFF.longest && (has_failed || self.is_unresolved)
     }
 
     /// A server that only the state source has named proves nothing while there are better ones to await.
     fn is_proven(&self, candidates: &[Candidate]) -> bool {
-        let is_witness =
-            |other: &Candidate| other.role != Role::Listed && other.server != self.teller;
+        let is_witness = |other: &Candidate| {
+            other.role != Role::Listed && self.teller.as_ref() != Some(&other.server)
+        };
         self.heard.iter().any(is_witness)
             || !self.heard.is_empty() && !candidates.iter().any(is_witness)
     }

@@ -27,6 +27,7 @@ struct Room {
     machine: Machine,
     unchecked: BTreeMap<EventIndex, OwnedServerName>,
     candidates: Vec<Candidate>,
+    histories_sought: Vec<Duration>,
     start: Instant,
     now: Instant,
 }
@@ -36,7 +37,8 @@ impl Room {
     fn new(tellers: &[&str], candidates: Vec<Candidate>) -> Self {
         let unchecked = (0..).map(EventIndex).zip(tellers.iter().map(|&t| t.try_into().unwrap()));
         let (machine, now) = (Machine::default(), Instant::now());
-        Self { machine, unchecked: unchecked.collect(), candidates, start: now, now }
+        let (unchecked, histories_sought) = (unchecked.collect(), Vec::new());
+        Self { machine, unchecked, candidates, histories_sought, start: now, now }
     }
 
     /// Runs for `time`, and gives who was asked about how many anchors, and when.
@@ -59,6 +61,7 @@ impl Room {
                     self.machine.settled(self.now, &peer, 0);
                     asked.push((peer.server.into(), 0, self.now - self.start));
                 }
+                Effect::SettleByHistory => self.histories_sought.push(self.now - self.start),
                 Effect::MarkChecked(anchors) => self.unchecked.retain(|a, _| !anchors.contains(a)),
                 Effect::WakeAt(at) if at <= end => self.now = at,
                 Effect::WakeAt(_) | Effect::Backoff => {
@@ -181,4 +184,26 @@ fn strangers_who_cry_wolf_get_ever_less_of_our_time_and_delay_no_witness() {
 
     room.machine.dispute(wade("mod", Vouched));
     assert_eq!(names(&room.run(Duration::ZERO, |_| true)), ["mod"]);
+}
+
+#[test]
+fn once_a_witness_has_changed_the_state_the_teller_and_those_who_agreed_are_heard_again() {
+    let candidates = ["hub", "honest", "deceived"].map(|name| wade(name, Vouched));
+    let mut room = Room::new(&["hub"], candidates.to_vec());
+    room.run(Duration::ZERO, |server| server == "honest");
+
+    let anchors = [EventIndex(0)];
+    room.machine.heard(&candidates[2], &anchors, &anchors);
+    room.machine.corrected(&candidates[2], &anchors);
+
+    assert_eq!(names(&room.run(DAY, |_| true)), ["hub", "honest"]);
+    assert!(room.unchecked.is_empty() && room.histories_sought.is_empty());
+}
+
+/// The one that our user named may have died, and those that agree may have been told the same lie.
+#[test]
+fn the_history_is_sought_if_a_witness_cannot_answer_but_no_sooner_than_plain_peers_expect() {
+    let mut room = Room::new(&["hub"], vec![wade("dead", Vouched), wade("deceived", Sender)]);
+    room.run(Duration::from_mins(2), |server| server == "deceived");
+    assert!(room.histories_sought[0] >= PLAIN_PEERS_WAIT);
 }

@@ -19,8 +19,6 @@ const LIMITS: Limits = Limits { timeout: Duration::from_secs(5), max_bytes: 8 <<
 const EVENTS: u32 = 100;
 /// They go in the URL.
 pub const MAX_STARTING_POINTS: usize = 10;
-/// From how many events we go back in search of a short history. Twenty full pages need fewer.
-const MAX_ASKED: usize = 200;
 
 impl PeerClient {
     /// Has the room store a page of the events `from` and their ancestors.
@@ -43,22 +41,6 @@ impl PeerClient {
         disowned.extend(room.read(move |view| held_on_nobodys_word(view, others)).await?);
         source.hold(verified).await?;
         Ok(History { events: ids, disowned, ..History::default() })
-    }
-
-    /// Works out the room's peer-supplied states from its whole history, if that is short and this
-    /// server has it. Says how many of them were wrong.
-    pub(crate) async fn derive_supplied_states(&self) -> Result<usize> {
-        let mut asked = Vec::new();
-        loop {
-            let mut lacking = self.room.history_to_fetch().await?;
-            lacking.retain(|event| !asked.contains(event));
-            lacking.truncate(MAX_STARTING_POINTS);
-            if lacking.is_empty() || asked.len() >= MAX_ASKED {
-                return Ok(self.room.derive_supplied_states().await?);
-            }
-            asked.extend(lacking.clone());
-            self.fetch_history(lacking).await?;
-        }
     }
 }
 

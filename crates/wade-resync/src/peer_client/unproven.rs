@@ -11,7 +11,7 @@ use wade_keys::{Refused, verify::usable};
 use wade_rooms::{Authenticity, StateIds, View};
 
 use super::{PeerClient, Sighting};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 
 /// How many unproven events are checked again at a time.
 const BATCH: usize = 4096;
@@ -49,11 +49,12 @@ impl PeerClient {
         Ok(())
     }
 
-    /// Clears the events that were taken for forgeries and whose keys have since been had
-    /// first-hand. The witness that lacked one may have lied while its signer was away.
+    /// Clears the events that are or may be forged, if their keys can now be had first-hand. The
+    /// witness that lacked one may have lied while its signer was away.
     pub(crate) async fn check_forgeries_again(&self) -> Result<()> {
         let read = |view: &View| -> Result<_> {
-            let events = view.status().forgeries.iter().take(BATCH).map(|&index| view.event(index));
+            let doubtful = view.status().forgeries.iter().chain(view.status().unproven.unlisted());
+            let events = doubtful.take(BATCH).map(|&index| view.event(index));
             Ok(as_received(view, events.collect::<Result<_, _>>()?))
         };
         let (verifier, way) = (&self.clients.verifier, self.way_in());
@@ -87,7 +88,9 @@ impl PeerClient {
         }
         let unproven =
             self.clients.verifier.unproven_to(&self.server, self.room.id(), copies).await;
-        let unproven = BTreeSet::from_iter(unproven.iter().map(Unverified::hash));
+        let silent = || Failure::bad_answer(&self.server, "it has not said which keys it has");
+        let unproven =
+            BTreeSet::from_iter(unproven.ok_or_else(silent)?.iter().map(Unverified::hash));
         for event in events.iter().filter(|event| unproven.contains(&event.hash())) {
             self.reject(event, "nobody can prove it, and this witness does not have it").await?;
         }

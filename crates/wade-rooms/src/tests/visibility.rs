@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{
     latecomers::{ADA, ada_joins, chatter, room, scroll_back},
-    model::{FOUNDER, Model, draft, message},
+    model::{FOUNDER, Model, draft, member, message},
     server::Server,
 };
 use crate::{Display, History, LogIndex, full_state::full};
@@ -67,4 +67,29 @@ fn so_it_does_in_a_page_that_ends_before_the_change_is_reached() {
     let seen = seen_by_ada(&server);
     assert!(server.shown(Display::Quiet).contains(&secret));
     assert!(seen.contains(&open) && !seen.contains(&secret));
+}
+
+#[test]
+fn so_it_does_in_a_participation_that_ended_before_its_state_was_known() {
+    let mut model = room();
+    let ([_, secret], _) = an_opening_beside_secrets(&mut model);
+    let mut server = ada_joins(&mut model);
+    let reply = model.add_after(
+        message(FOUNDER, "as I said"),
+        &[model.heads(), vec![secret.clone()]].concat(),
+        &[],
+    );
+    server.push(&model, &reply);
+    server.fetch_all(&model);
+    assert!(seen_by_ada(&server).contains(&secret), "partial state takes it to be shared");
+    server.send(&mut model, member(ADA, ADA, "leave")).unwrap();
+    chatter(&mut model);
+    let join = model.add(member(ADA, ADA, "join"));
+
+    server.join(&model, &join);
+    server.resync(&model);
+
+    server.assert_agrees(&model);
+    let seen = seen_by_ada(&server);
+    assert!(seen.contains(&reply) && !seen.contains(&secret));
 }

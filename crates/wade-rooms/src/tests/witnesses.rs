@@ -232,7 +232,7 @@ fn a_short_history_takes_out_what_only_the_resident_has_and_no_witness_can_put_i
     server.fetch_all(&model);
     server.supply_state_as(&model, &parent, &lie);
 
-    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap()[..] {
+    while let lacking @ [_, ..] = &server.engine.history_to_fetch().unwrap().unwrap()[..] {
         server.store_outliers(&model, lacking.to_vec());
     }
     assert_eq!(server.engine.derive_supplied_states().unwrap(), 1);

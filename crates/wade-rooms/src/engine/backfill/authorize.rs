@@ -174,7 +174,11 @@ impl Engine {
         }
         let mut auth = self.backfill_auth(self.log.participation(), &[])?;
         self.derive_page(&mut auth, events.clone(), &HashMap::new())?;
+        let varies_below = self.visibility_varies_below(&mut auth, &events)?;
         for (row, event) in doubtful.into_iter().zip(events) {
+            if event.depth() < varies_below {
+                self.ask_for_assumed_state(&event, row.log_index)?;
+            }
             let before = auth.state_before(row.event);
             if before.is_none() && !row.state.is_partial() {
                 // It was authorized by a state that a peer gave us for the purpose.

@@ -25,11 +25,13 @@ impl Engine {
         // Without its create event there is no room to be right about.
         let is_forged = matches!(finding, Authenticity::Forged) && !event.auth.is_empty();
         if let Authenticity::Proven(copy) = finding
-            && (copy.hash(), copy.body()) == (event.hash(), Body::Intact)
+            && copy.hash() == event.hash()
         {
-            // Ours has a signature that no other server would accept.
             self.stored_copy(&copy)?;
-            self.buffer.restore(index, copy.into_pdu())?;
+            if copy.body() == Body::Intact {
+                // Ours has a signature that no other server would accept.
+                self.buffer.restore(index, copy.into_pdu())?;
+            }
         }
         if is_forged == self.forgeries.contains(&index) {
             return Ok(());

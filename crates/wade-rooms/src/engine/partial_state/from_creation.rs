@@ -16,21 +16,26 @@ use crate::{
 
 impl Engine {
     /// See [`crate::Room::history_to_fetch`].
-    pub(crate) fn history_to_fetch(&mut self) -> Result<Vec<OwnedEventId>> {
+    pub(crate) fn history_to_fetch(&mut self) -> Result<Option<Vec<OwnedEventId>>> {
+        let Some(past) = self.past_of_supplied_states()? else { return Ok(None) };
         let mut lacking = Vec::new();
-        for event in self.past_of_supplied_states()? {
+        for event in past {
             for parent in event.prev_events() {
                 if self.buffer.find(parent)?.is_none() && !lacking.contains(parent) {
                     lacking.push(parent.clone());
                 }
             }
         }
-        Ok(lacking)
+        Ok(Some(lacking))
     }
 
     /// See [`crate::Room::derive_supplied_states`].
     pub(crate) fn derive_supplied_states(&mut self) -> Result<usize> {
-        let past = self.past_of_supplied_states()?;
+        let mut past = self.past_of_supplied_states()?.unwrap_or_default();
+        // Other servers may or may not count these, so nothing is known of what follows them.
+        past.retain(|event| {
+            !self.forgeries.contains(&event.index) && !self.unproven.unlisted.contains(&event.index)
+        });
         let mut auth = self.backfill_auth(self.log.participation(), &[])?;
         self.derive_states(&mut auth, &past, |_, _| None)?;
         let mut corrected = 0;
@@ -48,18 +53,13 @@ impl Engine {
         Ok(corrected)
     }
 
-    /// The events with supplied states and their stored ancestors, or none if those are too many.
-    /// There are none either if one may be forged, since other servers may or may not count it.
-    fn past_of_supplied_states(&mut self) -> Result<Vec<Arc<Event>>> {
+    /// The events with supplied states and their stored ancestors, unless those are too many.
+    fn past_of_supplied_states(&mut self) -> Result<Option<Vec<Arc<Event>>>> {
         if self.log.join_boundary().depth > MOST_DERIVED as u64 {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let events = self.supplied.at().iter().take(MOST_DERIVED).map(|&it| self.buffer.event(it));
         let past = self.with_ancestors(events.collect::<Result<_>>()?, |_| false)?;
-        let may_be_forged = |event: &Arc<Event>| {
-            self.forgeries.contains(&event.index) || self.unproven.unlisted.contains(&event.index)
-        };
-        let will_do = past.len() < MOST_DERIVED && !past.iter().any(may_be_forged);
-        Ok(if will_do { past } else { Vec::new() })
+        Ok(Some(past).filter(|past| past.len() < MOST_DERIVED))
     }
 }

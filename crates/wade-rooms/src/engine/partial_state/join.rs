@@ -149,6 +149,7 @@ impl Engine {
         self.conclude_removals()?;
         self.record_last_sent()?;
         let abandoned = self.confirmation.is_refuted().then(|| self.mark());
+        let was_partial = self.join.is_partial();
         self.begin_participation(&join, state)?;
         *self.heads = Heads::partial_since(join.depth());
         via.retain(|server| *server != resident);
@@ -178,8 +179,9 @@ impl Engine {
         };
         self.replace_destinations(listed.into_iter().chain([resident.clone()]).collect(), |_| true);
         self.confirmation.begin(join.index, abandoned);
-        if abandoned.is_some() {
-            // Nobody counted us in, so nobody pushed us anything.
+        // If nobody counted us in, nobody pushed us anything. And what put our users out under
+        // partial state may have been a forgery, in which case they are owed all that came since.
+        if abandoned.is_some() || was_partial {
             self.request_recent_history()?;
         }
         self.reauthorize_from(self.log.floor());

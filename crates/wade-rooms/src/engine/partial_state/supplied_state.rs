@@ -9,14 +9,18 @@ use std::{
 };
 
 use ruma::{EventId, ServerName, events::StateEventType};
-use wade_graph::{EventIndex, Graph, Slot, State};
-use wade_store::{Batch, rooms::LogIndex};
+use wade_graph::{Event, EventIndex, Graph, Slot, State};
+use wade_store::{
+    Batch,
+    rooms::{LogIndex, Provisional},
+};
 
 use crate::{
     Error, Result, Unchecked,
     cache::ReadCache,
     engine::{
         Engine,
+        receive::authorize::AuthMode,
         saved::{Part, Saved},
     },
 };
@@ -102,11 +106,35 @@ impl Engine {
             self.buffer.amend(index, |meta| meta.supplied_state = Some(state))?;
             self.supplied.insert(index);
             self.supplied.check(index, source);
+            let is_in_use = self.pending.get(id).is_some() || self.has_assumed_state(index);
+            if let Some(row) = meta.log_index.filter(|&row| row < self.log.floor())
+                && meta.provisional.is_some()
+                && !is_in_use
+            {
+                self.supplied.earlier.insert(index, row.participation());
+                self.reauthorize_from(LogIndex::start_of(row.participation()));
+            }
         }
         self.pending.stop_waiting(&self.buffer.event(index)?.pdu);
         self.pending.look_again(id);
         self.join.record_supplied(state);
         self.close_boundary_event(index, id);
+        Ok(())
+    }
+
+    /// Has a peer asked for the state before `event`, if a participation that ended under partial
+    /// state only assumed it. The states of all else in that participation follow from those.
+    pub(crate) fn ask_for_assumed_state(&mut self, event: &Event, row: LogIndex) -> Result<()> {
+        let meta = self.buffer.meta(event.index)?;
+        if let Some(Provisional { join, .. }) = meta.provisional
+            && meta.supplied_state.is_none()
+            && meta.log_index == Some(row)
+            && (event.index == join
+                || self.parents(AuthMode::Provisional { join }, event)?.is_none())
+        {
+            let origin = event.sender().server_name().to_owned();
+            self.pending.boundary_events.insert(event.id().to_owned(), origin);
+        }
         Ok(())
     }
 

@@ -1,0 +1,65 @@
+//! Settling by the room's history what the witnesses cannot.
+//!
+//! A witness can only add to a state, and one that joined after us knows nothing of the state at our
+//! join. The history needs nobody's word, since each event names its parents by their hashes. So it
+//! is taken from any server, if it is short.
+
+use ruma::OwnedServerName;
+use wade_rooms::Room;
+
+use crate::{
+    failure::{Failure, Result},
+    peer_client::{MAX_STARTING_POINTS, PeerClient, PeerClients},
+};
+
+const SERVERS_TO_TRY: usize = 8;
+/// From how many events we go back on one server. Twenty full pages need fewer.
+const MAX_ASKED: usize = 200;
+
+/// Works out the room's peer-supplied states from its history, as far as `servers` have that.
+pub(super) async fn derive_supplied_states(
+    peer_clients: &PeerClients,
+    room: &Room,
+    servers: impl Iterator<Item = &OwnedServerName>,
+) -> wade_rooms::Result<()> {
+    for server in servers.take(SERVERS_TO_TRY) {
+        match fetch_history(&peer_clients.source(room, server.clone())).await {
+            Ok(Remaining::Nothing) => break,
+            Ok(Remaining::Some) => {}
+            Err(Failure::Room(error)) => return Err(error),
+            Err(failure) => tracing::debug!(room = %room.id(), "no history: {failure}"),
+        }
+    }
+    let unchecked = room.status().unchecked.len();
+    if let corrected @ 1.. = room.derive_supplied_states().await? {
+        tracing::warn!(room = %room.id(), corrected, "the room's history has corrected states that we were told");
+    }
+    if let anchors @ 1.. = unchecked.saturating_sub(room.status().unchecked.len()) {
+        tracing::info!(room = %room.id(), anchors, "checked the state with other servers' history");
+    }
+    Ok(())
+}
+
+enum Remaining {
+    Nothing,
+    Some,
+}
+
+async fn fetch_history(source: &PeerClient) -> Result<Remaining> {
+    let mut asked = Vec::new();
+    loop {
+        let Some(mut lacking) = source.room.history_to_fetch().await? else {
+            return Ok(Remaining::Nothing);
+        };
+        if lacking.is_empty() {
+            return source.check_forgeries_again().await.map(|()| Remaining::Nothing);
+        }
+        lacking.retain(|event| !asked.contains(event));
+        lacking.truncate(MAX_STARTING_POINTS);
+        if lacking.is_empty() || asked.len() >= MAX_ASKED {
+            return Ok(Remaining::Some);
+        }
+        asked.extend(lacking.clone());
+        source.fetch_history(lacking).await?;
+    }
+}
