@@ -165,7 +165,7 @@ pub(super) fn left(
         let outdated = window.end.state.known().get(view, Slot::member(&ask.session.user_id))?;
         state.events.retain(|&event| outdated.is_none_or(|outdated| outdated.event != event));
         let entry =
-            view.log_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
+            view.live_entry(last.index)?.filter(|entry| entry.log_index >= window.end.log_end);
         // One from before our join has been shown, even if that was before we had the room's graph.
         let is_history = view.status().join_boundary.is_after(&last);
         let entry = entry.filter(|entry| entry.log_index >= seen && !is_history);

@@ -4,7 +4,7 @@ use ruma::OwnedEventId;
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room},
-    model::{FOUNDER, Model, message, topic},
+    model::{FOUNDER, Model, member, message, topic},
     server::Server,
 };
 use crate::Display;
@@ -81,4 +81,23 @@ fn its_child_is_a_tip_and_it_is_served_to_those_who_then_ask_for_it() {
     assert!(server.engine.status().boundary_events.contains_key(&boundary_event));
     assert_eq!(server.tips_for("hub"), [child]);
     assert!(server.serves("hub", &boundary_event));
+}
+
+#[test]
+fn a_kick_that_was_set_aside_with_it_and_comes_back_is_not_for_a_second_sync() {
+    let mut model = room();
+    let (mut server, boundary_event) = a_join_beside_a_boundary_event(&mut model);
+    let start = model.order.len();
+    let kick = model.add(member(FOUNDER, ADA, "leave"));
+    follow(&mut server, &model, start);
+    let index = server.view().find(&kick).unwrap().unwrap().index;
+    assert!(server.view().live_entry(index).unwrap().is_some());
+    server.supply_state(&model, &server.engine.status().resync.unwrap().join_parents[0]);
+    server.engine.set_aside(&boundary_event).unwrap();
+    server.run();
+
+    server.resync(&model);
+
+    assert!(server.view().log_entry(index).unwrap().is_some());
+    assert!(server.view().live_entry(index).unwrap().is_none());
 }

@@ -56,8 +56,8 @@ pub struct LogEntry {
     pub log_index: LogIndex,
     /// As it was sent: [`View::shown`] applies redactions.
     pub event: Arc<Event>,
-    /// The room's current state just before this entry. For a backfilled event, only history
-    /// visibility and our own users' memberships are those of its time.
+    /// The room's current state just before this entry. For a backfilled event it is the state
+    /// before the event if it is full, and otherwise only its history visibility is right.
     pub state: RoomState,
 }
 
@@ -157,10 +157,19 @@ impl View {
     /// `None` for an event that clients are not shown: an outlier, or one that is rejected,
     /// soft-failed or withdrawn.
     pub fn log_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
+        self.entry_shown(event, Display::Quiet)
+    }
+
+    /// The same for an event that belongs in a sync timeline. One that was withdrawn and has come
+    /// back does not.
+    pub fn live_entry(&self, event: EventIndex) -> Result<Option<LogEntry>> {
+        self.entry_shown(event, Display::Live)
+    }
+
+    fn entry_shown(&self, event: EventIndex, at_least: Display) -> Result<Option<LogEntry>> {
         let meta = self.meta(event)?;
-        let entry = |at: LogIndex| {
-            Ok(self.log(at..at.next(), Direction::Forward, Display::Quiet, 1)?.pop())
-        };
+        let entry =
+            |at: LogIndex| Ok(self.log(at..at.next(), Direction::Forward, at_least, 1)?.pop());
         [meta.shown_early, meta.log_index]
             .into_iter()
             .find_map(|at| entry(at?).transpose())
