@@ -153,9 +153,8 @@ impl Oracle {
 }
 
 fn synapse_accepts(new: &Judged) -> bool {
-    let check_unconfirmed_auth =
-        json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
-    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", check_unconfirmed_auth);
+    let question = json!({"pdu": new.event.json(), "before": Vec::from_iter(new.before.values())});
+    let (id, accepted): (OwnedEventId, _) = synapse::ask("judge", question);
     assert_eq!(id, new.id, "the ID of {}", new.event.json());
     accepted
 }

@@ -7,6 +7,7 @@ import asyncio
 import json
 import logging
 import sys
+import traceback
 from types import SimpleNamespace
 
 from synapse import event_auth
@@ -86,12 +87,18 @@ class Room:
 
 
 def check_or_refuse(event, state, check=event_auth.check_state_dependent_auth_rules):
-    """Replaying a third-party invite against malformed keys makes Synapse's whole resolution
-    raise. It then has no state to compare with, so here that one invite fails its check."""
+    """Synapse's whole resolution raises if it replays a third-party invite against malformed keys,
+    or an event against old power levels whose `events` is no object. It then has no state to
+    compare with, so here that one event fails its check, as it would on receipt."""
     try:
         check(event, state)
     except (KeyError, TypeError) as error:
         if "third_party_invite" not in event.content:
+            raise
+        raise AuthError(403, repr(error))
+    except AttributeError as error:
+        levels = (it for it in state if (it.type, it.state_key) == ("m.room.power_levels", ""))
+        if all(hasattr(it.content.get("events", {}), "get") for it in levels):
             raise
         raise AuthError(403, repr(error))
 
@@ -102,8 +109,8 @@ async def main():
         name, question = json.loads(line)
         try:
             answer = {"Ok": await getattr(room, name)(question)}
-        except Exception as error:
-            answer = {"Err": repr(error)}
+        except Exception:
+            answer = {"Err": traceback.format_exc()}
         print(json.dumps(answer), flush=True)
 
 

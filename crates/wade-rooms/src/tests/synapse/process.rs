@@ -1,4 +1,4 @@
-//! `authorize.py`, running once for each thread that asks.
+//! `judge.py`, running once for each thread that asks.
 
 use std::{
     cell::RefCell,
@@ -16,15 +16,12 @@ struct Process {
 }
 
 /// Calls the method `name` of the script's `Room`.
-pub(in crate::tests) fn ask<T: DeserializeOwned>(
-    name: &str,
-    check_unconfirmed_auth: impl Serialize,
-) -> T {
+pub(in crate::tests) fn ask<T: DeserializeOwned>(name: &str, question: impl Serialize) -> T {
     thread_local!(static PROCESS: RefCell<Process> = RefCell::new(Process::start()));
     let mut line = String::new();
     PROCESS.with_borrow_mut(|Process { child, answers }| {
-        let check_unconfirmed_auth = format!("{}\n", json!([name, check_unconfirmed_auth]));
-        child.stdin.as_mut().unwrap().write_all(check_unconfirmed_auth.as_bytes()).unwrap();
+        let question = format!("{}\n", json!([name, question]));
+        child.stdin.as_mut().unwrap().write_all(question.as_bytes()).unwrap();
         answers.read_line(&mut line).unwrap();
     });
     serde_json::from_str::<Result<T, String>>(&line).unwrap().expect("Synapse raised an error")
