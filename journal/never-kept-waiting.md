@@ -17,7 +17,7 @@ The rule is that **a third server may delay only its own events.**
 | every change of state | a dead one, whose event the room had built on and whose key nobody had | Once the search for the key has failed, we ask for the state before the event's children. |
 | a newcomer's first words | a neighbour or a delegate that did not pass them on | During partial state we push to each server ourselves, if there are no more than 512. |
 | the same | a resident that left servers off its list | Up to three Wade witnesses are [asked for theirs](../docs/extensions.md). |
-| two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, again up to 512. |
+| two servers on the small side of a partition | their neighbours in the gossip, which are given up only after 30 s | While a neighbour has left one of our events unanswered for 0.7 s, we push to each server ourselves, if the room is small and not busy. |
 | an event that we push ourselves | a delegate that had the peer's earlier events, and reports only when its slowest peer has answered | We take those back, and push them too. |
 | a send after a restart | the owner of a key that an event in the backlog needed | To have seen a peer's whole backlog is enough to know that none of it is ours. |
 | the same, on a slow link (`wild-short`, seed 7: 6 s) | all those whose events were in the backlog | A Wade peer says with its heads whether any of the backlog is ours. |
@@ -33,7 +33,10 @@ of hundreds the sender can afford to do without them for a moment: we start a co
 If every server of an overloaded room pushed to all, that would be the end of it. So a neighbour also has three times as long as the
 quickest of them took last: neighbours that slow down together are waited for, and one that falls silent is not.
 
-In a room of more than 512 servers both waits remain.
+**That was not enough.** With a limit of 512 servers, `peak-300` saturated three machines, and none of its ten newcomers had full state
+after 200 s, where they had taken 11 to 15 s. At a cold start no neighbour has answered yet, and on a busy machine one of three is always
+slow. Newcomers are few, but late neighbours come to everybody at once. So the rule is now that a server falls back only where all could: in a room of
+up to 128 servers and 50 events a second. In larger and busier rooms that wait remains.
 
 ## Passing a missing event
 

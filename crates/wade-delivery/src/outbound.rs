@@ -144,9 +144,9 @@ async fn follow(
         for room in rooms.awaiting_delivery().await {
             let status = room.status();
             let (route, carriage) = (gossip.route(&room), delegates.carriage(&room, &status));
-            let Status { outbox_end: end, destinations, state, .. } = status;
+            let Status { outbox_end: end, log_end, destinations, state, .. } = status;
             let may_push_to_all = destinations.servers().nth(push_to_all_up_to).is_none();
-            let news = News { end, destinations, route, carriage, may_push_to_all };
+            let news = News { end, log_end, destinations, route, carriage, may_push_to_all };
             // A newcomer's first words cannot wait even for the fallback, since the join has taken
             // much of their time (journal/never-kept-waiting.md).
             let news =

@@ -1,17 +1,23 @@
 //! Pushing to every server ourselves while those that pass our events on are late.
 //!
 //! It takes gossip half a minute to give up on a silent neighbour. Two servers that can reach each
-//! other must not wait for that (journal/never-kept-waiting.md), unless the room is so large that
-//! pushing to all would be slower still.
+//! other must not wait for that (journal/never-kept-waiting.md).
+//!
+//! What makes our neighbours late may make everybody's late. So this is only for rooms that could
+//! bear it if every server pushed to all.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use wade_rooms::OutboxIndex;
+use wade_rooms::{LogIndex, OutboxIndex};
 
 use super::{
     links::Links,
     outbox::{News, Outbox},
 };
+
+/// Each server then has a connection to every other, and takes a transaction for every event.
+const MAX_SERVERS: usize = 128;
+const MAX_EVENTS_PER_SECOND: f64 = 50.0;
 
 /// Time for a cold request that has the other side fetch our key. An event waits for less than two
 /// of these before it is pushed to everybody.
@@ -26,11 +32,19 @@ pub(super) struct Fallback {
     /// How far the entries to gossip must have taken the outbox by the next check, if one is due.
     awaited: Option<OutboxIndex>,
     is_in_use: bool,
+    /// Where the room's log ended when its rate was last worked out.
+    sample: Option<(Instant, LogIndex)>,
+    is_busy: bool,
+    is_affordable: bool,
 }
 
 impl Fallback {
     /// Gives the news that the outbox is to act on.
-    pub(super) fn hear(&mut self, news: News) -> News {
+    pub(super) fn hear(&mut self, now: Instant, news: News) -> News {
+        self.measure_rate(now, news.log_end);
+        self.is_affordable = news.may_push_to_all
+            && !self.is_busy
+            && news.destinations.servers().nth(MAX_SERVERS).is_none();
         self.news = news;
         self.is_in_use &= self.is_possible();
         self.news_to_act_on()
@@ -54,8 +68,18 @@ impl Fallback {
         (std::mem::replace(&mut self.is_in_use, is_late) != is_late).then(|| self.news_to_act_on())
     }
 
+    fn measure_rate(&mut self, now: Instant, log_end: LogIndex) {
+        let (then, earlier_end) = *self.sample.get_or_insert((now, log_end));
+        let seconds = (now - then).as_secs_f64();
+        if seconds >= 1.0 {
+            let events = log_end.0.saturating_sub(earlier_end.0) as f64;
+            self.is_busy = events > MAX_EVENTS_PER_SECOND * seconds;
+            self.sample = Some((now, log_end));
+        }
+    }
+
     fn is_possible(&self) -> bool {
-        self.news.may_push_to_all && !self.news.route.is_direct()
+        self.is_affordable && !self.news.route.is_direct()
     }
 
     /// One late entry is enough, since it may be the only way to some servers.

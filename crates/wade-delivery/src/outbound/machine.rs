@@ -111,7 +111,7 @@ impl Machine {
                 let new = || Room::new(&self.us, Cursors::default());
                 let Room { outbox, fallback, .. } =
                     self.rooms.entry(id.clone()).or_insert_with(new);
-                let news = fallback.hear(news);
+                let news = fallback.hear(now, news);
                 let (doubted, concerned) = (outbox.doubted_before_any_news(), outbox.hear(news));
                 doubted.into_iter().for_each(|it| self.doubts.raise(now, (id.clone(), it), None));
                 self.review(now, &id, concerned);

@@ -8,7 +8,7 @@ use std::{
 
 use imbl::ordset::DiffItem;
 use ruma::{OwnedServerName, ServerName};
-use wade_rooms::{Destinations, OutboxIndex};
+use wade_rooms::{Destinations, LogIndex, OutboxIndex};
 use wade_store::Cursors;
 
 use super::report::PeerReports;
@@ -21,6 +21,7 @@ const SMALL_ROOM: usize = 32;
 #[derive(Clone, Default)]
 pub(super) struct News {
     pub(super) end: OutboxIndex,
+    pub(super) log_end: LogIndex,
     pub(super) destinations: Destinations,
     pub(super) route: Route,
     pub(super) carriage: DelegateUse,

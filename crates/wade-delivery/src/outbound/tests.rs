@@ -8,7 +8,7 @@ use std::{
 };
 
 use ruma::{OwnedRoomId, OwnedServerName};
-use wade_rooms::OutboxIndex;
+use wade_rooms::{LogIndex, OutboxIndex};
 use wade_store::{Cursors, rooms::Span};
 
 use super::{
@@ -33,6 +33,7 @@ struct Story {
     route: Route,
     carriage: DelegateUse,
     may_push_to_all: bool,
+    log_end: LogIndex,
     /// The effects that have to do with delegates.
     others: Vec<Effect>,
 }
@@ -65,6 +66,7 @@ impl Story {
             route: Route::default(),
             carriage: DelegateUse::ForNobody,
             may_push_to_all: false,
+            log_end: LogIndex(0),
             others: Vec::new(),
         }
     }
@@ -81,6 +83,7 @@ impl Story {
             route: self.route.clone(),
             carriage: self.carriage.clone(),
             may_push_to_all: self.may_push_to_all,
+            log_end: self.log_end,
         };
         self.machine.handle(self.now, Input::Room(room, news));
     }
@@ -338,6 +341,21 @@ fn entries_that_all_grow_slow_together_are_waited_for() {
         pushed.extend([story.answer("a", Taken), story.answer("b", Taken)].concat());
         pushed.extend(story.wait(60 * SECOND));
         assert!(pushed.iter().all(|(peer, _)| peer != "far"), "{pushed:?}");
+    }
+}
+
+#[test]
+fn in_a_large_or_busy_room_even_a_silent_entry_is_waited_for() {
+    for (servers, events_per_second, pushed) in [(100, 10, 100), (300, 10, 0), (100, 300, 0)] {
+        let names = Vec::from_iter((0..servers).map(|n| format!("s{n}")));
+        let far = Vec::from_iter(names.iter().map(String::as_str));
+        let (mut story, peers) = (Story::new(), [&["silent"], &far[..]].concat());
+        (story.route, story.may_push_to_all) = (route(&["silent"], &far), true);
+        story.outbox(0, &peers);
+        story.wait(SECOND);
+        story.log_end = LogIndex(events_per_second);
+        assert_eq!(story.outbox(1, &peers), sent("silent", 0..1));
+        assert_eq!(story.wait(10 * SECOND).len(), pushed);
     }
 }
 
