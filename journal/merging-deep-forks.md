@@ -37,7 +37,23 @@ in a room, beside the room's own. The whole process runs two, which bounds their
 The goal was for live messages to be at most 1 s late while such a fork is merged. It is missed, because the backlog
 itself takes seconds to come in. [docs/performance.md](../docs/performance.md) has the runs of `deep-fork`.
 
+### Most slots are resolved alone, and the outcome is kept
+
+In `raid` the state changes a hundred times a second and every event is a merge. A server that is ten seconds behind signs
+events whose state differs from everybody's in a thousand slots, so every merge costs lag times churn, and that adds to the
+lag. The first full run, on a quiet machine, ended 470,000 deliveries behind.
+
+Option 1 is possible after all where nothing depends on the slot in conflict, as with an ordinary user's membership. Each
+subtree of the state is then resolved alone, and the outcome is kept with what it assumed of the power levels and the like
+(`cf571e1`). A merge pays only for the subtrees that are new. Wherever that cannot be shown to be exact, the whole conflict
+is resolved as before, and a test compares the two on random rooms. A cut-down raid went from 2,285 to 832 µs a delivery, on
+a loaded machine.
+
 ## What failed
+
+**Subtrees were compared whole if one of them was a leaf.** A newcomer's partial state is a leaf, so its merges never fitted
+the writer's allowance, and went to the background at 2 ms each, and 15 s later at 60. Now the leaf is cut to match. [Falling
+behind](falling-behind.md) has the figures.
 
 Letting live messages pass the backlog would meet the goal, and would put thousands of earlier messages outside the sync
 timeline, against the promise `order`. We kept the promise.
@@ -48,4 +64,5 @@ is now requested in the background.
 ## Whether it still stands
 
 Yes. A member's valid event on a very old parent still costs one resolution of the whole state. Its memory has not been
-measured again in the big room.
+measured again in the big room. And a conflict over the join rule or the power levels is still resolved whole, with all that
+differs beside it.

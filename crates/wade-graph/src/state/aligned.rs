@@ -1,10 +1,12 @@
 //! Several states side by side, so that they can be merged one subtree at a time.
 
+use std::sync::Arc;
+
 use super::{
     node::{Branch, Children, Shape},
     update::join,
 };
-use crate::{Graph, GraphMut, Prefix, State};
+use crate::{Entry, GraphMut, Node, NodeId, Prefix, State};
 
 /// Some states, each cut into the same sixteen ranges of slots.
 pub(crate) struct Aligned {
@@ -13,27 +15,27 @@ pub(crate) struct Aligned {
 }
 
 impl Aligned {
-    /// `None` if one of `states` is a leaf, which has no subtrees, or if all are empty.
-    pub(crate) fn of<G: Graph>(graph: &G, states: &[State]) -> Result<Option<Self>, G::Error> {
-        let load = |state: &State| state.0.map(|id| graph.node(id)).transpose();
+    /// `None` if `states` are all leaves or empty, and so small enough to be compared whole.
+    pub(crate) fn of<G: GraphMut>(
+        graph: &mut G,
+        states: &[State],
+    ) -> Result<Option<Self>, G::Error> {
+        let load = |state: &State| state.0.map(|id| Ok((id, graph.node(id)?))).transpose();
         let nodes = states.iter().map(load).collect::<Result<Vec<_>, _>>()?;
-        let mut branches = Vec::with_capacity(nodes.len());
-        for node in &nodes {
-            branches.push(match node.as_ref().map(|node| &node.shape) {
-                Some(Shape::Leaf(_)) => return Ok(None),
-                Some(Shape::Branch(branch)) => Some(branch),
-                None => None,
-            });
-        }
-        let prefixes = branches.iter().flatten().map(|branch| branch.prefix);
-        Ok(prefixes.reduce(|a, b| a.common(&b)).map(|prefix| {
-            let cut = |(&state, branch): (&State, Option<&Branch>)| {
-                let children = state.0.zip(branch).map(|(id, it)| it.children_at(id, &prefix));
-                (state, children.unwrap_or_default())
-            };
-            let branches = branches.iter().map(|branch| branch.map(|it| &**it));
-            Self { prefix, states: states.iter().zip(branches).map(cut).collect() }
-        }))
+        let shapes = || nodes.iter().flatten().map(|(_, node)| &node.shape);
+        let has_branch = shapes().any(|shape| matches!(shape, Shape::Branch(_)));
+        let prefix = shapes().filter_map(common_prefix).reduce(|a, b| a.common(&b));
+        let Some(prefix) = prefix.filter(|_| has_branch) else { return Ok(None) };
+
+        let cut = |node: &Option<(NodeId, Arc<Node>)>| match node {
+            None => Children::default(),
+            Some((id, node)) => match &node.shape {
+                Shape::Branch(branch) => branch.children_at(*id, &prefix),
+                Shape::Leaf(entries) => cut_leaf(graph, *id, entries, &prefix),
+            },
+        };
+        let states = states.iter().copied().zip(nodes.iter().map(cut)).collect();
+        Ok(Some(Self { prefix, states }))
     }
 
     /// What each state has in the `nth` range.
@@ -53,4 +55,30 @@ impl Aligned {
             None => join(graph, Branch { prefix: self.prefix, children }).map(State),
         }
     }
+}
+
+/// What all the slots under a node begin with.
+fn common_prefix(shape: &Shape) -> Option<Prefix> {
+    match shape {
+        Shape::Branch(branch) => Some(branch.prefix),
+        Shape::Leaf(entries) => {
+            Some(Prefix::from(entries.first()?.slot).common(&entries.last()?.slot.into()))
+        }
+    }
+}
+
+/// The children of a branch at `prefix` that would hold just what the leaf `id` holds.
+fn cut_leaf<G: GraphMut>(
+    graph: &mut G,
+    id: NodeId,
+    entries: &[Entry],
+    prefix: &Prefix,
+) -> Children {
+    let (mut children, nibble) = (Children::default(), |it: &Entry| it.slot.nibble(prefix.len()));
+    for part in entries.chunk_by(|a, b| nibble(a) == nibble(b)) {
+        let is_whole = part.len() == entries.len();
+        children[nibble(&part[0])] =
+            Some(if is_whole { id } else { graph.add_node(Node::leaf(part)) });
+    }
+    children
 }

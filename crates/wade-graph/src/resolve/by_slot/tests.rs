@@ -231,3 +231,16 @@ fn merging_with_a_moderator_who_is_further_and_further_behind_costs_no_more() {
         assert_eq!(merged.digest(&room).unwrap(), whole.digest(&room).unwrap());
     }
 }
+
+#[test]
+fn merging_with_a_newcomer_who_knows_hardly_any_members_costs_no_more_as_others_join() {
+    let version = RoomVersion::V12;
+    let ((mut room, split), mut resolver) = (Room::new(version), SlotResolver::new(version));
+    let newcomer = room.add(split, member("@ada:newcomer", "@ada:newcomer", "join"));
+    let mut others = newcomer;
+    for raider in (0..1500).map(user) {
+        others = room.add(others, member(&raider, &raider, "join"));
+        let merged = room.resolve_by_slot(&mut resolver, &[others, newcomer], 0, 1000);
+        assert_eq!(merged, Some(others), "it took over 1,000 reads by the time of {raider}");
+    }
+}
