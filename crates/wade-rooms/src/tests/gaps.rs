@@ -13,7 +13,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::{Display, NeededAs};
+use crate::{Arrival, Display, NeededAs};
 
 struct Story {
     model: Model,
@@ -258,4 +258,24 @@ fn an_event_that_comes_again_long_afterwards_is_not_kept_twice() {
     let shown = server.shown(Display::Live).len();
     model.order.iter().flat_map(|id| [id, id]).for_each(|id| server.push(&model, id));
     assert_eq!(server.shown(Display::Live).len(), shown);
+}
+
+#[test]
+fn a_backlog_is_looked_at_once_however_many_parents_each_of_its_events_has() {
+    const BACKLOG: usize = 200;
+    let Story { model, server, .. } = &mut Story::with_users(0);
+    let mut events = vec![model.add(message(FOUNDER, "held up"))];
+    for _ in 0..BACKLOG {
+        let parents = &events[events.len().saturating_sub(10)..];
+        events.push(model.add_after(message(FOUNDER, "later"), parents, &[]));
+    }
+    events[1..].iter().for_each(|event| server.push(model, event));
+
+    let first = model[&events[0]].event.clone();
+    server.engine.receive(vec![first], ruma::server_name!("hub"), Arrival::Pushed).unwrap();
+    // Its ten children are looked at once more, when it is stored.
+    let (steps, most) = (std::cell::Cell::new(0), BACKLOG + 10);
+    server.engine.advance_while(|| steps.replace(steps.get() + 1) <= most).unwrap();
+
+    assert_eq!(server.engine.status().pending, 0);
 }

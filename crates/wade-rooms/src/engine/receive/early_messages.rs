@@ -62,9 +62,7 @@ impl Engine {
     /// Whether each parent of `event` is in the graph, or waits for nothing but a state or a key.
     pub(crate) fn lacks_only_state(&mut self, event: &Event) -> Result<bool> {
         for parent in event.prev_events() {
-            if !self.pending.is_waiting_for_state(parent)
-                && self.pending.key_search(parent).is_none()
-            {
+            if !self.pending.may_be_passed(parent) {
                 let found = self.buffer.find_meta(parent)?;
                 if found.is_none_or(|(_, meta)| self.mode().auth_result(&meta).is_none()) {
                     return Ok(false);

@@ -305,17 +305,26 @@ impl Pending {
     pub(crate) fn stored(&mut self, id: &EventId) {
         self.stop_seeking(id);
         self.look_again(id);
-        self.wake_waiters(id);
+        self.waiters.remove(id).iter().flatten().for_each(|waiter| self.look_again(waiter));
     }
 
     pub(crate) fn in_graph(&mut self, id: &EventId) {
         self.boundary_events.remove(id);
         self.remove(id);
-        self.wake_waiters(id);
+        self.waiters.remove(id).iter().flatten().for_each(|child| self.wake_unless_held_up(child));
     }
 
-    fn wake_waiters(&mut self, id: &EventId) {
-        self.waiters.remove(id).iter().flatten().for_each(|waiter| self.look_again(waiter));
+    /// For when one parent of `child` has got further. Nothing follows from that while another holds
+    /// it up, and a look for each of its ten parents would make a backlog dearer than live events.
+    fn wake_unless_held_up(&mut self, child: &EventId) {
+        let Some(waiting) = self.get(child).filter(|waiting| !waiting.is_ready) else { return };
+        let holds_it_up = |parent: &OwnedEventId| {
+            self.waiters.get(parent).is_some_and(|waiters| waiters.contains(child))
+                && (waiting.is_waiting_for_state || !self.may_be_passed(parent))
+        };
+        if !waiting.event.prev_events().iter().any(holds_it_up) {
+            self.look_again(child);
+        }
     }
 
     pub(crate) fn look_again(&mut self, id: &EventId) {
@@ -337,8 +346,10 @@ impl Pending {
         }
     }
 
-    pub(crate) fn is_waiting_for_state(&self, id: &EventId) -> bool {
+    /// Whether it waits for nothing but a state or a key, so that its children may be shown early.
+    pub(crate) fn may_be_passed(&self, id: &EventId) -> bool {
         self.get(id).is_some_and(|waiting| waiting.is_waiting_for_state)
+            || self.key_search(id).is_some()
     }
 
     /// Says whether that is news. If so, its children may now be waiting for a state too.
@@ -346,7 +357,7 @@ impl Pending {
         let Some(waiting) = self.events.get_mut(id) else { return false };
         let is_news = !std::mem::replace(&mut waiting.is_waiting_for_state, true);
         if is_news {
-            self.children_of(id).iter().for_each(|(child, _)| self.look_again(child));
+            self.children_of(id).iter().for_each(|(child, _)| self.wake_unless_held_up(child));
         }
         is_news
     }
