@@ -3,12 +3,14 @@
 //! The state at our join is [shown to the witnesses](JoinCheck) first, since clients take it for
 //! complete. Any other is used on the first answer, and [checked](crate::cross_check) afterwards.
 
+use std::sync::Arc;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use ruma::OwnedEventId;
 use wade_graph::FullState;
 use wade_protocol::states;
-use wade_rooms::{Room, SuppliedState};
+use wade_rooms::{Room, StateIds, SuppliedState};
 
 use super::state::{Lane, Outcome, Request};
 use crate::{
@@ -20,6 +22,8 @@ use crate::{
 
 /// A join has twenty parents at most, and each check asks every Wade witness.
 const CHECKED_AT_ONCE: usize = 5;
+/// Each state takes a few turns of the room's writer, which those that are assembled together share.
+const ASSEMBLED_AT_ONCE: usize = 32;
 
 pub(super) struct StateRequest {
     pub(super) room: Room,
@@ -71,25 +75,26 @@ impl StateRequest {
     }
 
     /// Asks a Wade server about all the events that need a state. A join in a busy room has about a
-    /// hundred, and only a few different states between them. `None` if the state that was
+    /// hundred, and the more its members change, the more states. `None` if the state that was
     /// requested is not a short difference from one that we have.
     async fn learn_many(&self) -> Result<Option<Outcome>> {
         let Request { event, timeout, .. } = &self.request;
         let events = self.events_to_ask_about();
         let Some(answers) = self.peer.states_before(&events).await? else { return Ok(None) };
-        let (mut assembled, mut states) = (Vec::new(), Vec::new());
+        let mut alike = Vec::<(Arc<StateIds>, Vec<OwnedEventId>)>::new();
         for before in events {
             let Some(Some(ids)) = answers.get(&before) else { continue };
-            let state = match assembled.iter().find(|&&(same, _)| same == ids) {
-                Some(&(_, state)) => state,
-                None => {
-                    let state = self.peer.assemble(&before, ids, *timeout).await?.ok();
-                    assembled.push((ids, state));
-                    state
-                }
-            };
-            states.extend(state.map(|state| (before, state)));
+            match alike.iter_mut().find(|(same, _)| same == ids) {
+                Some((_, events)) => events.push(before),
+                None => alike.push((ids.clone(), vec![before])),
+            }
         }
+        let assemble = |(ids, events): (Arc<StateIds>, Vec<OwnedEventId>)| async move {
+            let state = self.peer.assemble(&events[0], &ids, *timeout).await?.ok();
+            Ok::<_, Failure>(Vec::from_iter(events.into_iter().filter_map(|it| Some((it, state?)))))
+        };
+        let states = stream::iter(alike).map(assemble).buffered(ASSEMBLED_AT_ONCE);
+        let states: Vec<_> = states.try_concat().await?;
         let is_supplied = states.iter().any(|(before, _)| before == event);
         self.supply(states).await?;
         Ok(match answers.get(event) {
