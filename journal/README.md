@@ -56,6 +56,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [Why flooding, and not a tree](gossip.md)
 - [Wade servers share the work of reaching plain peers](delivery-to-plain-peers.md)
 - [Servers compare heads, and repair](repair.md)
+- [A server that is behind must get cheaper for each event](falling-behind.md)
 - [Whatever a server has spreads](spreading-events.md)
 - [The queue of EDUs](edu-queue.md)
 

@@ -16,7 +16,8 @@ use wade_resync::{
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
 use wade_rooms::{
-    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View,
+    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, NeededAs, Room,
+    View,
 };
 
 use super::{
@@ -94,9 +95,9 @@ impl Round {
         };
         let mut difference = self.difference(&heads).await?;
         if !difference.lacking.is_empty() {
-            self.let_streams_deliver().await;
             // Pulling would tell a server that is out what our heads are now.
-            if !matches!(kind, RoundKind::PushToPlain(_))
+            if self.fails_to_come(&heads).await?
+                && !matches!(kind, RoundKind::PushToPlain(_))
                 && self.room.status().destinations.contains(&self.peer)
             {
                 self.pull(&heads).await?;
@@ -184,13 +185,33 @@ impl Round {
             }
         };
         let pull = async {
-            self.let_streams_deliver().await;
-            self.pull(heads).await.map(drop)
+            if self.fails_to_come(heads).await? {
+                self.pull(heads).await?;
+            }
+            Ok(())
         };
         tokio::select! {
             outcome = come => outcome,
             outcome = pull => outcome,
         }
+    }
+
+    /// Waits for what is on its way, and says whether one of `heads`, or a parent that was missing,
+    /// has still not arrived. Otherwise we have it all and are only slow to add it to the graph, and
+    /// a pull would bring the same events again.
+    async fn fails_to_come(&self, heads: &[OwnedEventId]) -> Result<bool> {
+        let (missing_before, heads) = (self.room.status().missing, heads.to_vec());
+        self.let_streams_deliver().await;
+        let look = move |view: &View| {
+            let mut lacks = view.status().missing.iter().any(|(id, missing)| {
+                missing.needed_as == NeededAs::Parent && missing_before.contains_key(id)
+            });
+            for head in view.lacking(heads)? {
+                lacks |= view.find(&head)?.is_none();
+            }
+            Ok(lacks)
+        };
+        self.room.read(look).await
     }
 
     async fn let_streams_deliver(&self) {

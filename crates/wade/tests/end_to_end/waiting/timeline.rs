@@ -123,3 +123,18 @@ async fn messages_go_on_behind_one_whose_key_cannot_be_had_yet() {
     bob.sees(&room, &hello).await;
     converge(&bob, &ada, &room).await;
 }
+
+#[tokio::test]
+async fn what_only_waits_for_a_state_is_not_pulled_again() {
+    let scene = Scene::new(Speaks::Wade).await;
+    let Scene { gate, room, ada, bob, .. } = &scene;
+    scene.stall().await;
+    bob.sees(room, &ada.say(room, "One").await).await;
+    let count = |path| gate.requests().iter().filter(|request| request.contains(path)).count();
+    let (comparisons, pulls) = (count(".heads/"), count(".missed/"));
+
+    let has_compared_twice = async || (count(".heads/") >= comparisons + 2).then_some(());
+    eventually("Bob's server compares heads twice", has_compared_twice).await;
+
+    assert_eq!(count(".missed/"), pulls);
+}
