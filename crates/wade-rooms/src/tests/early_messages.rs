@@ -7,7 +7,7 @@ use wade_store::{Sqlite, Store};
 
 use super::{
     latecomers::{MALLORY, ada_joins, chatter, follow, room},
-    model::{FOUNDER, Model, draft, member, message, topic},
+    model::{FOUNDER, Model, draft, member, message},
     server::{Server, Urgency},
 };
 use crate::Display;
@@ -142,7 +142,9 @@ fn they_go_on_while_a_deep_fork_is_resolved() {
     for user in (0..100).map(|n| format!("@user{n}:far")) {
         model.add(member(&user, &user, "join"));
     }
-    model.add_after(topic(FOUNDER, "the other side"), &fork, &[]);
+    // Every join depends on the join rule, so this conflict cannot be resolved slot by slot.
+    let rule = draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "public"}));
+    model.add_after(rule, &fork, &[]);
     let store = Store::new(Sqlite::in_memory().unwrap()).unwrap();
     let mut server = Server::founding(&store, "near", &model);
     server.urgency = Urgency::OneTurn;
