@@ -56,7 +56,7 @@ struct Shared {
     peer_clients: PeerClients,
     inbox: Inbox,
     asking: Semaphore,
-    /// Taken for each page, so that two peers are not asked for the same one.
+    /// Taken for a few pages at a time, so that two peers are not asked for the same ones.
     pulling: RoomLocks,
 }
 

@@ -8,7 +8,7 @@ use ruma::{
     metadata,
 };
 use serde_json::value::RawValue;
-use wade_rooms::JoinBoundary;
+use wade_rooms::{JoinBoundary, LogIndex};
 
 pub const MAX_EVENTS: usize = 500;
 
@@ -27,11 +27,14 @@ pub struct Request {
     pub known: Vec<OwnedEventId>,
     /// It wants nothing from before this.
     pub horizon: JoinBoundary,
+    /// The `next` of the last page. The answer then goes on from there, whatever is `known`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub from: Option<LogIndex>,
 }
 
 impl Request {
     pub fn new(room_id: OwnedRoomId, known: Vec<OwnedEventId>, horizon: JoinBoundary) -> Self {
-        Self { room_id, known, horizon }
+        Self { room_id, known, horizon, from: None }
     }
 }
 
@@ -40,4 +43,7 @@ pub struct Response {
     pub pdus: Vec<Box<RawValue>>,
     /// Whether to ask again, once these are among the known.
     pub has_more: bool,
+    /// Where the page ends in the answering server's log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next: Option<LogIndex>,
 }

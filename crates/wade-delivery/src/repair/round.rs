@@ -5,12 +5,13 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use futures_util::future::OptionFuture;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::Notify, time};
 use wade_graph::{Event, EventHash, Graph, Verified};
 use wade_keys::{Route, Witnesses};
-use wade_protocol::{Extension, heads};
+use wade_protocol::{Extension, heads, missed};
 use wade_resync::{
     failure::{Failure, Result},
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
@@ -33,6 +34,9 @@ const LOOK_AGAIN: Duration = Duration::from_millis(150);
 
 /// What one visit may cost. The next goes on from there.
 const MAX_PAGES: usize = 2000;
+/// Each page but the first of a turn is asked for while the last is being taken, and costs the peer
+/// no search. Then another peer may have a turn, in case this one's backlog is endless.
+const PAGES_IN_A_TURN: usize = 16;
 /// A peer that has none of our heads may begin a little before our histories part.
 const MAX_IDLE_PAGES: usize = 4;
 const NAMED_OF_A_PAGE: usize = 32;
@@ -245,32 +249,48 @@ impl Round {
     }
 
     async fn pull_pages(&self, heads: &[OwnedEventId]) -> Result<bool> {
-        let (mut last, mut idle_pages) = (Vec::new(), 0);
-        for _ in 0..MAX_PAGES {
+        let (source, mut last, mut idle_pages) = (self.source(&self.peer), Vec::new(), 0);
+        let has_all = async || Ok::<_, Failure>(self.difference(heads).await?.lacking.is_empty());
+        for _ in 0..MAX_PAGES / PAGES_IN_A_TURN {
             let _turn = self.shared.pulling.take(self.room.id()).await;
-            if self.difference(heads).await?.lacking.is_empty() {
+            if has_all().await? {
                 return Ok(true);
             }
-            let before = self.room.status().log_end;
-            let page = self.source(&self.peer).missed(last).await?;
-            last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
-            let (room, count) = (self.room.id(), page.pdus.len());
-            tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
-            self.shared.inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
-            // Live events lengthen the log too, so a few rows prove nothing.
-            if self.room.status().log_end.0.saturating_sub(before.0) <= count as u64 / 2 {
-                idle_pages += 1;
-            } else if page.has_more {
-                self.shared.peer_clients.backlogs.expect_more(&self.room);
-            }
-            if !page.has_more {
-                // A peer that knows none of our events cannot tell what we lack, and gives nothing.
-                return Ok(count > 0);
-            } else if idle_pages == MAX_IDLE_PAGES {
-                break;
+            let mut page = source.missed(last.clone()).await?;
+            for pages_left in (0..PAGES_IN_A_TURN).rev() {
+                let (has_more, next) = (page.has_more, page.next.filter(|_| pages_left > 0));
+                last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
+                let next = next.filter(|_| has_more).map(|from| source.missed_from(from));
+                let (was_news, next) = tokio::join!(self.take(page), OptionFuture::from(next));
+                let was_news = was_news?;
+                idle_pages += usize::from(!was_news);
+                if !has_more {
+                    // A peer that knows none of our events cannot tell what we lack, and gives nothing.
+                    return Ok(!last.is_empty());
+                } else if idle_pages == MAX_IDLE_PAGES {
+                    return Ok(false);
+                }
+                // If we had most of it, the peer must find out anew where we are.
+                match next {
+                    Some(next) if was_news && !has_all().await? => page = next?,
+                    _ => break,
+                }
             }
         }
         Ok(false)
+    }
+
+    /// Gives a page to the room, and says whether most of it was new.
+    async fn take(&self, page: missed::Response) -> Result<bool> {
+        let (room, count, before) = (self.room.id(), page.pdus.len(), self.room.status().log_end);
+        tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
+        self.shared.inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
+        // Live events lengthen the log too, so a few rows prove nothing.
+        let is_news = self.room.status().log_end.0.saturating_sub(before.0) > count as u64 / 2;
+        if is_news && page.has_more {
+            self.shared.peer_clients.backlogs.expect_more(&self.room);
+        }
+        Ok(is_news)
     }
 
     /// Gets the heads themselves. The room then asks for their parents, as for any event's.

@@ -77,21 +77,24 @@ fn lacks_own_events(
 pub(crate) async fn missed(
     (rooms, read_limiter): (Rooms, ReadLimiter),
     Peer(origin): Peer,
-    missed::Request { room_id, mut known, horizon, .. }: missed::Request,
+    missed::Request { room_id, mut known, horizon, from, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
     let read = move |view: &View, server: &_, removal: Option<Removal>| {
         let lagging_peer = LaggingPeer { server, known: &known, join_boundary: horizon };
-        let log = LogIndex::MIN..removal.map_or(view.status().log_end, |last| last.log_end);
-        let Missed { events, has_more, .. } =
-            view.missed_by(&lagging_peer, log, missed::MAX_EVENTS)?;
+        let log_end = removal.map_or(view.status().log_end, |last| last.log_end);
+        let Missed { events, end, has_more } = match from {
+            Some(from) => view.all_for(&lagging_peer, from..log_end, missed::MAX_EVENTS)?,
+            None => view.missed_by(&lagging_peer, LogIndex::MIN..log_end, missed::MAX_EVENTS)?,
+        };
         let mut size = 0;
         let fitting = events.iter().map(|event| event.json()).take_while(|json| {
             size += json.get().len();
             size <= MAX_PAGE_BYTES
         });
         let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
-        Ok(missed::Response { has_more: has_more || pdus.len() < events.len(), pdus })
+        let is_cut = pdus.len() < events.len();
+        Ok(missed::Response { pdus, has_more: has_more || is_cut, next: (!is_cut).then_some(end) })
     };
     Ok(read_limiter
         .in_turn(ReadKind::Large, read_until_removal(&rooms, &room_id, &origin, read))

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use wade_graph::{MAX_PDU_BYTES, Unverified};
 use wade_net::Limits;
 use wade_protocol::{Extension, heads, missed};
-use wade_rooms::{HeadStatus, View};
+use wade_rooms::{HeadStatus, LogIndex, View};
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -83,7 +83,17 @@ impl PeerClient {
             Ok(known)
         };
         let (known, horizon) = (self.room.read(list).await?, self.room.status().join_boundary);
-        let request = missed::Request::new(self.room.id().to_owned(), known, horizon);
+        self.page(missed::Request::new(self.room.id().to_owned(), known, horizon)).await
+    }
+
+    /// The page that follows one whose `next` was `from`. We may have some of it.
+    pub async fn missed_from(&self, from: LogIndex) -> Result<missed::Response> {
+        let (room, horizon) = (self.room.id().to_owned(), self.room.status().join_boundary);
+        let request = missed::Request::new(room, Vec::new(), horizon);
+        self.page(missed::Request { from: Some(from), ..request }).await
+    }
+
+    async fn page(&self, request: missed::Request) -> Result<missed::Response> {
         let mut page = self.send(request).await?;
         page.pdus.truncate(missed::MAX_EVENTS);
         Ok(page)

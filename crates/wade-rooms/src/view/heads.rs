@@ -130,7 +130,7 @@ impl View {
     }
 
     /// Up to `limit` events from `within` the log that `peer` lacks and may see. It costs the
-    /// same however far behind the pupil is.
+    /// same however far behind the peer is, but more the more it has that came after those.
     pub fn missed_by(
         &self,
         peer: &LaggingPeer<'_>,
@@ -147,6 +147,18 @@ impl View {
                 return Ok(missed);
             }
         }
+    }
+
+    /// Up to `limit` events from `within` this participation's log that `peer` may see. It spares a
+    /// peer that has been given what came before the search for what it has.
+    pub fn all_for(
+        &self,
+        peer: &LaggingPeer<'_>,
+        within: Range<LogIndex>,
+        limit: usize,
+    ) -> Result<Missed> {
+        let start = LogIndex::start_of(self.status.log_end.participation());
+        self.missed_from(start, &HashSet::new(), peer, &within, limit)
     }
 
     fn missed_from(
@@ -170,6 +182,8 @@ impl View {
         }
         older.sort_unstable();
 
+        let lacking = rows.iter().map(|row| row.event).filter(|event| !theirs.contains(event));
+        self.cache.preload(lacking.take(limit))?;
         let (mut missed, mut rejected) = (Missed::default(), HashSet::new());
         for (log_index, event) in
             older.into_iter().chain(rows.iter().map(|r| (r.log_index, r.event)))
