@@ -89,7 +89,8 @@ impl Needs {
         let spec = room_spec(scenario, cast);
         let servers = cast.real_on(here).count() as f64;
         let state = spec.state_events as f64;
-        let live = scenario.load.events_per_s() * scenario.duration.as_secs_f64();
+        let surge = scenario.surge.map_or(0.0, |it| (it.lasting * it.per_s).as_secs_f64());
+        let live = scenario.load.events_per_s() * scenario.duration.as_secs_f64() + surge;
         let residents =
             cast.real_on(here).filter(|part| part.role == Role::Resident).count() as f64;
         let history = residents * scenario.room.history_messages.unwrap_or(0) as f64;

@@ -36,6 +36,7 @@ pub(crate) struct Scenario {
     #[serde(default)]
     pub(crate) faults: Vec<Faults>,
     pub(crate) raid: Option<RaidShape>,
+    pub(crate) surge: Option<Surge>,
     #[serde(default)]
     pub(crate) aims: Aims,
 }
@@ -81,6 +82,17 @@ pub(crate) struct RaidShape {
     pub(crate) lasting: Duration,
     #[serde(with = "humantime_serde")]
     pub(crate) banned_after: Duration,
+}
+
+/// For a while, the founders' users send this many more messages a second.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Surge {
+    #[serde(with = "humantime_serde")]
+    pub(crate) at: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) lasting: Duration,
+    pub(crate) per_s: u32,
 }
 
 /// The real servers.

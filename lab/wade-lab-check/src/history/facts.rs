@@ -54,6 +54,8 @@ pub struct Aims {
     pub send_within_ms: Option<u64>,
     /// Every message of a real server's user is shown within this on all connected real servers.
     pub hear_within_ms: Option<u64>,
+    /// A surge puts the room behind. It keeps its throughput, and is level again within a minute.
+    pub overload: bool,
 }
 
 /// A machine that took part.
@@ -203,12 +205,17 @@ pub enum FaultKind {
     Mislead {
         how: String,
     },
+    /// Users sent far more than usual. It excuses nothing.
+    Surge,
 }
 
 impl FaultKind {
     /// Whether a server that suffers it is not "up and connected".
     pub(crate) fn is_outage(&self) -> bool {
-        !matches!(self, Self::Slow { .. } | Self::ClockSkew { .. } | Self::Mislead { .. })
+        !matches!(
+            self,
+            Self::Slow { .. } | Self::ClockSkew { .. } | Self::Mislead { .. } | Self::Surge
+        )
     }
 }
 
@@ -226,6 +233,7 @@ impl fmt::Display for FaultKind {
             Self::Destroy => f.write_str("destruction"),
             Self::ClockSkew { .. } => f.write_str("clock skew"),
             Self::Partition { .. } => f.write_str("partition"),
+            Self::Surge => f.write_str("surge"),
             Self::Slow { how } | Self::Misbehave { how } | Self::Mislead { how } => {
                 f.write_str(how)
             }

@@ -83,7 +83,7 @@ fn lazy_streams<'a>(streams: &'a [Stream], join: &Join) -> impl Iterator<Item = 
 
 impl Case<'_> {
     /// Whether, in the end, the user is banned, or is not invited to a room that is closed.
-    fn is_barred(&self, user: &str) -> bool {
+    pub(crate) fn is_barred(&self, user: &str) -> bool {
         let rule = self.setting(&self.last_state, &StateEventType::RoomJoinRules, "join_rule");
         match self.oracle.member(&self.last_state, user).and_then(|it| it.membership.as_ref()) {
             Some(MembershipState::Ban) => true,

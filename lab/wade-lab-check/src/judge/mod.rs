@@ -8,6 +8,7 @@ mod findings;
 mod join;
 mod order;
 mod outages;
+mod overload;
 mod partial;
 mod retention;
 mod saved;
@@ -29,6 +30,7 @@ pub(crate) use self::{
 };
 pub use self::{
     findings::{Findings, Promise, Tally, Violation},
+    overload::Overload,
     upsets::{Fork, Overturned},
 };
 use crate::Error;
@@ -41,6 +43,7 @@ pub(crate) struct Judgement<'h> {
     pub service: Service,
     pub overturned: Option<Overturned>,
     pub fork: Option<Fork>,
+    pub overload: Option<Overload>,
 }
 
 pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
@@ -60,6 +63,7 @@ pub(crate) fn judge<'h>(case: &Case<'h>) -> Result<Judgement<'h>, Error> {
     let service = service::judge(case, &sightings, &mut findings);
     let overturned = upsets::overturned(case, &streams, &sightings, &mut findings);
     let fork = upsets::fork(case, &streams, &sightings, &mut findings);
+    let overload = overload::judge(case, &sightings, &mut findings);
     findings.violations.sort_by_key(|violation| violation.promise);
-    Ok(Judgement { findings, sightings, arrivals, service, overturned, fork })
+    Ok(Judgement { findings, sightings, arrivals, service, overturned, fork, overload })
 }

@@ -27,7 +27,9 @@ use self::{
 };
 use crate::{
     history::{ServerKind, Stage, Time},
-    judge::{Arrival, Case, Findings, Fork, Judgement, Overturned, Promise, Service, Speech},
+    judge::{
+        Arrival, Case, Findings, Fork, Judgement, Overload, Overturned, Promise, Service, Speech,
+    },
     oracle::{Confirmation, Ix},
 };
 
@@ -88,6 +90,7 @@ pub struct Report {
     pub side_room_ms: Option<f64>,
     pub overturned: Option<Overturned>,
     pub fork: Option<Fork>,
+    pub overload: Option<Overload>,
     pub cpu_us_per_delivery: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub peak_uplink_mbit: Option<f64>,
@@ -116,6 +119,7 @@ pub(crate) struct Measurements<'h> {
     service: Service,
     overturned: Option<Overturned>,
     fork: Option<Fork>,
+    overload: Option<Overload>,
 }
 
 impl<'h> Measurements<'h> {
@@ -125,7 +129,10 @@ impl<'h> Measurements<'h> {
             let speech = Speech::of(case, sightings, arrival);
             ((*arrival, speech.spoke()), JoinFigures::new(case, arrival, speech))
         };
-        let (arrivals, joins): (Vec<_>, _) = judgement.arrivals.iter().map(take_apart).unzip();
+        // A user who had to be refused has no time to speak. The `join` promise times the refusal.
+        let welcome = |it: &&Arrival| it.returned.is_some() || !case.is_barred(&it.join.user);
+        let welcome = judgement.arrivals.iter().filter(welcome);
+        let (arrivals, joins): (Vec<_>, _) = welcome.map(take_apart).unzip();
         let (journeys, sends) =
             (latency::journeys(case, sightings), latency::sends(case, |_| true));
         let joined = arrivals.iter().map(|(it, _)| it).filter(|it| it.returned.is_some());
@@ -140,6 +147,7 @@ impl<'h> Measurements<'h> {
             service: judgement.service,
             overturned: judgement.overturned,
             fork: judgement.fork,
+            overload: judgement.overload.clone(),
             hospitality: Hospitality::measure(case, &judgement.arrivals),
             arrivals,
             joins,
@@ -191,6 +199,7 @@ impl Report {
             side_room_ms: measured.service.side_room.map(in_ms),
             overturned: measured.overturned,
             fork: measured.fork,
+            overload: measured.overload.clone(),
             cpu_us_per_delivery: cpu_us_per_delivery(case, &servers),
             peak_rss_mib: worst(|cost| Some(cost.peak_rss_mib)),
             peak_uplink_mbit: worst(|cost| cost.peak_uplink_mbit),
@@ -231,6 +240,15 @@ impl Report {
         let fork = self.fork.map(|it| {
             ("Fork", count(it.depth), format!("deep, with {} conflicts", count(it.conflicts)))
         });
+        let overload = self.overload.as_ref().map(|it| {
+            let rates = Vec::from_iter(it.delivered_per_s.iter().map(|&it| units::number(it)));
+            let note = format!("of {} /s: {}", units::number(it.offered_per_s), rates.join(" → "));
+            ("Throughput kept", format!("{:.0}%", 100.0 * it.kept), note)
+        });
+        let level = self.overload.as_ref().and_then(|it| {
+            let at_best = units::duration(MILLISECOND.mul_f64(it.level_at_best_ms));
+            time("Level again", Some(it.level_ms), &format!("after the surge; {at_best} at best"))
+        });
         let hospitality =
             self.resident_sends.map(|Hospitality { calm_ms, storm_ms, p99_ratio }| {
                 let [calm, storm] = [calm_ms, storm_ms]
@@ -252,6 +270,8 @@ impl Report {
             fork,
             time("Right state", self.fork.map(|it| it.healed_ms), "after the partition healed"),
             time("Resolved", self.fork.map(|it| it.resolved_ms), "after the fork's last event"),
+            overload,
+            level,
             figure("Messages", self.messages_per_s, "/s", &failed),
             figure("CPU per delivery", self.cpu_us_per_delivery, "µs", "over all real servers"),
             figure("Peak memory", self.peak_rss_mib, "MiB", "of the worst server"),

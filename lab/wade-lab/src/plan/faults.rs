@@ -8,7 +8,7 @@ use wade_lab_faults::{Cut, HostId};
 use wade_lab_room::{Misbehaviour, Raid, Scope};
 
 use super::{Cast, PlannedJoin, Role, some_time};
-use crate::scenario::{Faults, Kind, RaidShape, Scenario, Victims, Way};
+use crate::scenario::{Faults, Kind, RaidShape, Scenario, Surge, Victims, Way};
 
 /// How many memberships a lying peer leaves out or serves stale.
 const LIES: usize = 3;
@@ -52,6 +52,7 @@ pub(crate) enum Blow {
         raid: Raid,
         banned_after: Duration,
     },
+    Surge,
     Misbehave(Vec<HostId>, Misbehaviour),
     Lose(Loss),
 }
@@ -106,6 +107,8 @@ pub(super) fn draw(
     let has_losses = timeline.iter().any(|fault| matches!(fault.blow, Blow::Lose(_)));
     ensure!(scenario.servers.replicated || !has_losses, "its faults need a replicated server");
     timeline.extend(scenario.raid.map(|shape| raid(shape, cast)).transpose()?);
+    let surge = |Surge { at, lasting, .. }| PlannedFault { at, lasting, blow: Blow::Surge };
+    timeline.extend(scenario.surge.map(surge));
     timeline.sort_by_key(|fault| fault.at);
     Ok(timeline)
 }

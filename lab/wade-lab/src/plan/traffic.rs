@@ -48,9 +48,11 @@ pub(crate) fn founder_traffic(plan: &Plan) -> impl Iterator<Item = (Duration, Ho
     let mut rng = Dice::Traffic.roll(&plan.scenario);
     let mut at = Duration::ZERO;
     iter::from_fn(move || {
-        at += Duration::from_secs_f64(gaps?.sample(&mut rng));
+        let surge = plan.scenario.surge.filter(|it| (it.at..it.at + it.lasting).contains(&at));
+        let surge = surge.map_or(0.0, |surge| surge.per_s.into());
+        at += Duration::from_secs_f64(gaps?.sample(&mut rng) / (1.0 + surge / rate));
         let rank = ranks?.sample(&mut rng) as usize - 1;
-        let (rank, act) = if rng.random_bool(load.founder_messages / rate) {
+        let (rank, act) = if rng.random_bool((load.founder_messages + surge) / (rate + surge)) {
             (rank, Act::Speak { user: speakers(&founders[rank]).choose(&mut rng)?.clone() })
         } else {
             let ban = rng.random_bool(BANS).then(|| ban(founders, rank, &mut rng));

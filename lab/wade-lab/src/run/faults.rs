@@ -80,6 +80,7 @@ pub(super) async fn play(lab: Arc<Lab>, start: Time) -> Account {
             Blow::Raid { by, raid, banned_after } => {
                 upsets::raid(&lab, by, raid, *banned_after).await
             }
+            Blow::Surge => surge(&lab, lasting).await,
             Blow::Misbehave(hosts, how) => misbehave(&lab, hosts, how, lasting).await,
         }]
     };
@@ -130,6 +131,13 @@ async fn partition(
             fault
         }
     }
+}
+
+/// The messages themselves are part of the founders' traffic.
+async fn surge(lab: &Lab, lasting: Duration) -> Fault {
+    let (fault, before) = (begin(lab, FaultKind::Surge, &[]), lab.ledger.made_count());
+    sleep(lasting).await;
+    end(lab, fault, (lab.ledger.made_count() - before) as u64, "events were made on one machine")
 }
 
 async fn slow_link(lab: &Lab, host: HostId, lasting: Duration) -> Fault {
