@@ -12,6 +12,7 @@ mod catch_up;
 mod driver;
 mod machine;
 mod merge;
+mod pull;
 mod round;
 mod schedule;
 #[cfg(test)]
@@ -28,7 +29,7 @@ use wade_resync::{
     peer_client::{MAX_HEADS, PeerClients},
     room_locks::RoomLocks,
 };
-use wade_rooms::{Room, Rooms};
+use wade_rooms::{LogIndex, Room, Rooms};
 use wade_store::Store;
 use wade_tasks::{spawn, spawn_service};
 
@@ -97,14 +98,20 @@ impl Repair {
     }
 
     /// Pulls from a Wade server what we lack of its `heads`, unless that comes soon by itself.
+    /// If its stream has told us of its log up to `from`, we go on from there.
     pub(crate) async fn catch_up_with(
         &self,
         room: &Room,
         peer: &OwnedServerName,
         mut heads: Vec<OwnedEventId>,
+        from: Option<LogIndex>,
     ) -> Result<()> {
         heads.truncate(MAX_HEADS);
-        self.round(room, peer).pull_unless_they_come(&heads).await
+        let round = self.round(room, peer);
+        match from {
+            Some(from) => round.follow_log_unless_they_come(&heads, from).await,
+            None => round.pull_unless_they_come(&heads).await,
+        }
     }
 }
 

@@ -30,6 +30,7 @@ mod fair_list;
 mod full_state;
 mod import;
 mod join_boundary;
+mod lag;
 mod notifier;
 mod read_ahead;
 mod room;
@@ -62,6 +63,7 @@ pub use self::{
     error::{Error, PolicyRefusal, Result},
     import::{Import, Imported},
     join_boundary::JoinBoundary,
+    lag::Lag,
     room::{Comparison, JoinAnswer, PolicyClient, Room, SuppliedState},
     rooms::Rooms,
     send_gate::SendBlock,

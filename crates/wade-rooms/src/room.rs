@@ -2,7 +2,10 @@
 
 mod policy;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, OwnedUserId, RoomId,
@@ -19,8 +22,8 @@ use self::policy::SendersTurns;
 pub(crate) use self::policy::SharedPolicyClient;
 use crate::full_state::full;
 use crate::{
-    Arrival, Authenticity, Backfilled, CatchingUp, Error, History, KeySearch, Lacking, Members,
-    Result, StateIds, Status, View, blocking,
+    Arrival, Authenticity, Backfilled, CatchingUp, Error, History, KeySearch, Lacking, Lag,
+    Members, Result, StateIds, Status, View, blocking,
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
     notifier::Notifier,
@@ -44,6 +47,7 @@ pub struct Room {
     send_gate: watch::Sender<SendGate>,
     policy_client: SharedPolicyClient,
     senders: SendersTurns,
+    lag: Lag,
 }
 
 /// A resident's answer to `send_join`, whose events have been given to [`Room::store_outliers`].
@@ -86,7 +90,8 @@ impl Room {
         policy_client: SharedPolicyClient,
     ) -> Self {
         let cache = Arc::new(engine.cache().clone());
-        let (writer, status) = Writer::spawn(engine, news);
+        let lag = Lag::default();
+        let (writer, status) = Writer::spawn(engine, news, lag.clone());
         Self {
             cache,
             writer,
@@ -94,6 +99,7 @@ impl Room {
             send_gate: watch::Sender::default(),
             policy_client,
             senders: SendersTurns::default(),
+            lag,
         }
     }
 
@@ -103,6 +109,18 @@ impl Room {
 
     pub fn version(&self) -> RoomVersion {
         self.cache.version
+    }
+
+    /// Records that it `took` this long to add a batch of `events` to the log. A newcomer never counts
+    /// as behind, since much of what it lacks comes only if it asks.
+    pub fn record_batch(&self, events: u64, took: Duration) {
+        if !self.status.borrow().state.is_partial() {
+            self.lag.record_batch(events, took);
+        }
+    }
+
+    pub fn lag(&self) -> &Lag {
+        &self.lag
     }
 
     pub fn status(&self) -> Status {

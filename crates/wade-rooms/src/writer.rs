@@ -22,7 +22,7 @@ use wade_tasks::{spawn, spawn_worker};
 use self::queue::{Arrivals, Job, Queued};
 pub(crate) use self::queue::{Queue, Urgency};
 use crate::{
-    Error, Result, Status,
+    Error, Lag, Result, Status,
     cache::ReadCache,
     engine::{Engine, MergeJob},
     notifier::Notifier,
@@ -47,12 +47,17 @@ pub(crate) struct Writer {
     news: Arc<Notifier>,
     status: watch::Sender<Status>,
     is_status_behind: Arc<AtomicBool>,
+    lag: Lag,
     /// For handing back what was worked out elsewhere.
     jobs: mpsc::WeakSender<Queued>,
 }
 
 impl Writer {
-    pub(crate) fn spawn(engine: Engine, news: Arc<Notifier>) -> (Queue, watch::Receiver<Status>) {
+    pub(crate) fn spawn(
+        engine: Engine,
+        news: Arc<Notifier>,
+        lag: Lag,
+    ) -> (Queue, watch::Receiver<Status>) {
         let (queue, arrivals) = Queue::new();
         let (status, watcher) = watch::channel(engine.status());
         let writer = Self {
@@ -61,6 +66,7 @@ impl Writer {
             news,
             status,
             is_status_behind: queue.is_status_behind.clone(),
+            lag,
             jobs: queue.jobs.downgrade(),
         };
         spawn_worker("room writer", Arc::new(writer).run(engine, arrivals));
@@ -97,6 +103,7 @@ impl Writer {
         engine.reauthorize_while(slice())?;
         group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
+        engine.pass_nothing_before(self.lag.lasts_until());
         engine.show_overdue_messages(Instant::now())?;
         engine.leave_again(MilliSecondsSinceUnixEpoch::now())?;
         self.is_status_behind.store(true, Ordering::SeqCst);

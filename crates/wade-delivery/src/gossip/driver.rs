@@ -103,7 +103,10 @@ impl Driver {
             let retry_due = self.tail.is_anyone_behind().then_some(self.written + RETRY);
             tokio::select! {
                 Ok(()) = status.changed(), if self.write_due.is_none() => {
-                    self.neighbours.stir(Instant::now());
+                    match self.room.lag().lasts_until() {
+                        Some(_) => self.neighbours.stir_while_behind(Instant::now()),
+                        None => self.neighbours.stir(Instant::now()),
+                    }
                     self.write_due = Some(self.written + SHORTEST_FRAME);
                 }
                 Some(input) = inbox.recv() => self.handle(input),

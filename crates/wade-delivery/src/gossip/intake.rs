@@ -126,6 +126,7 @@ impl Worker {
             if tick == LONGEST_TICK && placed >= STRAINING.max(count / 2) {
                 self.parts.peer_clients.overload.note(&self.room);
             }
+            self.room.record_batch(placed as u64, began.elapsed());
             time::sleep_until(began + tick).await;
         }
     }

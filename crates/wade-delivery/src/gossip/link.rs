@@ -50,6 +50,7 @@ impl Link {
 
         let (mut reader, mut has_begun, mut paid_until) =
             (Reader::default(), false, Instant::now());
+        let mut skipped = None;
         while let Some(chunk) = stream.chunk().await.map_err(Failure::at(neighbour))? {
             if !mem::replace(&mut has_begun, true) {
                 self.driver.send(Input::Began(neighbour.clone())).await.ok();
@@ -58,9 +59,11 @@ impl Link {
             for message in reader.feed(&chunk).map_err(|e| Failure::bad_answer(neighbour, e))? {
                 match message {
                     Message::Pdu(json) => pdus.push(json),
+                    Message::Skipped(from) => skipped = Some(from),
                     Message::Heads(heads) => {
                         self.take(mem::take(&mut pdus)).await?;
-                        self.parts.repair.catch_up_with(&self.room, neighbour, heads).await?;
+                        let (repair, from) = (&self.parts.repair, skipped.take());
+                        repair.catch_up_with(&self.room, neighbour, heads, from).await?;
                     }
                     Message::Stranger(server) => {
                         let now = Instant::now();

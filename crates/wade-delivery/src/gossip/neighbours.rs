@@ -9,6 +9,7 @@ use std::{
 };
 
 use ruma::{OwnedServerName, ServerName};
+use wade_rooms::Lag;
 use wade_tasks::Backoff;
 
 pub(super) const OUTBOUND_NEIGHBOURS: usize = 3;
@@ -125,6 +126,13 @@ impl Neighbours {
     pub(super) fn stir(&mut self, now: Instant) {
         if now >= self.next_rotation {
             (self.is_rotating, self.next_rotation) = (true, now + ROTATION);
+        }
+    }
+
+    /// A new host would have to search for all that we lack, so a rotation is put off.
+    pub(super) fn stir_while_behind(&mut self, now: Instant) {
+        if now >= self.next_rotation + Lag::LONGEST_WAIT {
+            self.stir(now);
         }
     }
 

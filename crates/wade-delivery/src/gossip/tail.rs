@@ -41,6 +41,8 @@ struct Reader {
     frames: mpsc::Sender<Bytes>,
     /// It has missed something, and is owed our heads before anything else.
     is_behind: bool,
+    /// It has been told of the log up to here. `None` until it has had our heads.
+    told_until: Option<LogIndex>,
 }
 
 /// What one reader is to get.
@@ -57,7 +59,7 @@ impl Tail {
     /// A new stream for `server`, which ends any that it had.
     pub(super) fn open(&mut self, server: OwnedServerName) -> mpsc::Receiver<Bytes> {
         let (frames, stream) = mpsc::channel(MAX_UNSENT_FRAMES);
-        self.readers.insert(server, Reader { frames, is_behind: true });
+        self.readers.insert(server, Reader { frames, is_behind: true, told_until: None });
         stream
     }
 
@@ -100,12 +102,13 @@ impl Tail {
             self.end = self.room.status().log_end;
             return Ok(Vec::new());
         }
-        let readers = Vec::from_iter(self.readers.iter().map(|(s, r)| (s.clone(), r.is_behind)));
+        let readers = self.readers.iter().map(|(s, r)| (s.clone(), r.is_behind, r.told_until));
+        let readers = Vec::from_iter(readers);
         let (start, keys, seen) = (self.end, self.keys.clone(), self.seen.clone());
         let read = move |view: &View| -> Result<_> {
             let (status, mut portions) = (view.status(), Vec::new());
             let news = news(view, start..status.log_end, &keys, &seen)?;
-            for (server, is_behind) in readers {
+            for (server, is_behind, told_until) in readers {
                 let is_last = !view.is_open_to(&server)?;
                 let frame = match news.as_deref().filter(|_| !is_behind) {
                     Some(news) if is_last => {
@@ -113,7 +116,7 @@ impl Tail {
                     }
                     Some(news) => frame(view, news, &server, &seen)?,
                     None if is_last => Vec::new(),
-                    None => heads(view)?,
+                    None => heads(view, told_until)?,
                 };
                 portions.push((server, Portion { frame, is_last }));
             }
@@ -123,8 +126,13 @@ impl Tail {
         self.end = end;
         let mut shut_out = Vec::new();
         for (server, Portion { frame, is_last }) in portions {
-            if let Some(reader) = self.readers.get_mut(&server).filter(|_| !frame.is_empty()) {
-                reader.is_behind = reader.frames.try_send(frame.into()).is_err();
+            if let Some(reader) = self.readers.get_mut(&server) {
+                if !frame.is_empty() {
+                    reader.is_behind = reader.frames.try_send(frame.into()).is_err();
+                }
+                if !reader.is_behind {
+                    reader.told_until = Some(end);
+                }
             }
             shut_out.extend(is_last.then_some(server));
         }
@@ -189,8 +197,9 @@ fn frame(view: &View, news: &[Item], reader: &ServerName, seen: &Mutex<Seen>) ->
     Ok(frame)
 }
 
-fn heads(view: &View) -> Result<Vec<u8>> {
+fn heads(view: &View, told_until: Option<LogIndex>) -> Result<Vec<u8>> {
     let mut frame = Vec::new();
+    told_until.inspect(|&from| Message::Skipped(from).write(&mut frame));
     Message::Heads(view.head_ids(MAX_HEADS)?).write(&mut frame);
     Ok(frame)
 }

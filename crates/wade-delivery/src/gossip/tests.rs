@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ruma::OwnedServerName;
+use wade_rooms::Lag;
 
 use super::{
     neighbours::{
@@ -62,6 +63,16 @@ fn a_host_that_fails_is_replaced_by_another() {
 }
 
 #[test]
+fn a_server_that_is_behind_keeps_its_hosts_for_long_but_not_for_ever() {
+    let start = Instant::now();
+    let mut neighbours = settled(start);
+    neighbours.stir_while_behind(start + 4 * ROTATION);
+    assert_eq!(neighbours.next_choice(), None);
+    neighbours.stir_while_behind(start + ROTATION + Lag::LONGEST_WAIT);
+    assert!(neighbours.next_choice().is_some());
+}
+
+#[test]
 fn the_oldest_host_goes_only_in_a_room_with_news_and_only_once_another_has_come() {
     let start = Instant::now();
     let (mut neighbours, hosts, now) = (settled(start), servers("host", 10), start + ROTATION);
@@ -97,6 +108,7 @@ fn a_server_that_reaches_nobody_is_stranded_and_tries_ever_more_rarely() {
 #[test]
 fn a_stream_reads_the_same_however_it_is_cut() {
     let messages = [
+        Message::Skipped(wade_rooms::LogIndex(7)),
         Message::Heads(vec!["$one".try_into().unwrap(), "$two".try_into().unwrap()]),
         Message::Pdu(r#"{"body":"größer\n"}"#),
         Message::Stranger(servers("stranger", 1).remove(0)),

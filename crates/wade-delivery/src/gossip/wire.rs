@@ -2,6 +2,7 @@
 
 use ruma::{OwnedEventId, OwnedServerName};
 use wade_graph::MAX_PDU_BYTES;
+use wade_rooms::LogIndex;
 
 /// Keeps proxies, and the reader, from giving up on a quiet stream.
 pub(super) const HEARTBEAT: &[u8] = b":\n\n";
@@ -12,6 +13,8 @@ const MAX_LINE_BYTES: usize = 2 * MAX_PDU_BYTES;
 pub(super) enum Message<'a> {
     /// What follows builds on these. It opens a stream, and takes the place of any backlog.
     Heads(Vec<OwnedEventId>),
+    /// Where in the writer's log the backlog begins that the next heads stand for.
+    Skipped(LogIndex),
     Pdu(&'a str),
     /// An event is on its way that was signed by a server whose keys the writer did not have.
     Stranger(OwnedServerName),
@@ -28,6 +31,7 @@ impl<'a> Message<'a> {
         };
         match self {
             Self::Heads(heads) => line("heads", &heads.join(" ")),
+            Self::Skipped(from) => line("skipped", &from.0.to_string()),
             // Canonical JSON has no line breaks.
             Self::Pdu(json) => line("pdu", json),
             Self::Stranger(server) => line("stranger", server.as_str()),
@@ -40,6 +44,9 @@ impl<'a> Message<'a> {
             Some(("heads", heads)) => {
                 let heads = heads.split_whitespace().map(|id| id.try_into().or(Err(Garbled)));
                 Some(Self::Heads(heads.collect::<Result<_, _>>()?))
+            }
+            Some(("skipped", from)) => {
+                Some(Self::Skipped(LogIndex(from.parse().or(Err(Garbled))?)))
             }
             Some(("pdu", json)) => Some(Self::Pdu(json)),
             Some(("stranger", name)) => Some(Self::Stranger(name.try_into().or(Err(Garbled))?)),

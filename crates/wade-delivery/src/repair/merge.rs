@@ -97,6 +97,8 @@ async fn merge_if_it_lasts(room: &Room, shared: &Shared) -> Result<Outcome> {
     let wait = if peers.plain.is_empty() { wait } else { wait + RIPENING };
     if lasts(wait - AUTHORS_WAIT).await
         && may_merge(&room.status())
+        // Otherwise the merge is probably among the events that we have yet to get to.
+        && room.lag().lasts_until().is_none()
         && room.read(|view| view.fork()).await?.is_some()
     {
         let event = room.merge_heads().await?;

@@ -5,20 +5,18 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use futures_util::future::OptionFuture;
 use rand::seq::SliceRandom;
 use ruma::{OwnedEventId, OwnedServerName};
 use tokio::{sync::Notify, time};
 use wade_graph::{Event, EventHash, Graph, Verified};
-use wade_keys::{Route, Witnesses};
-use wade_protocol::{Extension, heads, missed};
+use wade_keys::Witnesses;
+use wade_protocol::{Extension, heads};
 use wade_resync::{
     failure::{Failure, Result},
     peer_client::{Copies, MAX_HEADS, PeerClient, Question},
 };
 use wade_rooms::{
-    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, NeededAs, Room,
-    View,
+    Arrival, Disclosed, HeadStatus, JoinBoundary, LaggingPeer, LogIndex, Missed, Room, View,
 };
 
 use super::{
@@ -27,19 +25,8 @@ use super::{
 };
 use crate::transaction::{MAX_PDUS, Transaction};
 
-/// In a busy room a peer always has something that is on its way to us.
-const IN_FLIGHT: Duration = Duration::from_secs(1);
-
-const LOOK_AGAIN: Duration = Duration::from_millis(150);
-
 /// What one visit may cost. The next goes on from there.
-const MAX_PAGES: usize = 2000;
-/// Each page but the first of a turn is asked for while the last is being taken, and costs the peer
-/// no search. Then another peer may have a turn, in case this one's backlog is endless.
-const PAGES_IN_A_TURN: usize = 16;
-/// A peer that has none of our heads may begin a little before our histories part.
-const MAX_IDLE_PAGES: usize = 4;
-const NAMED_OF_A_PAGE: usize = 32;
+pub(super) const MAX_PAGES: usize = 2000;
 const MAX_FETCHED_HEADS: usize = 8;
 /// Once one of its users is back, the state brings the others.
 const MAX_REMINDED: usize = 4;
@@ -176,51 +163,9 @@ impl Round {
         }
     }
 
-    /// Ends as soon as we have `heads`, even if another peer has the turn to be pulled from.
-    pub(super) async fn pull_unless_they_come(&self, heads: &[OwnedEventId]) -> Result<()> {
-        let come = async {
-            let mut lacking = heads.to_vec();
-            loop {
-                lacking = self.difference(&lacking).await?.lacking;
-                if lacking.is_empty() {
-                    return Ok(());
-                }
-                time::sleep(LOOK_AGAIN).await;
-            }
-        };
-        let pull = async {
-            if self.fails_to_come(heads).await? {
-                self.pull(heads).await?;
-            }
-            Ok(())
-        };
-        tokio::select! {
-            outcome = come => outcome,
-            outcome = pull => outcome,
-        }
-    }
-
-    /// Waits for what is on its way, and says whether one of `heads`, or a parent that was missing,
-    /// has still not arrived. Otherwise we have it all and are only slow to add it to the graph, and
-    /// a pull would bring the same events again.
-    async fn fails_to_come(&self, heads: &[OwnedEventId]) -> Result<bool> {
-        let (missing_before, heads) = (self.room.status().missing, heads.to_vec());
-        self.let_streams_deliver().await;
-        let look = move |view: &View| {
-            let mut lacks = view.status().missing.iter().any(|(id, missing)| {
-                missing.needed_as == NeededAs::Parent && missing_before.contains_key(id)
-            });
-            for head in view.lacking(heads)? {
-                lacks |= view.find(&head)?.is_none();
-            }
-            Ok(lacks)
-        };
-        self.room.read(look).await
-    }
-
-    async fn let_streams_deliver(&self) {
-        time::sleep(IN_FLIGHT).await;
-        self.shared.peer_clients.overload.eased(self.room.id()).await;
+    /// Those of `heads` that are not in our graph.
+    pub(super) async fn lacking(&self, heads: &[OwnedEventId]) -> Result<Vec<OwnedEventId>> {
+        Ok(self.difference(heads).await?.lacking)
     }
 
     async fn difference(&self, heads: &[OwnedEventId]) -> Result<Difference> {
@@ -238,59 +183,6 @@ impl Round {
             Ok(Difference { lacking, below_join, has_all_ours })
         };
         self.room.read(sort).await
-    }
-
-    /// Takes what we lack oldest first, so that nothing has to wait in memory for its parents.
-    /// Says whether we have seen all that the peer has, though some of it may still be pending.
-    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<bool> {
-        let has_seen_all = self.pull_pages(heads).await;
-        self.shared.peer_clients.backlogs.end(&self.room);
-        has_seen_all
-    }
-
-    async fn pull_pages(&self, heads: &[OwnedEventId]) -> Result<bool> {
-        let (source, mut last, mut idle_pages) = (self.source(&self.peer), Vec::new(), 0);
-        let has_all = async || Ok::<_, Failure>(self.difference(heads).await?.lacking.is_empty());
-        for _ in 0..MAX_PAGES / PAGES_IN_A_TURN {
-            let _turn = self.shared.pulling.take(self.room.id()).await;
-            if has_all().await? {
-                return Ok(true);
-            }
-            let mut page = source.missed(last.clone()).await?;
-            for pages_left in (0..PAGES_IN_A_TURN).rev() {
-                let (has_more, next) = (page.has_more, page.next.filter(|_| pages_left > 0));
-                last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
-                let next = next.filter(|_| has_more).map(|from| source.missed_from(from));
-                let (was_news, next) = tokio::join!(self.take(page), OptionFuture::from(next));
-                let was_news = was_news?;
-                idle_pages += usize::from(!was_news);
-                if !has_more {
-                    // A peer that knows none of our events cannot tell what we lack, and gives nothing.
-                    return Ok(!last.is_empty());
-                } else if idle_pages == MAX_IDLE_PAGES {
-                    return Ok(false);
-                }
-                // If we had most of it, the peer must find out anew where we are.
-                match next {
-                    Some(next) if was_news && !has_all().await? => page = next?,
-                    _ => break,
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// Gives a page to the room, and says whether most of it was new.
-    async fn take(&self, page: missed::Response) -> Result<bool> {
-        let (room, count, before) = (self.room.id(), page.pdus.len(), self.room.status().log_end);
-        tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
-        self.shared.inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
-        // Live events lengthen the log too, so a few rows prove nothing.
-        let is_news = self.room.status().log_end.0.saturating_sub(before.0) > count as u64 / 2;
-        if is_news && page.has_more {
-            self.shared.peer_clients.backlogs.expect_more(&self.room);
-        }
-        Ok(is_news)
     }
 
     /// Gets the heads themselves. The room then asks for their parents, as for any event's.
@@ -414,7 +306,7 @@ impl Round {
         }
     }
 
-    fn source(&self, server: &OwnedServerName) -> PeerClient {
+    pub(super) fn source(&self, server: &OwnedServerName) -> PeerClient {
         self.shared.peer_clients.source(&self.room, server.clone())
     }
 }

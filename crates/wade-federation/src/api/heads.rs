@@ -77,15 +77,21 @@ fn lacks_own_events(
 pub(crate) async fn missed(
     (rooms, read_limiter): (Rooms, ReadLimiter),
     Peer(origin): Peer,
-    missed::Request { room_id, mut known, horizon, from, .. }: missed::Request,
+    missed::Request { room_id, mut known, horizon, choice, .. }: missed::Request,
 ) -> wade_http::Result<missed::Response> {
     known.truncate(MAX_KNOWN);
     let read = move |view: &View, server: &_, removal: Option<Removal>| {
         let lagging_peer = LaggingPeer { server, known: &known, join_boundary: horizon };
-        let log_end = removal.map_or(view.status().log_end, |last| last.log_end);
-        let Missed { events, end, has_more } = match from {
-            Some(from) => view.all_for(&lagging_peer, from..log_end, missed::MAX_EVENTS)?,
-            None => view.missed_by(&lagging_peer, LogIndex::MIN..log_end, missed::MAX_EVENTS)?,
+        let log = LogIndex::MIN..removal.as_ref().map_or(view.status().log_end, |it| it.log_end);
+        let Missed { events, end, has_more } = match choice.filter(|_| removal.is_none()) {
+            Some(missed::Choice { from, mut lacks }) => {
+                lacks.truncate(missed::MAX_EVENTS);
+                let chosen = view.chosen_by(&lagging_peer, from, &lacks)?;
+                // A short listing reached the end of the log. In a busy room there is always more.
+                let was_last = (1..missed::MAX_EVENTS).contains(&lacks.len());
+                Missed { has_more: chosen.has_more && !was_last, ..chosen }
+            }
+            None => view.missed_by(&lagging_peer, log, missed::MAX_EVENTS)?,
         };
         let mut size = 0;
         let fitting = events.iter().map(|event| event.json()).take_while(|json| {
@@ -94,7 +100,10 @@ pub(crate) async fn missed(
         });
         let pdus = Vec::from_iter(fitting.map(ToOwned::to_owned));
         let is_cut = pdus.len() < events.len();
-        Ok(missed::Response { pdus, has_more: has_more || is_cut, next: (!is_cut).then_some(end) })
+        let list = || view.ids_from(end, missed::MAX_EVENTS);
+        let next = (has_more && !is_cut && removal.is_none()).then(list).transpose()?;
+        let next = next.map(|events| missed::Listing { from: end, events });
+        Ok(missed::Response { pdus, has_more: has_more || is_cut, next })
     };
     Ok(read_limiter
         .in_turn(ReadKind::Large, read_until_removal(&rooms, &room_id, &origin, read))

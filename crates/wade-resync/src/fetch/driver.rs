@@ -192,6 +192,7 @@ impl Driver {
     fn step_gaps(&mut self, input: missing_events::Input) {
         let (PeerClients { backlogs, overload, .. }, room) = (&self.peer_clients, self.room.id());
         self.gaps.expect_backlog(backlogs.flows_until(room).max(overload.lasts_until(room)));
+        self.gaps.expect_lag(self.room.lag().lasts_until());
         for effect in self.gaps.step(Instant::now(), input, &mut self.sources) {
             match effect {
                 missing_events::Effect::Ask(request) => {

@@ -13,7 +13,7 @@ use std::{
 use quick_cache::unsync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use wade_limits::{RateLimiter, RateLimits, members};
-use wade_rooms::{MissingEvent, NeededAs};
+use wade_rooms::{Lag, MissingEvent, NeededAs};
 
 use self::search::{FIRST_PAGE, Search};
 use super::{agenda::Agenda, sources::Sources};
@@ -114,6 +114,7 @@ pub(super) struct Gaps {
     asked_for_all: Cache<(OwnedEventId, NeededAs), ()>,
     join: Option<OwnedEventId>,
     backlog_until: Option<Instant>,
+    behind_until: Option<Instant>,
 
     /// A server that is overloaded finds everything late, and must not answer by asking for more.
     storing: Smoothed,
@@ -144,6 +145,7 @@ impl Gaps {
             asked_for_all: Cache::new(REMEMBERED),
             join: None,
             backlog_until: None,
+            behind_until: None,
             storing: Smoothed::default(),
             answering: Smoothed::default(),
         }
@@ -157,6 +159,11 @@ impl Gaps {
     /// A backlog is coming in from its oldest end, so no parent is asked for before `until`.
     pub(super) fn expect_backlog(&mut self, until: Option<Instant>) {
         self.backlog_until = until;
+    }
+
+    /// The room is [behind](Lag), so no parent is asked for before `until`.
+    pub(super) fn expect_lag(&mut self, until: Option<Instant>) {
+        self.behind_until = until;
     }
 
     pub(super) fn step(
@@ -180,19 +187,25 @@ impl Gaps {
         while self.total_in_flight < MAX_IN_FLIGHT
             && let Some(event) = self.agenda.pop_due(now)
         {
-            let may_wait = |search: &Search| {
-                search.want.needed_as == NeededAs::Parent && now < search.since + LONGEST_DEFERRAL
-            };
-            if let Some(until) = self.backlog_until.filter(|&until| now < until)
-                && self.searches.get(&event).is_some_and(may_wait)
-            {
-                self.agenda.set(&event, until.min(now + LOOK_AGAIN));
+            if let Some(until) = self.searches.get(&event).and_then(|it| self.put_off(now, it)) {
+                self.agenda.set(&event, until);
                 continue;
             }
             effects.extend(self.strand(now, &event));
             effects.extend(self.attempt(now, event, sources).map(Effect::Ask));
         }
         effects
+    }
+
+    /// When to look again at a search for a parent that is likely to come by itself.
+    fn put_off(&self, now: Instant, search: &Search) -> Option<Instant> {
+        let is_parent = search.want.needed_as == NeededAs::Parent;
+        let holds = |until: Option<Instant>, longest| {
+            until.filter(|&until| is_parent && now < until && now < search.since + longest)
+        };
+        let for_backlog = holds(self.backlog_until, LONGEST_DEFERRAL);
+        holds(self.behind_until, Lag::LONGEST_WAIT)
+            .or(for_backlog.map(|until| until.min(now + LOOK_AGAIN)))
     }
 
     fn begin(&mut self, now: Instant, event: OwnedEventId, want: MissingEvent) {

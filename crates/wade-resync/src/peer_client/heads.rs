@@ -7,10 +7,10 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use wade_graph::{MAX_PDU_BYTES, Unverified};
+use wade_graph::{EventHash, MAX_PDU_BYTES, Unverified};
 use wade_net::Limits;
 use wade_protocol::{Extension, heads, missed};
-use wade_rooms::{HeadStatus, LogIndex, View};
+use wade_rooms::{HeadStatus, View};
 
 use super::PeerClient;
 use crate::failure::{Failure, Result};
@@ -86,11 +86,21 @@ impl PeerClient {
         self.page(missed::Request::new(self.room.id().to_owned(), known, horizon)).await
     }
 
-    /// The page that follows one whose `next` was `from`. We may have some of it.
-    pub async fn missed_from(&self, from: LogIndex) -> Result<missed::Response> {
+    /// Those events of a listing that are not in our graph. One that is pending comes again, in its
+    /// place among the others, or all that follow it would have to be pending too.
+    pub async fn missed_of(&self, listing: missed::Listing) -> Result<missed::Response> {
+        let missed::Listing { from, mut events } = listing;
+        events.truncate(missed::MAX_EVENTS);
+        let choose = move |view: &View| -> Result<_> {
+            let has = |id: &OwnedEventId| {
+                EventHash::of(id).map_or(Ok(true), |hash| view.is_in_graph(hash))
+            };
+            events.iter().map(|id| Ok(!has(id)?)).collect()
+        };
+        let choice = Some(missed::Choice { from, lacks: self.room.read(choose).await? });
         let (room, horizon) = (self.room.id().to_owned(), self.room.status().join_boundary);
-        let request = missed::Request::new(room, Vec::new(), horizon);
-        self.page(missed::Request { from: Some(from), ..request }).await
+        self.page(missed::Request { choice, ..missed::Request::new(room, Vec::new(), horizon) })
+            .await
     }
 
     async fn page(&self, request: missed::Request) -> Result<missed::Response> {

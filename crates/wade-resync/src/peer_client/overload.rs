@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, RoomId};
 use tokio::time;
-use wade_rooms::Room;
+use wade_rooms::{Lag, Room};
 
 /// A hole soon holds up all that the streams bring, and this long afterwards it is sought.
 const LASTS: Duration = Duration::from_secs(3);
@@ -36,12 +36,16 @@ impl Overload {
         self.0.lock().get(room).copied()
     }
 
-    pub async fn eased(&self, room: &RoomId) {
-        let eased = async {
-            while let Some(until) = self.lasts_until(room).filter(|&it| Instant::now() < it) {
-                time::sleep_until(until.into()).await;
-            }
-        };
-        time::timeout(LONGEST_WAIT, eased).await.ok();
+    /// A room that is not just strained but [behind](Lag) waits for longer. A peer would have to
+    /// search through all that we lag by.
+    pub async fn eased(&self, room: &Room) {
+        time::timeout(LONGEST_WAIT, outlast(|| self.lasts_until(room.id()))).await.ok();
+        time::timeout(Lag::LONGEST_WAIT, outlast(|| room.lag().lasts_until())).await.ok();
+    }
+}
+
+async fn outlast(lasts_until: impl Fn() -> Option<Instant>) {
+    while let Some(until) = lasts_until().filter(|&it| Instant::now() < it) {
+        time::sleep_until(until.into()).await;
     }
 }

@@ -9,7 +9,7 @@ use super::{
     model::{FOUNDER, Model, member, message},
     server::Server,
 };
-use crate::{Display, JoinBoundary, KeySearch, LaggingPeer, LogIndex};
+use crate::{Display, JoinBoundary, KeySearch, Lag, LaggingPeer, LogIndex};
 
 const TOO_LONG: Duration = Duration::from_secs(2);
 
@@ -56,6 +56,19 @@ fn in_a_conversation_with_one_server_nothing_passes_its_backlog() {
     server.resync(&model);
 
     assert!(server.shown(Display::Live).ends_with(&backlog));
+}
+
+#[test]
+fn nothing_is_passed_while_the_room_is_behind_unless_that_never_ends() {
+    let (mut server, mut model) = in_a_conversation();
+    let [_, first, second] = said(&mut model, [FOUNDER, FOUNDER, MALLORY]);
+    [&first, &second].into_iter().for_each(|id| server.push(&model, id));
+    server.engine.pass_nothing_before(Some(Instant::now() + 2 * Lag::LONGEST_WAIT));
+
+    server.wait_for(Lag::LONGEST_WAIT);
+    assert!(!server.shown(Display::Live).contains(&first));
+    server.wait_for(Lag::LONGEST_WAIT + TOO_LONG);
+    assert!(server.shown(Display::Live).ends_with(&[first, second]));
 }
 
 #[test]

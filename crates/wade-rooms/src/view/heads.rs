@@ -9,7 +9,7 @@ use std::{
 
 use ruma::{EventId, OwnedEventId, ServerName, api::Direction};
 use wade_graph::{Event, EventHash, EventIndex, Graph};
-use wade_store::rooms::{Display, EventMeta, LogIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use crate::{Disclosed, JoinBoundary, Outgoing, Result, View};
 
@@ -129,6 +129,13 @@ impl View {
         })
     }
 
+    pub fn is_in_graph(&self, event: EventHash) -> Result<bool> {
+        let Some(index) = self.cache.store.index_of(self.cache.number, event)? else {
+            return Ok(false);
+        };
+        Ok(self.meta(index)?.log_index.is_some())
+    }
+
     /// Up to `limit` events from `within` the log that `peer` lacks and may see. It costs the
     /// same however far behind the peer is, but more the more it has that came after those.
     pub fn missed_by(
@@ -149,16 +156,35 @@ impl View {
         }
     }
 
-    /// Up to `limit` events from `within` this participation's log that `peer` may see. It spares a
-    /// peer that has been given what came before the search for what it has.
-    pub fn all_for(
+    /// The events in up to `limit` rows of the log, for a peer to [choose](Self::chosen_by) from.
+    pub fn ids_from(&self, from: LogIndex, limit: usize) -> Result<Vec<OwnedEventId>> {
+        let hashes = self.hashes(self.rows_from(from, limit)?.iter().map(|row| row.event))?;
+        Ok(hashes.iter().map(|hash| hash.event_id()).collect())
+    }
+
+    /// Those of the [listed](Self::ids_from) events that `peer` says it `lacks`, and may see.
+    pub fn chosen_by(
         &self,
         peer: &LaggingPeer<'_>,
-        within: Range<LogIndex>,
-        limit: usize,
+        from: LogIndex,
+        lacks: &[bool],
     ) -> Result<Missed> {
-        let start = LogIndex::start_of(self.status.log_end.participation());
-        self.missed_from(start, &HashSet::new(), peer, &within, limit)
+        let rows = self.rows_from(from, lacks.len())?;
+        let rows = rows.iter().zip(lacks).map(|(row, &lacks)| (row.log_index, row.event, lacks));
+        self.page(rows, peer, from..self.status.log_end, usize::MAX)
+    }
+
+    /// Only from this participation, since backfill puts rows between the others.
+    fn rows_from(&self, from: LogIndex, limit: usize) -> Result<Vec<LogRow>> {
+        let end = self.status.log_end;
+        let range = from.clamp(LogIndex::start_of(end.participation()).min(end), end)..end;
+        Ok(self.cache.store.log(
+            self.cache.number,
+            range,
+            Direction::Forward,
+            Display::Hidden,
+            limit,
+        )?)
     }
 
     fn missed_from(
@@ -171,7 +197,7 @@ impl View {
     ) -> Result<Missed> {
         let (range, most) = (start.max(within.start)..within.end, theirs.len() + 2 * limit);
         let (room, all) = (self.cache.number, Display::Hidden);
-        let rows = self.cache.store.log(room, range, Direction::Forward, all, most)?;
+        let rows = self.cache.store.log(room, range.clone(), Direction::Forward, all, most)?;
 
         // Nothing that we know of cites an older head, so it would come to light in no other way.
         let mut older = Vec::new();
@@ -182,28 +208,38 @@ impl View {
         }
         older.sort_unstable();
 
-        let lacking = rows.iter().map(|row| row.event).filter(|event| !theirs.contains(event));
+        let all = older.into_iter().chain(rows.iter().map(|row| (row.log_index, row.event)));
+        let all = all.map(|(log_index, event)| (log_index, event, !theirs.contains(&event)));
+        self.page(all, peer, range, limit)
+    }
+
+    /// Up to `limit` events from `rows`, each of which says whether `peer` lacks its event.
+    fn page(
+        &self,
+        rows: impl Iterator<Item = (LogIndex, EventIndex, bool)> + Clone,
+        peer: &LaggingPeer<'_>,
+        within: Range<LogIndex>,
+        limit: usize,
+    ) -> Result<Missed> {
+        let lacking = rows.clone().filter_map(|(_, event, lacks)| lacks.then_some(event));
         self.cache.preload(lacking.take(limit))?;
-        let (mut missed, mut rejected) = (Missed::default(), HashSet::new());
-        for (log_index, event) in
-            older.into_iter().chain(rows.iter().map(|r| (r.log_index, r.event)))
-        {
-            if missed.events.len() == limit {
+        let (mut events, mut end, mut rejected) = (Vec::new(), within.start, HashSet::new());
+        for (log_index, event, lacks) in rows {
+            if events.len() == limit {
                 break;
             }
-            missed.end = log_index.next();
-            missed.has_more = missed.end < within.end;
-            let meta = self.meta(event)?;
-            if !theirs.contains(&event)
+            end = log_index.next();
+            if lacks
+                && let meta = self.meta(event)?
                 && !meta.is_only_shown_at(log_index)
                 && let Some(copy) = self.worth_passing_on(event, peer)?
             {
                 rejected.extend(meta.is_rejected().then(|| copy.hash()));
-                missed.events.push(copy);
+                events.push(copy);
             }
         }
-        leave_out_uncited(&mut missed.events, &rejected);
-        Ok(missed)
+        leave_out_uncited(&mut events, &rejected);
+        Ok(Missed { events, end, has_more: end < within.end })
     }
 
     /// The events of a short stretch of the log that are `wanted` and fit to pass on, parents first.

@@ -7,7 +7,8 @@
 //!
 //! That has a price. If its sender's earlier messages are among the missing, they go only into
 //! `/messages`. So nothing is passed while all that waits came from one server, as in a
-//! conversation between two: the price would then be paid to show what it hides.
+//! conversation between two: the price would then be paid to show what it hides. Nor is anything
+//! passed while the room is [behind](crate::Lag), since the timeline is then moving as fast as it can.
 
 use std::{
     collections::VecDeque,
@@ -17,7 +18,7 @@ use std::{
 use ruma::{EventId, OwnedEventId};
 use wade_graph::Event;
 
-use crate::{Result, engine::Engine};
+use crate::{Lag, Result, engine::Engine};
 
 /// Time to fetch a few hundred events. It leaves half of the promised 3 s for the message's journey
 /// and for fetching its sender's key and membership.
@@ -37,11 +38,13 @@ pub(crate) struct StalledMessages {
     /// The rest, each with the time until which it may wait.
     waiting: VecDeque<(Instant, OwnedEventId)>,
     asked_to_join: Option<Instant>,
+    behind_until: Option<Instant>,
 }
 
 impl StalledMessages {
     pub(crate) fn next_due(&self) -> Option<Instant> {
-        self.waiting.front().map(|&(due, _)| due)
+        let &(due, _) = self.waiting.front()?;
+        Some(self.behind_until.map_or(due, |until| until.clamp(due, due + Lag::LONGEST_WAIT)))
     }
 
     fn due(&self, now: Instant) -> Instant {
@@ -55,7 +58,8 @@ impl StalledMessages {
     fn pop_overdue(&mut self, now: Instant) -> Option<OwnedEventId> {
         let due = self.due(now);
         self.waiting.extend(self.new.drain(..).map(|id| (due, id)));
-        self.waiting.pop_front_if(|(due, _)| *due <= now).map(|(_, id)| id)
+        self.next_due().filter(|&due| due <= now)?;
+        self.waiting.pop_front().map(|(_, id)| id)
     }
 }
 
@@ -63,6 +67,11 @@ impl Engine {
     /// Records when the user asked for the join that begins this participation.
     pub(crate) fn hurry_first_messages(&mut self, asked_to_join: Instant) {
         self.stalled.asked_to_join = Some(asked_to_join);
+    }
+
+    /// Records until when the room counts as behind.
+    pub(crate) fn pass_nothing_before(&mut self, behind_until: Option<Instant>) {
+        self.stalled.behind_until = behind_until;
     }
 
     /// Records that a pending event waits for an ancestor that is not here, or not stored yet.

@@ -112,6 +112,30 @@ async fn what_it_said_while_it_was_cut_off_does_not_hide_what_it_missed() {
 }
 
 #[tokio::test]
+async fn it_is_given_just_what_it_chooses_from_a_listing_of_the_log() {
+    let Scene { world, room, hub, .. } = &Scene::new().await;
+    let peer = Puppet::new(world).await;
+    peer.join(room, hub.name()).await;
+    let mut said = Vec::new();
+    for text in ["One", "Two", "Three"] {
+        said.push(hub.user.say(room, text).await);
+    }
+    let choose = async |from, lacks| {
+        let request = missed::Request::new(room.parse().unwrap(), Vec::new(), Default::default());
+        let choice = Some(missed::Choice { from, lacks });
+        peer.ask(hub.name(), missed::Request { choice, ..request }).await.ok()
+    };
+
+    let listing = choose(Default::default(), Vec::new()).await["next"].take();
+    let missed::Listing { from, events } = serde_json::from_value(listing).unwrap();
+    let lacks = events.iter().map(|id| *id == said[0] || *id == said[2]).collect();
+    let page = choose(from, lacks).await;
+
+    assert_eq!(texts(&page["pdus"], "/content/body"), ["One", "Three"]);
+    assert_eq!(page["has_more"], false);
+}
+
+#[tokio::test]
 #[ignore = "takes minutes, and wants a release build"]
 async fn a_server_that_was_away_for_a_hundred_thousand_events_gets_them_in_bounded_memory() {
     for to in [Return::ToSilence, Return::ToNews] {

@@ -138,6 +138,8 @@ impl Scene {
         let gap = json!({ "earliest_events": [], "latest_events": [last], "limit": 50 });
         let everything =
             json!({ "known": [start], "horizon": wade_rooms::JoinBoundary::default() });
+        let mut each_row = everything.clone();
+        each_row["choice"] = json!({ "from": 0, "lacks": vec![true; 500] });
         let states =
             json!({ "landmark": { "event": start, "digest": "A".repeat(43) }, "events": [last] });
         // The feed begins with what came just before the asker's own join.
@@ -157,6 +159,13 @@ impl Scene {
                 &[room],
                 "",
                 Some(everything),
+                early,
+            ),
+            way(
+                "POST /unstable/org.riverbendcommons.missed/{}",
+                &[room],
+                "",
+                Some(each_row),
                 early,
             ),
             way(

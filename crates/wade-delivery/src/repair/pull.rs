@@ -1,0 +1,178 @@
+//! Pulling a backlog from a Wade server, oldest first, so that nothing has to wait in memory for its
+//! parents. An event that is pulled should cost less than a live one (journal/falling-behind.md).
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::OptionFuture;
+use ruma::OwnedEventId;
+use tokio::time;
+use wade_keys::Route;
+use wade_protocol::missed::{self, Listing};
+use wade_resync::failure::Result;
+use wade_rooms::{LogIndex, NeededAs, View};
+
+use super::{
+    Shared,
+    round::{MAX_PAGES, Round},
+};
+
+/// In a busy room a peer always has something that is on its way to us.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_millis(150);
+
+/// One peer is pulled from for this long. Then another may be, in case this one's backlog is endless.
+const TURN: Duration = Duration::from_secs(2);
+/// A peer that has none of our heads may begin a little before our histories part.
+const MAX_IDLE_PAGES: usize = 4;
+const NAMED_OF_A_PAGE: usize = 32;
+
+/// How far a pull goes.
+#[derive(Clone, Copy)]
+enum Until<'a> {
+    WeHave(&'a [OwnedEventId]),
+    /// For a neighbour whose stream we could not keep up with, and can then read again.
+    ItsLogEnds,
+}
+
+impl Round {
+    /// Ends as soon as we have `heads`, even if another peer has the turn to be pulled from.
+    pub(super) async fn pull_unless_they_come(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let pull = async {
+            if self.fails_to_come(heads).await? {
+                self.pull(heads).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            outcome = self.until_we_have(heads) => outcome,
+            outcome = pull => outcome,
+        }
+    }
+
+    /// Pulls what we lack of the peer's log, `from` where its stream broke off. That brings each event
+    /// once, where streams bring it from every neighbour, so it does not wait for an overload to ease.
+    pub(super) async fn follow_log_unless_they_come(
+        &self,
+        heads: &[OwnedEventId],
+        from: LogIndex,
+    ) -> Result<()> {
+        if let Ok(outcome) = time::timeout(IN_FLIGHT, self.until_we_have(heads)).await {
+            return outcome;
+        }
+        let start = Listing { from, events: Vec::new() };
+        self.pull_pages(Some(start), Until::ItsLogEnds).await.map(drop)
+    }
+
+    async fn until_we_have(&self, heads: &[OwnedEventId]) -> Result<()> {
+        let mut lacking = self.lacking(heads).await?;
+        while !lacking.is_empty() {
+            time::sleep(LOOK_AGAIN).await;
+            lacking = self.lacking(&lacking).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for what is on its way, and says whether one of `heads`, or a parent that was missing,
+    /// has still not arrived. Otherwise we have it all and are only slow to add it to the graph, and
+    /// a pull would bring the same events again.
+    pub(super) async fn fails_to_come(&self, heads: &[OwnedEventId]) -> Result<bool> {
+        let (missing_before, heads) = (self.room.status().missing, heads.to_vec());
+        self.let_streams_deliver().await;
+        let look = move |view: &View| {
+            let mut lacks = view.status().missing.iter().any(|(id, missing)| {
+                missing.needed_as == NeededAs::Parent && missing_before.contains_key(id)
+            });
+            for head in view.lacking(heads)? {
+                lacks |= view.find(&head)?.is_none();
+            }
+            Ok(lacks)
+        };
+        self.room.read(look).await
+    }
+
+    pub(super) async fn let_streams_deliver(&self) {
+        time::sleep(IN_FLIGHT).await;
+        self.shared.peer_clients.overload.eased(&self.room).await;
+    }
+
+    /// Says whether we have seen all that the peer has, though some of it may still be pending.
+    pub(super) async fn pull(&self, heads: &[OwnedEventId]) -> Result<bool> {
+        let has_seen_all = self.pull_pages(None, Until::WeHave(heads)).await;
+        self.shared.peer_clients.backlogs.end(&self.room);
+        has_seen_all
+    }
+
+    /// Within a turn, each page is asked for while the last is being taken.
+    async fn pull_pages(&self, mut listing: Option<Listing>, until: Until<'_>) -> Result<bool> {
+        let (source, mut last, mut idle_pages) = (self.source(&self.peer), Vec::new(), 0);
+        let (mut turn, mut was_given_any) = (None, false);
+        let mut ahead: Option<Result<missed::Response>> = None;
+        for _ in 0..MAX_PAGES {
+            if ahead.is_none() {
+                drop(turn.take());
+                turn = Some((self.shared.pulling.take(self.room.id()).await, Instant::now()));
+            }
+            if let Until::WeHave(heads) = until
+                && self.lacking(heads).await?.is_empty()
+            {
+                return Ok(true);
+            }
+            let mut page = match (ahead.take(), listing.take()) {
+                (Some(page), _) => page?,
+                (None, Some(listing)) => source.missed_of(listing).await?,
+                (None, None) => source.missed(last).await?,
+            };
+            let has_more = page.has_more;
+            was_given_any |= !page.pdus.is_empty();
+            listing = page.next.take().filter(|_| has_more);
+            last = page.pdus.iter().rev().take(NAMED_OF_A_PAGE).cloned().collect();
+
+            let is_our_turn = turn.as_ref().is_some_and(|(_, began)| began.elapsed() < TURN);
+            let next = listing.take_if(|_| is_our_turn).map(|listing| source.missed_of(listing));
+            let is_listed = listing.is_some() || next.is_some();
+            let (is_useful, next) = tokio::join!(self.take(page, until), OptionFuture::from(next));
+            if is_useful? || is_listed && last.is_empty() {
+                ahead = next;
+            } else {
+                // We lack something earlier, or had it all. The peer must search again.
+                (listing, idle_pages) = (None, idle_pages + 1);
+            }
+            if !has_more {
+                // A peer that knows none of our events cannot tell what we lack, and gives nothing.
+                return Ok(was_given_any);
+            } else if idle_pages == MAX_IDLE_PAGES {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives a page to the room, and says whether it is worth going on from there.
+    async fn take(&self, page: missed::Response, until: Until<'_>) -> Result<bool> {
+        let (room, count) = (self.room.id(), page.pdus.len() as u64);
+        let (began, before) = (Instant::now(), self.room.status().log_end);
+        tracing::debug!(%room, peer = %self.peer, count, "pulled events that we had missed");
+        let Shared { inbox, peer_clients, .. } = &*self.shared;
+        let report = inbox.take(Route::Repair, room.to_owned(), page.pdus, &self.peer).await?;
+        let rows = self.room.status().log_end.0.saturating_sub(before.0);
+        self.room.record_batch(rows.min(count), began.elapsed());
+        // Live events lengthen the log too, so a few rows prove nothing.
+        let was_added = rows > count / 2;
+        let is_flowing = was_added && page.has_more && count > 0;
+        Ok(match until {
+            Until::WeHave(_) => {
+                if is_flowing {
+                    peer_clients.backlogs.expect_more(&self.room);
+                }
+                was_added
+            }
+            // To stop short would leave a hole before all that its stream brings next.
+            Until::ItsLogEnds => {
+                if is_flowing {
+                    peer_clients.overload.note(&self.room);
+                }
+                report.values().filter(|taken| taken.is_ok()).count() as u64 > count / 2
+            }
+        })
+    }
+}
