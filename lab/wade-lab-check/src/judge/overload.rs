@@ -3,7 +3,7 @@
 //! It is what remains of the `join` promise's "at once" when the cores do not suffice. A *delivery*
 //! is one message shown on one real server.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -14,7 +14,7 @@ use super::{
     join::AT_ONCE,
     sightings::Sightings,
 };
-use crate::history::{FaultKind, Time};
+use crate::history::{FaultKind, Stage, Time};
 
 /// Throughput is counted over stretches of this length.
 const WINDOW: Duration = Duration::from_secs(10);
@@ -53,9 +53,23 @@ pub(super) fn judge(
         findings.doubt("there was no surge that was long enough to measure".into());
         return None;
     };
+    if case.history.start_of(Stage::Settle).is_none_or(|end| end < until + RECOVERY) {
+        findings.doubt("the usual load did not go on for a minute after the surge".into());
+    }
+    if let count @ 1.. = sends_without_an_id(case) {
+        findings.violation(Promise::Join, format!("{count} sends never got an event ID"));
+    }
     let overload = Overload::of(&deliveries(case, sightings), from, until);
     overload.judge(findings);
     Some(overload)
+}
+
+/// A room that sheds its load must not seem to have coped with it.
+fn sends_without_an_id(case: &Case) -> usize {
+    let sends = || case.history.sends.iter();
+    let all = HashSet::<_>::from_iter(sends().map(|send| (&send.user, send.due)));
+    let answered = sends().filter(|send| send.outcome.is_ok()).map(|send| (&send.user, send.due));
+    all.len() - HashSet::<_>::from_iter(answered).len()
 }
 
 /// One that was never made counts as made at the end.
