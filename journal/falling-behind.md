@@ -28,3 +28,29 @@ full state only when the raid was over. Four costs grew with its lag, and fed ea
 
 The four were changed together, so the shares are from a profile and not from separate runs. On quiet machines the newcomers
 had kept up even before. The spiral needs a server that is short of CPU for a few seconds, as a real one often is.
+
+### A backlog
+
+A peer found each page of a [pull](repair.md) by tracing back the events that the asker had named. That costs as many events as
+the asker has from *after* its gap, which was a fifth of all CPU in `deep-fork` and a quarter in `overload`. The asker, in turn,
+waited for each page, and only then asked for the next.
+
+| option | |
+|---|---|
+| Go on from a position in the peer's log | Built first: "repair: go on from where the last page ended". It suits a fork. In an overloaded room most of each page has come from other neighbours, so the pull gave up and the peer traced again. The room kept 50% of its throughput. |
+| Never drop a slow reader of a stream | Not built. Each of six neighbours would read every event from its disk and send it. |
+| **List the log, and let the asker choose** | Each answer names the next 500 events, and the next request says which of them the asker lacks. It is sent while the last page is being taken. Each event is read, sent and checked once. |
+
+A stream that leaves out a backlog now says where that begins, so a neighbour is never traced for. Only a new peer still is.
+
+### A room that knows that it is behind
+
+A room is *behind* for a few seconds after it has taken 200 ms over a batch of 50 events or more. Then it puts off whatever
+would make more work, for five minutes at most:
+
+- It keeps its neighbours, and pulls from nobody else. A new one would have to trace.
+- It asks for no missing parent, and shows no message [past one](never-kept-waiting.md). The parent is in the queue.
+- It merges no fork.
+
+I first gave that long wait to the older and milder sign of [strain](gossip.md#what-failed), a batch of 17 ms. A healthy
+server in a busy room is strained all the time, so a healed partition would have stayed apart for five minutes.
