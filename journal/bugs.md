@@ -65,3 +65,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, with clocks put back | The room's first events looked newer than our join, so we followed parents to the creation and showed it as news. | `the_creation_comes_first_though_clocks_that_were_put_back_led_us_to_it` | |
 | simulator, with forgeries | A message from before our second join was hidden for backfill to show, and backfill was given only its parents. | `a_message_that_was_waiting_when_we_joined_again_is_shown_as_history` | |
 | simulator, with forgeries | A kick was shown, set aside at the end of the resync, and put into the timeline again when it came back. | `a_kick_that_was_set_aside_with_it_and_comes_back_is_not_for_a_second_sync` | |
+| a run in a large room | A server whose only user left during the resync was refused the chunks, and downloaded the whole state instead. | `leaving_during_the_resync_does_not_set_off_a_download_of_the_whole_state` | |

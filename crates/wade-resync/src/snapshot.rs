@@ -87,6 +87,12 @@ impl Snapshots {
         }))
     }
 
+    /// Whether `state` is too large to be passed on in any other way between Wade servers.
+    pub fn is_large(&self, view: &View, state: FullState) -> Result<bool> {
+        Ok(state.member_counts(view)?.entries > self.0.largest_small
+            || view.has_much_other_state(state.state())?)
+    }
+
     /// `None` if the room is small, or `state` is far from its present one.
     pub async fn manifest(
         &self,
@@ -98,9 +104,7 @@ impl Snapshots {
         let (this, id) = (self.clone(), room.id().to_owned());
         room.read(move |view| {
             let _turn = turn;
-            if state.member_counts(view)?.entries <= this.0.largest_small
-                && !view.has_much_other_state(state.state())?
-            {
+            if !this.is_large(view, state)? {
                 return Ok(None);
             }
             let plan = this.present_plan(&id, view)?;

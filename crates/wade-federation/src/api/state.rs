@@ -62,6 +62,17 @@ pub(crate) async fn state_ids(
             return Ok(streams.turn(&request.room_id, &origin, Length::Modest).await.answer(write));
         }
     }
+    if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && !is_member) {
+        // Its users left during the resync. The whole state would fill its link, for nobody's sake.
+        let (snapshots, origin) = (snapshots.clone(), origin.clone());
+        let is_of_no_use = move |view: &View| -> wade_http::Result<_> {
+            Ok(view.has_left_by_itself(&origin)?
+                && snapshots.is_large(view, state).map_err(MatrixError::internal)?)
+        };
+        if room.read(is_of_no_use).await? {
+            return Err(not_a_member().into());
+        }
+    }
     if let Some(room) = rooms.get(&request.room_id).filter(|_| wants_manifest && is_member) {
         let manifest = snapshots.manifest(&room, state, origin.clone()).await;
         if let Some(manifest) = manifest.map_err(MatrixError::internal)? {

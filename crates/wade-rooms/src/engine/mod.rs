@@ -54,7 +54,7 @@ pub(crate) use self::{
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
-    send::{local::create_event, merge::moderators_in},
+    send::{local::create_event, merge::moderators_in, removals::has_left_by_itself},
 };
 use crate::{CatchingUp, Forgeries, Result, Status, Unproven, cache::ReadCache};
 

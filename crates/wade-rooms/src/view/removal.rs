@@ -3,13 +3,19 @@
 use ruma::ServerName;
 use wade_graph::{Event, EventIndex};
 
-use crate::{Removal, Result, View};
+use crate::{Removal, Result, View, engine::has_left_by_itself};
 
 impl View {
     /// `None` unless `server` was in the room and no longer is.
     pub fn removal(&self, server: &ServerName) -> Result<Option<Removal>> {
         let is_in = self.status.destinations.contains(server);
         if is_in { Ok(None) } else { Removal::read(&self.cache, server) }
+    }
+
+    /// Whether `server` is out of the room because each of its users chose to go.
+    pub fn has_left_by_itself(&self, server: &ServerName) -> Result<bool> {
+        Ok(!self.status.destinations.contains(server)
+            && has_left_by_itself(self, self.status.state.known(), server)?)
     }
 
     /// Whether a removed server may read `event`, history visibility aside. It may read what came

@@ -228,7 +228,7 @@ impl Engine {
     fn conclude_removal(&mut self, server: OwnedServerName, waiting: Waiting) -> Result<()> {
         self.removals.waiting.remove(&server);
         self.write_removal(&server, waiting);
-        if !self.has_left_by_itself(&server)? {
+        if !has_left_by_itself(&self.buffer, self.current.state(), &server)? {
             self.removals.make_due(server);
         }
         Ok(())
@@ -253,22 +253,26 @@ impl Engine {
         Ok(false)
     }
 
-    /// Whether the state has members on `server`, and each of them left of their own accord.
-    fn has_left_by_itself(&self, server: &ServerName) -> Result<bool> {
-        let mut members = 0;
-        for entry in self.current.state().entries(&self.buffer, Prefix::server(server)) {
-            let event = self.buffer.event(entry?.event)?;
-            members += 1;
-            if members > MAX_MEMBERS || event.target() != Some(event.sender()) {
-                return Ok(false);
-            }
-        }
-        Ok(members > 0)
-    }
-
     pub(crate) fn is_public_in(&self, state: State) -> Result<bool> {
         let rules = state.event(&self.buffer, Slot::of(StateEventType::RoomJoinRules))?;
         let rules = rules.and_then(|event| event.content_as::<serde_json::Value>());
         Ok(rules.is_some_and(|rules| rules["join_rule"] == "public"))
     }
+}
+
+/// Whether `state` has members on `server`, and each of them left of their own accord.
+pub(crate) fn has_left_by_itself<G: Graph>(
+    graph: &G,
+    state: State,
+    server: &ServerName,
+) -> Result<bool, G::Error> {
+    let mut members = 0;
+    for entry in state.entries(graph, Prefix::server(server)) {
+        let event = graph.event(entry?.event)?;
+        members += 1;
+        if members > MAX_MEMBERS || event.target() != Some(event.sender()) {
+            return Ok(false);
+        }
+    }
+    Ok(members > 0)
 }

@@ -165,3 +165,33 @@ async fn a_room_with_three_servers_in_ten_gone_reaches_full_state_with_or_withou
     cleo.join(&room, hub.name()).await;
     converge(&cleo, &ada, &room).await;
 }
+
+/// The resident has the dead moderator's key only from a notary, so it does not pass it on.
+#[tokio::test]
+async fn a_notary_that_never_answers_neither_fails_a_join_nor_keeps_the_room_partial() {
+    let world = World::new();
+    let (mut founder, (notary, notarys_gate)) = tokio::join!(world.wade(), world.gated_wade());
+    let advised = || {
+        let mut server = Server::new(&world);
+        server.set("federation.notaries", [notary.name()]);
+        server.started()
+    };
+    let (resident, newcomer) = tokio::join!(advised(), advised());
+    let ((ada, room), eve, rex, bob) = tokio::join!(
+        public_room(&founder),
+        notary.user("eve"),
+        resident.user("rex"),
+        newcomer.user("bob")
+    );
+    eve.join(&room, founder.name()).await;
+    converge(&eve, &ada, &room).await;
+    founder.kill();
+    rex.join(&room, notary.name()).await;
+    converge(&rex, &eve, &room).await;
+    notarys_gate.hold("/key/v2/query");
+
+    bob.join(&room, resident.name()).await;
+
+    rex.sees(&room, &bob.say(&room, "Hello").await).await;
+    converge(&bob, &rex, &room).await;
+}

@@ -79,6 +79,25 @@ async fn a_newcomer_gets_the_chunks_from_the_one_before_and_what_has_changed_fro
     assert!(!gate.requests().iter().any(|line| line.contains("/state/")));
 }
 
+#[tokio::test]
+async fn leaving_during_the_resync_does_not_set_off_a_download_of_the_whole_state() {
+    let world = World::new();
+    let (crowd, newcomer) = tokio::join!(Crowd::new(&world), world.wade());
+    let Crowd { gate, ada, room, .. } = &crowd;
+    let bob = crowd.admit_but_for_a_chunk(&newcomer).await;
+    bob.leave(room).await;
+    has_membership(ada, room, &bob, "leave").await;
+
+    gate.release();
+
+    let asked = || gate.requests().iter().filter(|line| line.contains("/state")).count();
+    let before = asked();
+    eventually("it has asked twice more", async || (asked() >= before + 2).then_some(())).await;
+    assert!(!gate.requests().iter().any(|line| line.contains("/state/")));
+    bob.join(room, crowd.hub.name()).await;
+    converge(&bob, ada, room).await;
+}
+
 /// The second redaction follows too soon for a new snapshot, and so is listed in the manifest.
 #[tokio::test]
 async fn a_name_that_was_redacted_after_its_chunk_was_packed_stays_redacted() {
