@@ -46,8 +46,7 @@ pub(crate) enum Twists {
 
 impl Twists {
     /// The server is known to fail some seeds with these: docs/simulator.md says how.
-    const FAILING: &[Twist] =
-        &[Twist::Forgery, Twist::Liar, Twist::Visibility, Twist::Quarrel, Twist::OldParents];
+    const FAILING: &[Twist] = &[Twist::Liar, Twist::Visibility];
 
     pub(crate) fn of_seed(&self, seed: u64) -> BTreeSet<Twist> {
         let mut rng = StdRng::seed_from_u64(!seed);
