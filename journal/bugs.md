@@ -66,3 +66,6 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, with forgeries | A message from before our second join was hidden for backfill to show, and backfill was given only its parents. | `a_message_that_was_waiting_when_we_joined_again_is_shown_as_history` | |
 | simulator, with forgeries | A kick was shown, set aside at the end of the resync, and put into the timeline again when it came back. | `a_kick_that_was_set_aside_with_it_and_comes_back_is_not_for_a_second_sync` | |
 | a run in a large room | A server whose only user left during the resync was refused the chunks, and downloaded the whole state instead. | `leaving_during_the_resync_does_not_set_off_a_download_of_the_whole_state` | |
+| simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_partial_state` | |
+| simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
+| simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |

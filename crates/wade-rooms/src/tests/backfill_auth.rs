@@ -266,3 +266,20 @@ fn news_that_cites_power_levels_which_were_merely_replaced_costs_no_request() {
 
     server.assert_agrees(&model);
 }
+
+/// That is how a server that has lost its disk learns which of its joins the room counts.
+#[test]
+fn a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event() {
+    let mut model = room();
+    let doubtful = forged_levels(&mut model).remove(0);
+    cite_newest(&mut model);
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let join = member(PUPPET, PUPPET, "join");
+    let counted = model.add_after(join.clone(), &model.heads(), &[doubtful]);
+    follow(&mut server, &model, model.number(&counted));
+
+    let template = server.engine.build(&join, ruma::MilliSecondsSinceUnixEpoch::now()).unwrap();
+
+    assert!(template.auth_events().contains(&counted));
+}

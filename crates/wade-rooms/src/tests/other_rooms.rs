@@ -211,3 +211,18 @@ fn a_message_that_was_waiting_when_we_joined_again_is_shown_as_history() {
     let shown = server.shown(Display::Quiet);
     assert!(shown.contains(&unheard) && shown.contains(&waiting));
 }
+
+/// She may have been demoted on a branch whose state is only assumed.
+#[test]
+fn a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_partial_state() {
+    let mut model = room();
+    let at_join = model.add(model.levels(FOUNDER, json!({ADA: 50})));
+    let mut server = ada_joins(&mut model);
+    let levels = model.levels(ADA, json!({ADA: 50, MALLORY: 10}));
+    let own = server.send(&mut model, levels).unwrap();
+
+    let hello = server.send(&mut model, message(ADA, "Hello")).unwrap();
+
+    let cited = model[&hello].event.auth_events();
+    assert!(cited.contains(&at_join) && !cited.contains(&own));
+}

@@ -187,3 +187,19 @@ fn a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later() {
 
     assert!(late.view().gap(1).unwrap().unwrap().frontier.contains(&first));
 }
+
+#[test]
+fn a_rejected_tip_reaches_a_server_that_joins_a_small_room_later() {
+    let mut model = room();
+    model.add(member("@bob:far", "@bob:far", "join"));
+    let mut server = ada_joins(&mut model);
+    server.resync(&model);
+    let start = model.order.len();
+    let rejected = model.add(topic("@bob:far", "Not his to set"));
+    chatter(&mut model);
+    model.add(member("@cleo:late", "@cleo:late", "join"));
+
+    follow(&mut server, &model, start);
+
+    assert_eq!(server.tips_for("late"), [rejected]);
+}

@@ -3,26 +3,32 @@
 use std::sync::Arc;
 
 use ruma::{OwnedEventId, ServerName, events::StateEventType};
-use wade_graph::{Event, EventHash, HistoryVisibility, Membership, Pdu, Slot};
+use wade_graph::{Event, EventHash, HistoryVisibility, Membership, Pdu, Prefix, Slot};
 
 use crate::{Disclosed, HeadStatus, JoinBoundary, Result, View};
 
 /// How many of a server's members, and how many changes to each, show how long it has been here.
 const MAX_MEMBERS: usize = 4;
 const MAX_CHANGES: usize = 16;
+/// With so few members, the IDs of a whole state are smaller than one event may be.
+const SMALL_STATE: u32 = 1000;
 
 impl View {
     /// Those of `tips` that were sent while `server` was in the room, in the form that it may have.
-    /// A later comer would have to ask for the state at each, so it gets only those that are still
-    /// pending here. They may be cut off by a lost event, and then no history leads to them.
+    /// A later comer would have to ask for the state at each, so it gets only those that no history
+    /// may ever lead to: the ones still pending here, and while a state is cheap the rejected ones.
     pub fn tips_for(&self, server: &ServerName, tips: &[EventHash]) -> Result<Vec<Disclosed>> {
         let (joins, mut owed) = (self.joins_of(server)?, Vec::new());
+        let is_small =
+            self.status.state.known().tally(self, Prefix::MEMBERS)?.entries <= SMALL_STATE;
         for tip in tips {
             let copy = self.find_copy_for(server, &tip.event_id())?;
             let is_pending = self.cache.store.pending_event(self.cache.number, *tip)?.is_some();
+            let stored = self.find(&tip.event_id())?.map(|event| self.meta(event.index));
+            let is_rejected = stored.transpose()?.is_some_and(|meta| meta.is_rejected());
             let was_there =
                 |tip: &Disclosed| joins.iter().any(|it| !JoinBoundary::at(it).is_after(tip));
-            owed.extend(copy.filter(|tip| is_pending || was_there(tip)));
+            owed.extend(copy.filter(|tip| is_pending || is_rejected && is_small || was_there(tip)));
         }
         Ok(owed)
     }

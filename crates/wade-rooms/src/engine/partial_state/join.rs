@@ -91,9 +91,13 @@ impl Join {
         self.partial.as_ref().map_or(AuthMode::Full, |it| AuthMode::Provisional { join: it.join })
     }
 
-    /// See [`PartialJoin::confirmed`]. Like the next two, it is `None` under full state.
+    /// See [`PartialJoin::confirmed`]. Like the next three, it is `None` under full state.
     pub(crate) fn confirmed_state(&self) -> Option<State> {
         self.partial.as_ref().map(|partial| partial.confirmed)
+    }
+
+    pub(crate) fn assumed_state(&self) -> Option<State> {
+        self.partial.as_ref().map(|partial| partial.assumed_state)
     }
 
     pub(crate) fn last_supplied(&self) -> Option<State> {

@@ -2,7 +2,8 @@
 //!
 //! That state may be a lie that lets a removed moderator change the power levels or the join rules.
 //! Whatever cites such a change is rejected with it once a witness has been heard. So until then,
-//! messages and our users' own memberships cite those two as they were at the join.
+//! messages and our users' own memberships cite those two as they were at the join. Under partial
+//! state even a change by one of our own moderators may yet be rejected.
 
 use std::sync::Arc;
 
@@ -40,11 +41,11 @@ impl Engine {
         actual.iter().map(as_at_join).collect()
     }
 
-    /// The full state before our join, if the witnesses are yet to be heard on it.
+    /// The state before our join, if it is partial or the witnesses are yet to be heard on it.
     fn unchecked_state_at_join(&mut self) -> Result<Option<State>> {
         let unchecked = self.supplied.unchecked();
         if unchecked.is_empty() || self.join.is_partial() {
-            return Ok(None);
+            return Ok(self.join.assumed_state());
         }
         let Some(row) = self.buffer.log_row(self.log.start())? else { return Ok(None) };
         let mut is_unchecked = unchecked.contains_key(&row.event);

@@ -12,7 +12,7 @@ use std::{
 
 use ruma::{OwnedServerName, ServerName};
 use serde::{Deserialize, Serialize};
-use wade_graph::{AuthEvents, Event, EventIndex, Graph, State};
+use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
 
 use crate::{
     NeededAs, Result,
@@ -69,13 +69,17 @@ impl Engine {
 
     /// `cited`, with each event that depends on an unconfirmed one put back to the one it replaced.
     /// Resolution can bring a forgery into the state, and our users' events must not be rejected with
-    /// it.
-    pub(crate) fn without_unconfirmed_auth(&self, cited: &AuthEvents) -> Result<AuthEvents> {
+    /// it. The event in the slot `kept` stays as it is.
+    pub(crate) fn without_unconfirmed_auth(
+        &self,
+        cited: &AuthEvents,
+        kept: Option<Slot>,
+    ) -> Result<AuthEvents> {
         let doubtful = self.unconfirmed_behind(cited)?;
         let firm = |event: &Arc<Event>| {
             let mut event = event.clone();
             while doubtful.contains(&event.index)
-                && let Some(slot) = event.slot()
+                && let Some(slot) = event.slot().filter(|&slot| Some(slot) != kept)
                 && let Some(replaced) = AuthEvents::load(&self.buffer, &event.auth)?.in_slot(slot)
             {
                 event = self.buffer.event(replaced.index)?;
