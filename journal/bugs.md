@@ -69,3 +69,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, with forgeries | An honest message cited power levels that its own sender had set under partial state, and was rejected with them. | `a_message_does_not_rest_on_power_levels_that_our_own_moderator_set_under_partial_state` | |
 | simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
 | simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |
+| simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule` | |

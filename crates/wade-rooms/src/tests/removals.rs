@@ -101,6 +101,20 @@ fn a_server_that_left_by_itself_is_owed_nothing() {
     assert_eq!(due(&server), None);
 }
 
+#[test]
+fn unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule() {
+    let (mut server, mut model) = scene();
+    let start = model.order.len();
+    let leave = [model.add(member(MALLORY, MALLORY, "leave"))];
+    model.add(draft(FOUNDER, "m.room.join_rules", Some(""), json!({"join_rule": "invite"})));
+    model.add_after(member(MALLORY, MALLORY, "join"), &leave, &[]);
+    follow(&mut server, &model, start);
+
+    let merge = server.merge_any_fork(&mut model).unwrap();
+
+    assert_eq!(due(&server), Some(vec![merge]));
+}
+
 /// The resident that let it in had not heard of the ban, and we never counted it.
 #[test]
 fn a_server_whose_join_lost_to_an_earlier_ban_is_shown_why_unless_a_closed_room_has_long_moved_on()

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId, events::StateEventType};
+use ruma::{OwnedServerName, ServerName, events::StateEventType};
 use serde::{Deserialize, Serialize};
 use wade_graph::{Event, EventIndex, Graph, Membership, Prefix, Slot, State};
 use wade_store::{Batch, rooms::LogIndex};
@@ -58,14 +58,17 @@ impl Removal {
 enum Sign {
     /// It has pushed us something.
     Pushed,
-    /// It has sent an event after which, by its own state, this user of its own is joined.
-    JoinedOnABranch(OwnedUserId),
+    /// It has sent this event, after which, by its own state, the sender is joined.
+    JoinedOnABranch(EventIndex),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Waiting {
     since: LogIndex,
     readable_until: LogIndex,
+    /// Whether it has acted as a member since, and so needs telling even if it left by itself.
+    #[serde(default)]
+    is_unaware: bool,
 }
 
 pub(crate) struct Removals {
@@ -94,7 +97,10 @@ impl Removals {
 
     /// `server` has lost its last member, and the log ends at `log_end`.
     pub(crate) fn begin(&mut self, server: &ServerName, log_end: LogIndex) {
-        self.waiting.insert(server.to_owned(), Waiting { since: log_end, readable_until: log_end });
+        self.waiting.insert(
+            server.to_owned(),
+            Waiting { since: log_end, readable_until: log_end, is_unaware: false },
+        );
         self.dropped_out.insert(server.to_owned());
     }
 
@@ -141,9 +147,7 @@ impl Engine {
             && server != self.identity.server_name
             && !self.outbox.destinations().contains(server)
         {
-            self.removals
-                .signs
-                .insert(server.to_owned(), Sign::JoinedOnABranch(event.sender().to_owned()));
+            self.removals.signs.insert(server.to_owned(), Sign::JoinedOnABranch(event.index));
         }
     }
 
@@ -181,12 +185,12 @@ impl Engine {
     fn heed_sign(&mut self, server: OwnedServerName, sign: Sign) -> Result<()> {
         let earlier = Removal::read(self.cache(), &server)?;
         let since = match sign {
-            Sign::JoinedOnABranch(user) => self.start_of_new_wait(&user, earlier.as_ref())?,
+            Sign::JoinedOnABranch(event) => self.start_of_new_wait(event, earlier.as_ref())?,
             Sign::Pushed => None,
         };
         if let Some(since) = since {
             let readable_until = earlier.map_or(LogIndex::MIN, |earlier| earlier.readable_until);
-            let waiting = Waiting { since, readable_until };
+            let waiting = Waiting { since, readable_until, is_unaware: true };
             self.removals.waiting.insert(server, waiting);
         } else if earlier.is_some() {
             self.removals.make_due(server);
@@ -194,7 +198,7 @@ impl Engine {
         Ok(())
     }
 
-    /// The row from which to wait for heads that leave `user` out, if their server earns newer ones.
+    /// The row from which to wait for heads that leave the sender of `event` out, if their server earns newer ones.
     ///
     /// Anybody who was ever let in can make events on old parents for ever. In a public room they
     /// could see our heads anyway, by joining under another name. In any other they earn them only
@@ -202,7 +206,7 @@ impl Engine {
     /// many rows after it as a member who is banned.
     fn start_of_new_wait(
         &mut self,
-        user: &UserId,
+        event: EventIndex,
         earlier: Option<&Removal>,
     ) -> Result<Option<LogIndex>> {
         let (state, end) = (self.current.state(), self.log.end());
@@ -212,8 +216,13 @@ impl Engine {
             return Ok(Some(end));
         }
         // A join also loses to a change of the join rule that it crossed.
-        let rule = earlier.is_none().then(|| Slot::of(StateEventType::RoomJoinRules));
-        for slot in [Slot::member(user)].into_iter().chain(rule) {
+        let event = self.buffer.event(event)?;
+        let member = Slot::member(event.sender());
+        let is_return =
+            state.get(&self.buffer, member)?.is_some_and(|it| event.auth.contains(&it.event));
+        let rule =
+            (earlier.is_none() || is_return).then(|| Slot::of(StateEventType::RoomJoinRules));
+        for slot in [member].into_iter().chain(rule) {
             if let Some(entry) = state.get(&self.buffer, slot)?
                 && earlier.is_none_or(|earlier| !earlier.covers(entry.event))
                 && let Some(row) = self.buffer.meta(entry.event)?.log_index
@@ -228,7 +237,7 @@ impl Engine {
     fn conclude_removal(&mut self, server: OwnedServerName, waiting: Waiting) -> Result<()> {
         self.removals.waiting.remove(&server);
         self.write_removal(&server, waiting);
-        if !has_left_by_itself(&self.buffer, self.current.state(), &server)? {
+        if waiting.is_unaware || !has_left_by_itself(&self.buffer, self.current.state(), &server)? {
             self.removals.make_due(server);
         }
         Ok(())
