@@ -50,7 +50,18 @@ Chunks were never used, since no room had 256 members. That threshold is now a s
 chunks, 124 gossip and 45 delegates.
 
 We gave each failing seed a mechanism of its own. Three causes explained 48 of the 50 failures, and no sweep came out
-clean until those were mended by rule.
+clean until those were mended by rule. A seed does not find its bug on the next build, so these are their stories:
+
+| seeds | test |
+|---|---|
+| 700001853, 700006822, 700012228, 52003056, 53003949 | `a_user_whose_ban_is_undone_after_their_server_has_gone_is_back`, `a_user_banned_by_a_moderator_who_was_banned_meanwhile_is_back_and_the_moderator_is_out` |
+| 700014261 | `a_rejected_event_that_only_one_server_has_reaches_the_others` |
+| 700017749 | `a_join_that_only_its_dead_resident_had_is_pushed_by_the_joiner` |
+| 52011645 | `a_shallow_branch_counts_once_it_is_merged_whatever_its_clock_says` |
+| 910002579 | `a_message_is_shown_though_our_state_does_not_have_its_senders_join_yet` |
+
+Sweeps of 1,500 seeds then made us think that we were nearly done. Those of 10,000, under the stricter checks, failed about one seed in 250,
+and no class had more than a third of those. Some were faults of the checks, which are [disputed](the-checker.md) and never changed by whoever changes the server.
 
 ## Whether it still stands
 
