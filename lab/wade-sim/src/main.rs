@@ -45,9 +45,8 @@ struct Arguments {
     /// One seed, or a range such as 0..100000.
     #[arg(env = "WADE_SEEDS", default_value = "0..200", value_parser = seeds)]
     seeds: Range<u64>,
-    /// The twists of each seed: `usual` draws them from those that the server passes, and `any`
-    /// from all. Or `none`, or a list such as `forgery,liar`.
-    #[arg(long, default_value = "usual")]
+    /// The twists of each seed: `any` draws them from the seed. Or `none`, or a list such as `forgery,liar`.
+    #[arg(long, default_value = "any")]
     twists: String,
     /// Tell the story, with the servers' logs: `info`, `debug`, `info,wade_http=debug`.
     #[arg(long, value_name = "LEVELS")]

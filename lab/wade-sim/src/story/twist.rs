@@ -37,23 +37,17 @@ impl Twist {
 /// Which twists each seed has.
 #[derive(Clone, Debug)]
 pub(crate) enum Twists {
-    /// Drawn from those that the server is known to pass.
-    Usual,
     /// Drawn from all.
     Any,
     Exactly(BTreeSet<Twist>),
 }
 
 impl Twists {
-    /// The server is known to fail some seeds with these: docs/simulator.md says how.
-    const FAILING: &[Twist] = &[Twist::Liar, Twist::Visibility];
-
     pub(crate) fn of_seed(&self, seed: u64) -> BTreeSet<Twist> {
         let mut rng = StdRng::seed_from_u64(!seed);
         let drawn =
             Twist::value_variants().iter().copied().filter(|it| rng.random_bool(it.chance()));
         match self {
-            Self::Usual => drawn.filter(|twist| !Self::FAILING.contains(twist)).collect(),
             Self::Any => drawn.collect(),
             Self::Exactly(twists) => twists.clone(),
         }
@@ -65,7 +59,6 @@ impl FromStr for Twists {
 
     fn from_str(text: &str) -> Result<Self, String> {
         Ok(match text {
-            "usual" => Self::Usual,
             "any" => Self::Any,
             "none" => Self::Exactly(BTreeSet::new()),
             names => {
