@@ -50,3 +50,25 @@ comes, and goes only into `/messages` (limit 7 of [the design](../docs/design.md
 | Pass it after 1.5 s, but not while all that waits came from one server | Chosen. A few hundred events can be fetched in that time, and a conversation between two servers keeps every message. |
 
 A newcomer has spent part of its 3 s on the join, so its first messages wait only until 2.2 s after the user asked to join.
+
+## What came of it
+
+| build | seeds of `wild` | passed | |
+|---|---|---|---|
+| `0a5b72e` | 1 to 30 | 19 | |
+| with passing missing events, and a newcomer's own pushes | 1 to 30 | 28 | 20 had the small side of a partition. 30 drew a stall that hid a lie, so it had no verdict. |
+| with the fallback | 15 seeds from 71 to 86 | 13 | 72 and 78 had a second user after a lost disk. |
+| | 87 to 101 | all | |
+| with that user joining again, on a machine with three times as many tasks as cores | 22 seeds from 101 to 126 | 18 | The four failures are below. |
+
+The other rows are from quiet machines. Seeds 30, 42 and 47 also showed forged events in `/messages`, which was [a bug](bugs.md) of its own.
+
+## What is left
+
+Every failure that remains is on a server that has lost its disk and joined again.
+
+- **Joining a second user again is only half a cure** (seeds 72, 122 and 123). It waits for the resident, which may be paused, and the join is a change of
+  state, so it waits for its parents: 7 s in a partition, and 87 s on a plain server whose peers kept citing old parents. It would be better to put
+  the user's old member event straight into the state that our own events cite, which needs no new event and waits for nothing. That is not built.
+- **A user who is not a member, or who bans one whom the resident omitted, waits for full state** (72, 102, 123). To refuse on the resident's word alone would be to trust it alone.
+- **A join over a link of 400 ms** took 3.8 s (112). It needs nine round trips.
