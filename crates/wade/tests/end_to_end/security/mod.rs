@@ -5,6 +5,7 @@ mod client_features;
 mod client_reads;
 mod costly_forks;
 mod credentials;
+mod early_messages;
 mod ended_sessions;
 mod floods;
 mod framing;

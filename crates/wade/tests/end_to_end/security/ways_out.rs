@@ -3,9 +3,16 @@
 //! The routes come from the server's own table. One that is neither in [`Scene::ways`] nor in
 //! [`WITHOUT_EVENTS`] fails the test, so a new way cannot go untested.
 
+use std::{
+    slice,
+    sync::{Arc, OnceLock},
+};
+
+use axum::{Json, Router, routing::get};
 use ruma::api::federation::event::get_event::v1 as get_event;
 use serde_json::{Value, json};
 use wade_net::Listening;
+use wade_protocol::delegation::{self, Delegation, Task};
 
 use super::{
     attacker::{Member, event, push},
@@ -77,6 +84,12 @@ struct Scene {
     last: String,
 }
 
+/// Tells repair that the server has nothing after `head`.
+fn with_head(head: Arc<OnceLock<String>>) -> Router {
+    let template = async move || Json(json!({ "event": { "prev_events": [head.get()] } }));
+    Router::new().route("/_matrix/federation/v1/make_join/{room}/{user}", get(template))
+}
+
 impl Scene {
     async fn new() -> Self {
         let world = World::new();
@@ -86,14 +99,16 @@ impl Scene {
         let ada = server.user("ada").await;
         let room = ada.create_public_room().await;
         let join = async |puppet| Member::join_through(puppet, &server, &ada, &room).await;
-        let (old_member, banned) =
-            (join(Puppet::new(&world).await).await, join(Puppet::new(&world).await).await);
+        let head = Arc::new(OnceLock::new());
+        let lagging = async || Puppet::serving(&world, with_head(head.clone())).await;
+        let (old_member, banned) = (join(lagging().await).await, join(lagging().await).await);
         let denied_by_acl = join(Puppet::on_another_host(&world).await).await;
         let visibility = json!({ "history_visibility": "joined" });
         let start = ada.set_state(&room, "m.room.history_visibility", visibility).await;
 
         let early_secret = ada.say(&room, BEFORE_THE_LATECOMER).await;
-        let latecomer = join(Puppet::new(&world).await).await;
+        head.set(start.clone()).unwrap();
+        let latecomer = join(lagging().await).await;
         ada.post(&format!("/rooms/{room}/ban"), json!({ "user_id": banned.server.user() }))
             .await
             .ok();
@@ -225,6 +240,13 @@ impl Scene {
             assert!(!text.contains(secret), "{way} gave away {secret}: {text}");
         }
     }
+
+    #[track_caller]
+    fn assert_nothing_is_pushed_to_those_that_are_out(&self, way: &str) {
+        for out in [&self.banned, &self.denied_by_acl] {
+            self.assert_nothing_late(&json!(out.server.pushed()).to_string(), way);
+        }
+    }
 }
 
 #[tokio::test]
@@ -275,6 +297,46 @@ async fn pushes_keep_to_the_same_rules() {
     }
 }
 
+/// Only repair pushes a plain peer another server's message, and only after half a minute.
+#[tokio::test]
+async fn repair_keeps_to_the_same_rules_with_a_plain_peer_that_claims_to_lack_everything() {
+    let scene = Scene::new().await;
+    let Scene { server, room, old_member, latecomer, .. } = &scene;
+    let early =
+        old_member.message(room, slice::from_ref(&scene.early_secret), BEFORE_THE_LATECOMER);
+    let recent = old_member.message(room, &[early.0.clone(), scene.last.clone()], "for everybody");
+    push(&old_member.server, server.name(), [early, recent]).await.ok();
+
+    let pushed = latecomer.server.is_pushed(|it| it["content"]["body"] == "for everybody").await;
+
+    assert!(!json!(pushed).to_string().contains(BEFORE_THE_LATECOMER));
+    scene.assert_nothing_is_pushed_to_those_that_are_out("repair");
+}
+
+#[tokio::test]
+async fn a_delegate_keeps_to_the_same_rules() {
+    let scene = Scene::new().await;
+    let Scene { server, room, old_member, latecomer, banned, denied_by_acl, .. } = &scene;
+    let all = [latecomer, banned, denied_by_acl].map(|it| it.server.identity.server_name.clone());
+    for (parent, text, task) in [
+        (&scene.early_secret, BEFORE_THE_LATECOMER, Task::ShareOutAllBut(Vec::new())),
+        (&scene.last, "shared out", Task::ShareOutAllBut(Vec::new())),
+        (&scene.last, "pushed", Task::PushTo(all.into())),
+    ] {
+        let (id, pdu) = old_member.message(room, slice::from_ref(parent), text);
+        let delegations = vec![Delegation { ticket: 7, pdus: vec![pdu], task }];
+        let request = delegation::Request::new(room.parse().unwrap(), delegations);
+        old_member.server.ask(server.name(), request).await.ok();
+        scene.ada.sees(room, &id).await;
+    }
+
+    for text in ["shared out", "pushed"] {
+        latecomer.server.is_pushed(|event| event["content"]["body"] == text).await;
+    }
+    assert!(!json!(latecomer.server.pushed()).to_string().contains(BEFORE_THE_LATECOMER));
+    scene.assert_nothing_is_pushed_to_those_that_are_out("a delegate");
+}
+
 #[tokio::test]
 async fn a_join_on_its_old_membership_gives_a_server_that_is_out_nothing() {
     let scene = Scene::new().await;
@@ -310,8 +372,8 @@ async fn the_gossip_stream_keeps_to_the_same_rules() {
 
     // These reach us only now. One is from before the latecomer came, and the other is not.
     let early =
-        old_member.message(room, std::slice::from_ref(&scene.early_secret), BEFORE_THE_LATECOMER);
-    let recent = old_member.message(room, std::slice::from_ref(&scene.last), "for everybody");
+        old_member.message(room, slice::from_ref(&scene.early_secret), BEFORE_THE_LATECOMER);
+    let recent = old_member.message(room, slice::from_ref(&scene.last), "for everybody");
     let pdus = [json!(early.1), json!(recent.1)];
     let _its_own = old_member.server.visit(server.name(), room, &pdus).await;
     assert!(!read_until(&mut stream, "for everybody").await.contains(BEFORE_THE_LATECOMER));
