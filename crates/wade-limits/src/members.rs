@@ -56,6 +56,10 @@ pub const AWAITING_CONTENT: Quota = Quota { name: "awaiting_content", ..AWAITING
 /// they are used again. There is room for all the servers of a very large room at once.
 pub const KEPT_KEYS: Rate = Rate::each("kept_keys", 4096, Duration::from_hours(24));
 
+/// Bytes of memory for what one room's witnesses have said of other servers' keys, which is kept for
+/// good. The witnesses of a room of 10,000 servers need a third of it.
+pub const TESTIMONY_BYTES: usize = 64 * MIB;
+
 /// Bytes of the answers to our own requests that are still arriving, by the server that was asked.
 pub const ARRIVING_ANSWER_BYTES: Budget = Budget::shared("arriving_answer_bytes", 48 * MIB);
 

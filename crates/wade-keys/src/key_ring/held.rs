@@ -209,6 +209,25 @@ impl HeldKeys {
         }
     }
 
+    /// [`Self::hear`] when there is no room to remember anything. An account that contradicts a key
+    /// still counts, by voiding all that `room`'s witnesses have said.
+    pub(super) fn hear_objections(&mut self, room: &RoomId, accounts: &[Account]) {
+        let is_denied = |key| accounts.iter().any(|it| !it.keys.iter().any(|own| own.is(key)));
+        if self.testimony.get(room).is_some_and(|heard| heard.agreed().any(is_denied)) {
+            self.testimony.remove(room);
+            *self.disputed.entry(room.to_owned()).or_default() += 1;
+        }
+    }
+
+    /// About how much memory each room's witnesses take with what they have said.
+    pub(super) fn testimony_weights(&self) -> impl Iterator<Item = (&OwnedRoomId, usize)> {
+        self.testimony.iter().map(|(room, heard)| (room, heard.weight()))
+    }
+
+    pub(super) fn testimony_weight(&self, room: &RoomId) -> usize {
+        self.testimony.get(room).map_or(0, Testimony::weight)
+    }
+
     /// Notes that all of `room`'s witnesses have answered, failed or had their time.
     pub(super) fn close_hearing(&mut self, room: &RoomId) {
         self.testimony.get_mut(room).into_iter().for_each(|heard| heard.is_complete = true);

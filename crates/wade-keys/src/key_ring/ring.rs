@@ -3,6 +3,7 @@
 //! Those that our rooms have use for are *kept*, and copied to the store as they change. Anybody
 //! can make us fetch the keys of any name, so the rest are only cached, in a fixed amount of memory.
 //! A member can give our rooms use for any name too, so the kept ones grow only at a fixed rate.
+//! What witnesses say cannot be forgotten piecemeal, so each room has a fixed amount of memory for it.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -12,17 +13,21 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use ruma::{OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
     time,
 };
-use wade_limits::{RateLimiter, RateLimits, members::KEPT_KEYS, strangers::CACHED_KEY_BYTES};
+use wade_limits::{
+    RateLimiter, RateLimits,
+    members::{KEPT_KEYS, TESTIMONY_BYTES},
+    strangers::CACHED_KEY_BYTES,
+};
 use wade_store::{Batch, Error, Result, Store};
 use wade_tasks::Backoff;
 
-use super::{Announced, Asker, held::HeldKeys};
+use super::{Announced, Asker, held::HeldKeys, testimony::Account};
 
 /// While the disk fails. A key's owner may be gone by the next start, and its events are still here.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -31,6 +36,9 @@ pub(super) struct Ring {
     servers: RwLock<Servers>,
     unsaved: Mutex<HashSet<OwnedServerName>>,
     newly_kept: RateLimiter<()>,
+    /// The memory that each room's witnesses have taken. It never falls while we run, or a liar
+    /// could be heard just after an honest witness was not.
+    testimony_bytes: Mutex<HashMap<OwnedRoomId, usize>>,
     pub(super) contradicted: Notify,
     pub(super) announced: watch::Sender<Announced>,
     /// Locked while saving, so that an older copy never overwrites a newer one.
@@ -62,12 +70,17 @@ impl Ring {
             Some((server.clone(), held.announced()?.clone()))
         });
         let announced = watch::Sender::new(announced.collect());
+        let mut testimony_bytes = HashMap::new();
+        for (room, bytes) in keys.values().flat_map(HeldKeys::testimony_weights) {
+            *testimony_bytes.entry(room.clone()).or_default() += bytes;
+        }
         let servers = Servers { keys, ..Servers::default() }.into();
         let (unsaved, contradicted) = Default::default();
         Ok(Arc::new(Self {
             servers,
             unsaved,
             newly_kept: RateLimiter::new(KEPT_KEYS, RateLimits::Enforced),
+            testimony_bytes: testimony_bytes.into(),
             contradicted,
             announced,
             store: store.into(),
@@ -88,6 +101,21 @@ impl Ring {
         pick: impl Fn(&ServerName, &HeldKeys) -> I,
     ) -> Vec<I::Item> {
         self.servers.read().keys.iter().flat_map(|(server, held)| pick(server, held)).collect()
+    }
+
+    /// Takes in what some of `room`'s witnesses say of `server`.
+    pub(super) fn hear(self: &Arc<Self>, room: &RoomId, server: &ServerName, said: Vec<Account>) {
+        let mut all = self.testimony_bytes.lock();
+        let used = all.entry(room.to_owned()).or_default();
+        if *used < TESTIMONY_BYTES {
+            self.update(server, |held| {
+                let before = held.testimony_weight(room);
+                held.hear(room, said);
+                *used += held.testimony_weight(room).saturating_sub(before);
+            });
+        } else if self.read(server, |held| Some(held.testimony_weight(room))) > Some(0) {
+            self.update(server, |held| held.hear_objections(room, &said));
+        }
     }
 
     /// Changes a server's keys, and keeps them from now on whatever the rate. It is for our own keys

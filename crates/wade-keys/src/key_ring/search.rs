@@ -150,7 +150,7 @@ impl KeyRing {
 
     pub(super) fn believe(&self, room: &RoomId, accounts: Accounts) {
         for (server, accounts) in accounts.0 {
-            self.0.ring.update(&server, |held| held.hear(room, accounts));
+            self.0.ring.hear(room, &server, accounts);
         }
     }
 

@@ -52,6 +52,17 @@ impl Testimony {
         self.acquainted.insert(witness);
     }
 
+    /// About how much memory it takes.
+    pub(super) fn weight(&self) -> usize {
+        /// The first node of a set, and a server's or a room's entry in a map.
+        const NODE: usize = 256;
+        let names = |set: &BTreeSet<OwnedServerName>| {
+            NODE + set.iter().map(|name| 32 + name.as_str().len()).sum::<usize>()
+        };
+        let keys = self.keys.iter().map(|(key, by)| size_of::<Key>() + key.id.len() + names(by));
+        4 * NODE + names(&self.acquainted) + keys.sum::<usize>()
+    }
+
     /// The keys that no witness contradicts.
     pub(super) fn agreed(&self) -> impl Iterator<Item = &Key> + Clone {
         let is_unanimous = |listed_by: &BTreeSet<_>| listed_by.len() == self.acquainted.len();

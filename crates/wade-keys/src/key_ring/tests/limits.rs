@@ -1,11 +1,13 @@
-//! What strangers can make the key ring hold.
+//! What strangers and witnesses can make the key ring hold.
 
-use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt};
-use wade_limits::strangers::CACHED_KEY_BYTES;
+use ruma::{MilliSecondsSinceUnixEpoch as Timestamp, UInt, room_id};
+use wade_limits::{members::TESTIMONY_BYTES, strangers::CACHED_KEY_BYTES};
 
 use super::{
-    Document, Key, KeyQuery, Validity, World, caller, identity, name, publish, queries, via,
+    Document, Key, KeyQuery, KeyRing, Validity, World, caller, identity, name, publish, queries,
+    via,
 };
+use crate::key_ring::testimony::Account;
 
 /// A document that is nearly as large as one may be and still be passed on.
 fn heavy(server: &str) -> Document {
@@ -42,6 +44,33 @@ async fn a_strangers_keys_are_never_saved_and_make_way_for_others() {
     assert!(cached.len() < 600 && cached.iter().sum::<usize>() <= CACHED_KEY_BYTES);
     assert_eq!(ring.announced().borrow().len(), cached.len() + 2);
     assert!(ring.knows(&alice));
+}
+
+#[tokio::test]
+async fn a_rooms_witnesses_take_bounded_memory_and_can_still_contradict_a_key() {
+    let (mut world, dead) = (World::new(), identity("dead", "1", 2));
+    world.witness("moderator", &[&dead]).await;
+    let (ring, moderator) = (world.ring().await, via(&["moderator"]));
+    assert!(ring.proves_old(&dead, &moderator).await);
+    let (room, keys) = (&moderator.room, heavy("invented").keys);
+    let say = |ring: &KeyRing, room, witness, server: &str| {
+        let account = Account { witness: name(witness), keys: keys.clone() };
+        ring.0.ring.hear(room, &name(server), vec![account]);
+    };
+
+    (0..10_000).for_each(|n| say(&ring, room, "moderator", &format!("invented{n}")));
+
+    let weights = ring.0.ring.gather(|_, held| Some(held.testimony_weight(room)));
+    assert!(weights.iter().sum::<usize>() < TESTIMONY_BYTES + (32 << 10));
+    assert!(weights.len() < 4000 && ring.knows(&dead));
+    say(&ring, room, "honest", "dead");
+    assert!(!ring.knows(&dead));
+    assert_eq!(ring.disputed(), [name("dead")]);
+    assert!(!ring.proves_old(&dead, &moderator).await);
+
+    let other = room_id!("!other:a");
+    say(&ring, other, "honest", "gone");
+    assert_eq!(ring.0.ring.read(&name("gone"), |held| Some(held.has_any_for(other))), Some(true));
 }
 
 #[tokio::test]
