@@ -35,6 +35,11 @@ pub const ARRIVING_TRANSACTIONS: usize = 4;
 pub const PENDING: Quota =
     Quota { name: "member_pending", each: 20_000, light: 128, total: 100_000 };
 
+/// All rooms' pending events together, by room. One room that is full leaves a third of the first
+/// half to the others, and however many are full, a light room has the second half.
+pub const PENDING_IN_ALL_ROOMS: Quota =
+    Quota { name: "pending_in_all_rooms", each: usize::MAX, light: 4096, total: 300_000 };
+
 /// Each room's events that were taken beyond a quota of pending events, because nothing that they
 /// cite is missing and others may be waiting for them. Nearly all of them pass straight through.
 pub const PENDING_OVERDRAFT: Quota =

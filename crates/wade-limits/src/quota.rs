@@ -113,6 +113,20 @@ impl<K: Clone + Ord> Claims<K> {
     }
 }
 
+impl<K: Clone + Ord> Claim<K> {
+    /// Whether its holder may have `amount` more.
+    pub fn check(&self, amount: usize) -> Result<(), Exceeded> {
+        self.usage.lock().check(&self.holder, amount)
+    }
+
+    /// Makes it `amount` without checking, as [`Usage::add`] does.
+    pub fn resize(&mut self, amount: usize) {
+        let mut usage = self.usage.lock();
+        usage.add(self.holder.clone(), amount);
+        usage.remove(&self.holder, std::mem::replace(&mut self.amount, amount));
+    }
+}
+
 impl<K: Ord> Drop for Claim<K> {
     fn drop(&mut self) {
         self.usage.lock().remove(&self.holder, self.amount);

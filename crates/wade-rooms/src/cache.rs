@@ -9,6 +9,7 @@ use quick_cache::{
 use ruma::{EventId, OwnedRoomId};
 use tokio::sync::Semaphore;
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
+use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
 use wade_store::{Store, rooms::RoomNumber};
 
 use crate::{Error, Result, tuning::Tuning};
@@ -32,6 +33,8 @@ pub(crate) struct Caches {
     purpose: Purpose,
     /// A permit for each costly state resolution that may run at once, over all rooms.
     pub(crate) resolving: Semaphore,
+    /// The weight of each room's pending events.
+    pub(crate) pending: Claims<RoomNumber>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -48,6 +51,7 @@ impl Default for Caches {
             nodes: cache(NODE_BYTES),
             purpose: Purpose::Serving,
             resolving: Semaphore::new(RESOLUTIONS_AT_ONCE),
+            pending: Claims::new(PENDING_IN_ALL_ROOMS),
         }
     }
 }

@@ -31,7 +31,7 @@ use self::{
     },
     receive::{
         authorize::AuthMode, current_state::CurrentState, early_messages::EarlyMessages,
-        heads::RoomHeads, pending::Pending, policy::Policy, resolve::Merges,
+        heads::RoomHeads, pending::Pending, policy::Policy, quotas::Quotas, resolve::Merges,
         sender_order::SenderOrder, soft_failure::SoftFailures, stalled_timeline::StalledMessages,
         tips::TipTracker,
     },
@@ -111,7 +111,7 @@ impl Engine {
             version: cache.version,
             pending: Pending::load(
                 cache.store.pending(cache.number)?,
-                outbox.destinations().clone(),
+                Quotas::new(&cache, outbox.destinations().clone()),
             ),
             heads: RoomHeads::load(&cache)?,
             tips: TipTracker::load(&cache)?,

@@ -11,7 +11,7 @@ pub(super) mod merge_queue;
 pub(super) mod outliers;
 pub(super) mod pending;
 pub(super) mod policy;
-mod quotas;
+pub(super) mod quotas;
 pub(super) mod resolve;
 pub(super) mod sender_order;
 pub(super) mod soft_failure;

@@ -10,10 +10,7 @@ use super::{
     intake::Arrival,
     quotas::{Charge, MISSING_WEIGHT, Quotas, weight},
 };
-use crate::{
-    Destinations, MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part,
-    fair_list::FairList,
-};
+use crate::{MissingEvent, NeededAs, cache::ReadCache, engine::saved::Part, fair_list::FairList};
 
 pub(crate) struct Pending {
     events: HashMap<OwnedEventId, Waiting>,
@@ -63,11 +60,10 @@ pub(crate) struct Waiting {
 }
 
 impl Pending {
-    /// With the events that were pending at the last commit. `in_room` are the room's servers.
-    pub(crate) fn load(mut records: Vec<PendingRecord>, in_room: Destinations) -> Self {
+    /// With the events that were pending at the last commit.
+    pub(crate) fn load(mut records: Vec<PendingRecord>, quotas: Quotas) -> Self {
         let (events, waiters, ready, deferred, unsaved, obsolete) = Default::default();
         let (holes, hole_quota, keyless, missing, boundary_events) = Default::default();
-        let quotas = Quotas::new(in_room);
         let mut pending = Self {
             events,
             quotas,

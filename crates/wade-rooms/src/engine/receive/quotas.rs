@@ -1,22 +1,24 @@
 //! Whom a room's pending and rejected events are charged to, and when a server must wait.
 //!
 //! Each member has a quota, and all strangers share one small one, so nothing that outsiders send
-//! can keep a member's events out (ruling 11). What has been acknowledged is never dropped: the
-//! quotas only ever refuse what comes next.
+//! can keep a member's events out (ruling 11). All rooms together have a total too. What has been
+//! acknowledged is never dropped: the quotas only ever refuse what comes next.
 
 use ruma::{OwnedServerName, ServerName};
 use wade_graph::Pdu;
-use wade_limits::{RateLimiter, RateLimits, Usage, members, strangers};
+use wade_limits::{Claim, RateLimiter, RateLimits, Usage, members, strangers};
+use wade_store::rooms::RoomNumber;
 
-use crate::{Destinations, Error, Result};
+use crate::{Destinations, Error, Result, cache::ReadCache};
 
 /// What each missing event adds to the weight of the event that cites it. It takes a search of its
 /// own, and requests to other servers.
 pub(super) const MISSING_WEIGHT: usize = 2;
 
 /// An ordinary event counts once, and a large one for each kibibyte that it keeps in memory.
+/// Its content is there twice: in its JSON, and by itself.
 pub(super) fn weight(event: &Pdu) -> usize {
-    event.size().div_ceil(1024)
+    event.size().div_ceil(1024) + event.content().get().len() / 1024
 }
 
 /// What one pending event has been charged, and to which quota.
@@ -53,17 +55,20 @@ pub(crate) struct Quotas {
     members: Usage<OwnedServerName>,
     strangers: Usage<()>,
     overdraft: Usage<OwnedServerName>,
+    /// The sum of the three above, as this room's part of the total for all rooms.
+    of_room: Claim<RoomNumber>,
     rejected_bytes: RateLimiter<Bearer>,
     fetched_from_strangers: RateLimiter<()>,
 }
 
 impl Quotas {
-    pub(super) fn new(in_room: Destinations) -> Self {
+    pub(crate) fn new(cache: &ReadCache, in_room: Destinations) -> Self {
         Self {
             in_room,
             members: Usage::new(members::PENDING),
             strangers: Usage::new(strangers::PENDING),
             overdraft: Usage::new(members::PENDING_OVERDRAFT),
+            of_room: cache.caches.pending.restore(cache.number, 0),
             rejected_bytes: RateLimiter::new(members::REJECTED_BYTES, RateLimits::Enforced),
             fetched_from_strangers: RateLimiter::new(
                 strangers::FETCHED_BYTES,
@@ -86,7 +91,7 @@ impl Quotas {
             true => (members::PENDING, self.members.of(origin), self.members.in_all()),
             false => (strangers::PENDING, self.strangers.in_all(), self.strangers.in_all()),
         };
-        quota.allows(own + weight, all + weight)
+        quota.allows(own + weight, all + weight) && self.of_room.check(weight).is_ok()
     }
 
     pub(super) fn has_charged_others_than(&self, payer: &ServerName) -> bool {
@@ -98,6 +103,7 @@ impl Quotas {
             true => self.members.check(origin, weight),
             false => self.strangers.check(&(), weight),
         }
+        .and_then(|()| self.of_room.check(weight))
         .or(Err(Error::Busy))
     }
 
@@ -116,7 +122,7 @@ impl Quotas {
             self.strangers.in_all() + bytes / 1024 < strangers::PENDING.total
                 && self.fetched_from_strangers.spend(&(), bytes).is_ok()
         };
-        has_room.then_some(()).ok_or(Error::Busy)
+        (has_room && self.of_room.check(0).is_ok()).then_some(()).ok_or(Error::Busy)
     }
 
     pub(super) fn charge_rejected(&self, payer: &ServerName, event: &Pdu) {
@@ -149,6 +155,7 @@ impl Quotas {
             Account::Strangers => self.strangers.add((), weight),
             Account::Overdraft => self.overdraft.add(charge.payer.clone(), weight),
         }
+        self.update_total();
     }
 
     /// Gives back all of `charge`, and says how much that was.
@@ -159,7 +166,13 @@ impl Quotas {
             Account::Strangers => self.strangers.remove(&(), weight),
             Account::Overdraft => self.overdraft.remove(&charge.payer, weight),
         }
+        self.update_total();
         weight
+    }
+
+    fn update_total(&mut self) {
+        let all = self.members.in_all() + self.strangers.in_all() + self.overdraft.in_all();
+        self.of_room.resize(all);
     }
 
     pub(super) fn move_to_overdraft(&mut self, charge: &mut Charge) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use wade_limits::{members, strangers};
+use wade_limits::{Quota, members, strangers};
 use wade_protocol::heads;
 
 use super::attacker::{Member, event, invented_id, names, push, until_refused};
@@ -53,6 +53,30 @@ async fn members_with_many_names_leave_room_for_the_others_events_to_wait() {
         until_refused(&by.server, &victim, (10, 400), make).await
     };
     victim.withstands(join_all(hostile.iter().map(flood))).await;
+    an_early_message_is_taken(&victim, &honest).await;
+}
+
+/// Each room stays within its own quotas.
+#[tokio::test]
+async fn members_of_many_rooms_share_one_total_and_leave_room_for_a_quiet_room() {
+    let victim = Victim::new().await;
+    let Victim { world, server, ada, .. } = &victim;
+    let honest = Member::join(&victim).await;
+    let body = "x".repeat(63_000);
+    for _ in 0..5 {
+        let room = ada.create_public_room().await;
+        for puppet in names(world, 2).await {
+            let member = Member::join_through(puppet, server, ada, &room).await;
+            let make = || member.message(&room, &invented_ids(1), &body);
+            until_refused(&member.server, &victim, (10, 400), make).await;
+        }
+    }
+
+    let used = victim.metric(r#"wade_limit_used{limit="member_pending"}"#).await as usize;
+    println!("{used} units are pending, in {} MiB", server.memory_mib());
+    let Quota { total, light, .. } = members::PENDING_IN_ALL_ROOMS;
+    assert!(used <= total / 2 + 5 * light, "{used}");
+    assert!(victim.refusals("pending_in_all_rooms").await > 0.0);
     an_early_message_is_taken(&victim, &honest).await;
 }
 
