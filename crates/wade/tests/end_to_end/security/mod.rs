@@ -10,6 +10,7 @@ mod ended_sessions;
 mod floods;
 mod framing;
 mod hostile_members;
+mod impersonation;
 mod invites;
 mod key_queries;
 mod lookups;
