@@ -109,7 +109,10 @@ A join waits 400 ms for the keys of its answer, which only their owners may now 
 - **A member could grow the key store as a stranger once had.** A signer's keys are fetched before the signature can be checked, and were
   kept for good since a member had named it. Keeping only the keys of the room's own servers would not help, because a member can push
   joins under any number of names. So there is one rate for all the keys that we begin to keep. A witness's word is outside it: to
-  forget an honest one's could let a liar's pass.
+  forget an honest one's could let a liar's pass. For the same reason its own limit is an amount for each room and not a rate, which
+  could admit the liar a moment after refusing the honest one. Once that is used up, a witness can only void what has been said.
+- **A large pending event weighed half of what it took,** since its content is in memory twice. A flood in one room grew a server
+  on PostgreSQL by 202 MiB, and by 132 MiB with both copies weighed. The total for all rooms went from 413 MiB to 279 MiB.
 - **Our attackers gave up at their first refusal.** Eight members who kept pushing joins at one server delayed its messages to another
   by 5.4 s. That one pulled the flood until it had too many heads, gave up, and still waited 4 s for the next page before it asked for
   the one parent that it lacked. Now it asks as soon as the pull has ended.
@@ -125,7 +128,8 @@ Yes, with these gaps.
   a server that is not in the room, and whose event lacks a parent that nobody else has, is refused for as long as that lasts, and with
   it the rest of that transaction. Likewise three members can keep half of a room's total, even after a ban, which leaves the
   others 128 units each.
-- The quotas of pending events are for each room, and have no total over all rooms. Members' can take over 100 MiB in each.
+- The total of pending events over all rooms lets hostile members of some rooms slow down another, which ruling 11 would forbid. Without it
+  they could take all of the memory instead.
 - A delegate is still charged for what a hostile member has it pass on.
 - Page sizes, and the bounds inside one algorithm, are constants beside the code that uses them, and are not in the metrics.
 - An attacker on an honest server's own address can use up that address's rates of joins and invites.

@@ -70,3 +70,8 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, 4 of 13,000 seeds | A join's template cited an older membership in place of one with an unconfirmed auth event, so a server that had lost its disk did not believe the reminder. | `a_template_cites_the_membership_that_we_count_though_it_rests_on_an_unconfirmed_event` | |
 | simulator, 3 of 13,000 seeds | A rejected event that nothing cited never reached a plain server that joined later. | `a_rejected_tip_reaches_a_server_that_joins_a_small_room_later` | |
 | simulator, 2 of 13,000 seeds | A server that had left by itself was never shown that its return had lost to a join rule. | `unless_it_has_come_back_and_that_join_has_lost_to_a_change_of_the_join_rule` | |
+| reading, as an attacker | A witness from outside could list any server into a private room during partial state. | `a_witness_from_outside_cannot_list_anybody_into_a_private_room` | |
+| the same | A token was checked only when a request's head arrived, though its body may take two minutes and a sync ten. It is checked again after the body, and before a read is answered. That check is of the device, since refusing a token that has been refreshed meanwhile would log its client out. | `security/ended_sessions.rs` | |
+| the same | A peer's 401 was kept from clients, but not the error code that goes with it. | `another_server_cannot_tell_our_users_that_their_sessions_have_ended` | |
+| the same | Notifications took every row after a user's join for visible, and a late event from before it is not. | `a_message_from_before_a_users_join_does_not_notify_them_by_arriving_after_it` | |
+| the same | The ACL did not apply to a room's policy server. | `a_policy_server_that_the_acl_shuts_out_is_shown_nothing_more` | |

@@ -41,7 +41,11 @@ The exceptions are the member event of a handshake, a template, a snapshot's chu
 that send nothing. A delegate also passes on what its origin gave it, to members whom the ACL allows, since the origin could send that itself.
 
 `security/ways_out.rs` asks every route as an old member, a latecomer, a banned server, one that the ACL denies, and an outsider. It takes the
-routes from the server's own table, and fails on one that it does not know.
+routes from the server's own table, and fails on one that it does not know. It also watches what delivery, gossip, repair and a delegate send.
+
+The check is only as good as the list of servers that it consults. A witness's list was once added to it unexamined, though anybody can be
+named in a join's `via`. Now it counts only if the witness is on the resident's list or the room is public. So in a private room, a witness
+that the resident left out hears the newcomer only by gossip, by repair or at the end of the resync.
 
 We planted the two bugs again, taking history visibility out of `missed` and then out of the gossip stream. Each failed its test.
 
