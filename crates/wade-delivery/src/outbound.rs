@@ -28,7 +28,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesOrdered};
-use ruma::{OwnedRoomId, OwnedServerName, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinHandle,
@@ -37,7 +37,7 @@ use tokio::{
 use wade_edus::EduQueue;
 use wade_net::Transport;
 use wade_resync::cross_check::digests::Digests;
-use wade_rooms::{Rooms, Status};
+use wade_rooms::{OutboxIndex, Rooms, Status};
 use wade_store::{Batch, Store};
 use wade_tasks::{spawn, spawn_service};
 
@@ -114,6 +114,13 @@ impl Delivery {
         let (reply, report) = oneshot::channel();
         self.0.send(Input::Report(reply)).await.ok();
         report.await.unwrap_or_default()
+    }
+
+    /// Nothing before this in the room's outbox is owed to anybody.
+    pub async fn first_undelivered(&self, room: &RoomId) -> OutboxIndex {
+        let (reply, first) = oneshot::channel();
+        self.0.send(Input::FirstUndelivered(room.to_owned(), reply)).await.ok();
+        first.await.unwrap_or_default()
     }
 
     /// Ends any rest that `peer` has earned by failing.

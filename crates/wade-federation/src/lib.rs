@@ -244,6 +244,10 @@ impl Federation {
         self.remote.clone()
     }
 
+    pub fn delivery(&self) -> Delivery {
+        self.api.delivery.clone()
+    }
+
     pub fn reports(&self) -> Reports {
         self.reports.clone()
     }

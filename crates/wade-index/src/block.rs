@@ -5,10 +5,7 @@ use std::ops::Range;
 use ruma::api::Direction;
 use wade_graph::Event;
 use wade_rooms::{Display, LogIndex, Result, View};
-use wade_store::rooms::LogRow;
-
-/// Longer blocks mean fewer filters to test, and more events to read for each that matches.
-const ROWS: u64 = 128;
+use wade_store::{log_index::ROWS_PER_BLOCK as ROWS, rooms::LogRow};
 
 /// How many blocks are read beyond each end of what has been indexed. More than one is only there
 /// while the indexer is behind.
@@ -34,7 +31,7 @@ impl Block {
     /// and the one below it in which the room's creation may be.
     pub(crate) fn without_summary(view: &View) -> Result<Vec<Self>> {
         let (indexed, mut blocks) = (view.store().indexed_stretches(view.number())?, Vec::new());
-        for stretch in stretches(view)? {
+        for stretch in view.stretches()? {
             let participation = stretch.start.participation();
             let indexed = indexed.get(&participation).cloned().unwrap_or(nothing_of(participation));
             let below = Self::of(stretch.start).0..indexed.start.0.div_ceil(ROWS);
@@ -50,7 +47,7 @@ impl Block {
 /// Whether the index is further behind a log than it is between two of its commits.
 pub(crate) fn lacks_a_whole_block(view: &View) -> Result<bool> {
     let indexed = view.store().indexed_stretches(view.number())?;
-    Ok(stretches(view)?.into_iter().any(|stretch| {
+    Ok(view.stretches()?.into_iter().any(|stretch| {
         let participation = stretch.start.participation();
         let done = indexed.get(&participation).cloned().unwrap_or(nothing_of(participation));
         done.start.0 >= stretch.start.0 + ROWS || stretch.end.0 >= done.end.0 + ROWS
@@ -60,22 +57,6 @@ pub(crate) fn lacks_a_whole_block(view: &View) -> Result<bool> {
 /// The empty stretch from which a participation's index grows in both directions, as its log does.
 pub(crate) fn nothing_of(participation: u32) -> Range<LogIndex> {
     LogIndex::start_of(participation)..LogIndex::start_of(participation)
-}
-
-/// The rows that each participation has so far, the latest participation first. They have no gaps,
-/// since the room's creation is left out if backfill has put it far below the rest.
-pub(crate) fn stretches(view: &View) -> Result<Vec<Range<LogIndex>>> {
-    let outermost = |range, direction| -> Result<_> {
-        let mut rows = view.store().log(view.number(), range, direction, Display::Hidden, 1)?;
-        Ok(rows.pop().map(|row| row.log_index))
-    };
-    let (mut stretches, mut end) = (Vec::new(), LogIndex::MAX);
-    while let Some(last) = outermost(LogIndex::MIN..end, Direction::Backward)? {
-        end = LogIndex::floor_of(last.participation());
-        let first = outermost(end.next()..last, Direction::Forward)?;
-        stretches.push(first.unwrap_or(last)..last.next());
-    }
-    Ok(stretches)
 }
 
 /// The rows at `places`, hidden ones too, with their events as they were sent. The events do not

@@ -63,7 +63,7 @@ pub fn nearest(
 /// The participation before which there is history around `time` that has not been fetched.
 pub fn gap_around(view: &View, time: u64) -> Result<Option<u32>> {
     let mut gap = None;
-    for stretch in block::stretches(view)? {
+    for stretch in view.stretches()? {
         let time_at_end = |direction| -> Result<_> {
             let entry = view.log(stretch.clone(), direction, Display::Hidden, 1)?.pop();
             Ok(entry.map(|entry| time_of(&entry.event)))

@@ -131,7 +131,7 @@ impl Step {
         let progress =
             progress.map_or_else(|| view.store().indexed_stretches(view.number()), Ok)?;
         let mut step = Self { batch: Batch::default(), progress, blocks: 0 };
-        for stretch in block::stretches(view)? {
+        for stretch in view.stretches()? {
             step.extend(view, stretch)?;
         }
         step.revisit_changed_events(view)?;
@@ -147,6 +147,8 @@ impl Step {
         while self.blocks < BLOCKS_PER_STEP {
             let done =
                 self.progress.entry(participation).or_insert(block::nothing_of(participation));
+            // The rows that expired before they were indexed need not be.
+            done.end = done.end.max(stretch.start);
             let new = if done.end < stretch.end {
                 done.end..Block::of(done.end).places().end.min(stretch.end)
             } else if stretch.start < done.start {

@@ -8,6 +8,7 @@
 
 mod answer;
 mod cache;
+mod expiry;
 mod folder;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;

@@ -1,6 +1,6 @@
 //! A room's committed events and state nodes, behind caches that all rooms and threads share.
 
-use std::{collections::BTreeSet, hash::Hash, sync::Arc};
+use std::{collections::BTreeSet, hash::Hash, ops::Range, sync::Arc};
 
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
@@ -10,7 +10,10 @@ use ruma::{EventId, OwnedRoomId};
 use tokio::sync::Semaphore;
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Node, NodeId, RoomVersion};
 use wade_limits::{Claims, members::PENDING_IN_ALL_ROOMS};
-use wade_store::{Store, rooms::RoomNumber};
+use wade_store::{
+    Store,
+    rooms::{OutboxIndex, RoomNumber},
+};
 
 use crate::{Error, Result, tuning::Tuning};
 
@@ -26,7 +29,7 @@ const SHARDS: usize = 4;
 /// Resolving the whole state of the largest room takes a core and about 250 MiB.
 const RESOLUTIONS_AT_ONCE: usize = 2;
 
-/// Their contents never change, so there is nothing to invalidate.
+/// Their contents change only when an event gains or loses its content.
 pub(crate) struct Caches {
     events: Cache<(RoomNumber, EventIndex), Arc<Event>, BySize>,
     nodes: Cache<(RoomNumber, NodeId), Arc<Node>, BySize>,
@@ -139,6 +142,26 @@ impl ReadCache {
         if self.caches.purpose == Purpose::Serving || event.state_key().is_some() {
             self.caches.events.insert((self.number, event.index), event);
         }
+    }
+
+    /// For an event that has been erased or removed.
+    pub(crate) fn forget_event(&self, index: EventIndex) {
+        self.caches.events.remove(&(self.number, index));
+    }
+
+    /// Those of `events` that have not expired.
+    pub(crate) fn still_stored(&self, events: Vec<EventIndex>) -> Result<Vec<EventIndex>> {
+        let mut stored = Vec::new();
+        for index in events {
+            if self.at_hand(index).is_some() || self.store.has_event(self.number, index)? {
+                stored.push(index);
+            }
+        }
+        Ok(stored)
+    }
+
+    pub(crate) fn outbox(&self, range: Range<OutboxIndex>) -> Result<Vec<EventIndex>> {
+        self.still_stored(self.store.outbox(self.number, range)?)
     }
 
     /// See [`Self::remember_event`].

@@ -39,6 +39,11 @@ impl Destinations {
         })
     }
 
+    /// Every server that has ever been entitled to anything.
+    pub fn ever_entitled(&self) -> impl Iterator<Item = &OwnedServerName> {
+        self.0.keys()
+    }
+
     /// The first stretch of `unsent` to which `server` is entitled.
     pub fn owed(
         &self,

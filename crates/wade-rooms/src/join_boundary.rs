@@ -1,6 +1,6 @@
 //! The join boundary, which decides how far back we follow parents and what a sync shows.
 
-use ruma::MilliSecondsSinceUnixEpoch;
+use ruma::{MilliSecondsSinceUnixEpoch, uint};
 use serde::{Deserialize, Serialize};
 use wade_graph::Pdu;
 
@@ -22,6 +22,13 @@ impl JoinBoundary {
     pub(crate) fn reach(&mut self, event: &Pdu) {
         self.depth = self.depth.max(event.depth());
         self.time = self.time.max(Some(event.origin_server_ts()));
+    }
+
+    /// Moves it just past `event`, which is about to expire, but to no later time than `latest`.
+    pub(crate) fn pass(&mut self, event: &Pdu, latest: MilliSecondsSinceUnixEpoch) {
+        let after = MilliSecondsSinceUnixEpoch(event.origin_server_ts().0.saturating_add(uint!(1)));
+        self.depth = self.depth.max(event.depth() + 1);
+        self.time = self.time.max(Some(after.min(latest)));
     }
 
     /// The join bears the time of our own clock. If that is slow, its parents know better.

@@ -26,6 +26,7 @@ mod cache;
 mod destinations;
 mod engine;
 mod error;
+mod expiry;
 mod fair_list;
 mod full_state;
 mod import;
@@ -57,10 +58,11 @@ pub use self::tests::play_random_room;
 pub use self::{
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, KeySearch, MemberBatch, Members, Removal,
-        Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Gap, History, Horizon, KeySearch, MemberBatch, Members,
+        Removal, Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
+    expiry::Sweep,
     import::{Import, Imported},
     join_boundary::JoinBoundary,
     lag::Lag,

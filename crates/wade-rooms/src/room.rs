@@ -177,6 +177,10 @@ impl Room {
         self.cache.store.read(move |_| read(&view)).await
     }
 
+    pub(crate) fn writer(&self) -> &Queue {
+        &self.writer
+    }
+
     pub(crate) fn cache(&self) -> &ReadCache {
         &self.cache
     }
@@ -525,7 +529,10 @@ impl Room {
     }
 
     /// Makes a change that cannot be refused.
-    async fn update(&self, change: impl FnOnce(&mut Engine) + Send + 'static) -> Result<()> {
+    pub(crate) async fn update(
+        &self,
+        change: impl FnOnce(&mut Engine) + Send + 'static,
+    ) -> Result<()> {
         let change = move |engine: &mut Engine| {
             change(engine);
             Ok(())

@@ -91,6 +91,10 @@ impl Rooms {
         Some(room)
     }
 
+    pub fn numbered(&self, number: RoomNumber) -> Option<Room> {
+        self.0.by_number.read().get(&number).filter(|room| is_established(room)).cloned()
+    }
+
     pub fn all(&self) -> Vec<Room> {
         self.0.by_number.read().values().filter(|room| is_established(room)).cloned().collect()
     }

@@ -28,13 +28,15 @@ pub struct Status {
     pub position: StreamPosition,
     pub state: RoomState,
     pub log_end: LogIndex,
+    /// How much of the log has expired.
+    pub horizon: crate::Horizon,
     /// How many of our own users are joined.
     pub local_members: u32,
     /// Accepted events with no accepted descendant, oldest first.
     pub heads: Vec<EventIndex>,
     /// See [`crate::Room::add_uncounted_head`].
     pub uncounted_heads: Vec<EventIndex>,
-    /// Where this participation began. Little from before it is ever fetched.
+    /// Where this participation began, or up to where it has expired. Little from before it is ever fetched.
     pub join_boundary: JoinBoundary,
     /// The resident that we joined through, and then the other servers that the joining user named.
     pub via: Arc<[OwnedServerName]>,

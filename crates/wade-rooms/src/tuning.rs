@@ -17,6 +17,8 @@ pub(crate) struct Tuning {
     pub(crate) sender_order_flush_every: u64,
     /// After this many events under partial state, the state at the join is too old to go on from.
     pub(crate) long_resync: u64,
+    /// How many expired rows are taken off the disk in one commit.
+    pub(crate) sweep_rows: usize,
 }
 
 impl Tuning {
@@ -29,5 +31,6 @@ impl Tuning {
         checkpoint_every: 1024,
         sender_order_flush_every: 8192,
         long_resync: 1000,
+        sweep_rows: 512,
     };
 }

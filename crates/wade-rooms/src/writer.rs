@@ -100,8 +100,12 @@ impl Writer {
 
     fn commit(&self, engine: Option<Engine>, group: &mut [Box<dyn Job>]) -> Result<Idle> {
         let mut engine = engine.map_or_else(|| self.reload(), Ok)?;
+        group.iter_mut().filter(|job| job.goes_first()).try_for_each(|job| job.run(&mut engine))?;
         engine.reauthorize_while(slice())?;
-        group.iter_mut().try_for_each(|job| job.run(&mut engine))?;
+        group
+            .iter_mut()
+            .filter(|job| !job.goes_first())
+            .try_for_each(|job| job.run(&mut engine))?;
         engine.advance_while(slice())?;
         engine.pass_nothing_before(self.lag.lasts_until());
         engine.show_overdue_messages(Instant::now())?;

@@ -39,6 +39,14 @@ impl<D: Database> Database for Guarded<D> {
         self.database.succession()
     }
 
+    fn bytes_in_use(&self) -> Result<u64> {
+        self.attempt(D::bytes_in_use)
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        self.attempt(D::reclaim)
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.attempt(|database| database.transaction(work))
     }

@@ -36,6 +36,12 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
+    /// The bytes that it takes, without those that are free for new rows.
+    fn bytes_in_use(&self) -> Result<u64>;
+
+    /// Frees the space of rows that have been deleted or replaced. It may take long.
+    fn reclaim(&self) -> Result<()>;
+
     /// Runs `work` atomically, and returns `Ok` only once it would survive a power cut.
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()>;
 }

@@ -44,6 +44,7 @@ mod runs;
 mod schema;
 mod sqlite;
 mod store;
+mod stream_times;
 mod tables;
 #[cfg(test)]
 mod tests;

@@ -58,6 +58,11 @@ impl Store {
         self.row(sql, params![user]).map(usage)
     }
 
+    pub fn media_usage(&self) -> Result<MediaUsage> {
+        let sql = "SELECT COUNT(*), CAST(COALESCE(SUM(size), 0) AS BIGINT) FROM media";
+        self.row(sql, params![]).map(usage)
+    }
+
     pub fn cached_media_usage(&self) -> Result<MediaUsage> {
         let sql = "SELECT COUNT(*), CAST(COALESCE(SUM(size), 0) AS BIGINT) FROM media
                    WHERE uploader IS NULL";

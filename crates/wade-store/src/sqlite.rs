@@ -2,6 +2,7 @@
 
 mod file;
 mod seal;
+mod space;
 
 use std::{
     cell::Cell,
@@ -23,6 +24,7 @@ use crate::{Database, Error, Result, Transaction, Value};
 const MAX_READERS: usize = 4;
 
 const WRITER_SETTINGS: &str = "
+    PRAGMA secure_delete = FAST;
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     PRAGMA fullfsync = ON;
@@ -101,6 +103,7 @@ pub fn read_slowly_on_this_thread() {
 
 fn connect(path: &Path, settings: &str) -> Result<Connection> {
     let connection = seal::open(path, OpenFlags::default())?;
+    space::make_shrinkable_if_new(&connection)?;
     connection.execute_batch(settings)?;
     // Otherwise a statement is compiled again whenever its `LIMIT` is bound.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
@@ -145,6 +148,14 @@ impl Database for Sqlite {
             let ended = once("ROLLBACK");
             rows.and_then(|rows| Ok(ended.map(|_| rows)?))
         })
+    }
+
+    fn bytes_in_use(&self) -> Result<u64> {
+        self.with_reader(space::bytes_in_use)
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        space::reclaim(&self.writer)
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

@@ -133,6 +133,16 @@ impl Store {
         outcome.try_recv().map_err(stopped)?
     }
 
+    /// See [`Database::bytes_in_use`].
+    pub fn bytes_in_use(&self) -> Result<u64> {
+        self.database.bytes_in_use()
+    }
+
+    /// See [`Database::reclaim`].
+    pub fn reclaim(&self) -> Result<()> {
+        self.database.reclaim()
+    }
+
     pub(crate) fn remembered<T>(&self, look: impl FnOnce(&Memory) -> T) -> Result<T> {
         self.refuse_if_damaged()?;
         self.committer.remembered(look)

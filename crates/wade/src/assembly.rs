@@ -51,6 +51,11 @@ pub(crate) async fn assemble(settings: Settings, home: &Home) -> Result<Assemble
     .await
     .with_context(|| storage.cannot_use())?;
 
+    let (media, delivery) = (features.media.clone(), federation.delivery());
+    let kept =
+        wade_retention::Parts { store: store.clone(), rooms: rooms.clone(), media, delivery };
+    wade_retention::start(settings.retention, kept);
+
     let activity = Activity::default();
     let monitor = Arc::new(Monitor {
         server_name: identity.server_name.clone(),

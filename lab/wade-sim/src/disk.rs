@@ -159,6 +159,14 @@ impl Database for Mounted {
         self.disk.database.query(sql, params)
     }
 
+    fn bytes_in_use(&self) -> Result<u64> {
+        self.disk.database.bytes_in_use()
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        self.disk.database.reclaim()
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.sync()?;
         let is_full = matches!(self.ailment(), Some(Ailment::Full));

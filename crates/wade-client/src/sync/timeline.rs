@@ -47,6 +47,7 @@ impl Timeline {
             viewer.page(floor..end.log_end, Scan { direction, display, filter, limit })?;
         entries.reverse();
         let has_earlier = rest.is_some()
+            || wanted_from < viewer.view.status().horizon.shown_from
             || wanted_from < floor
                 && (viewer.view.gap(stay)?.is_some()
                     || !viewer

@@ -51,6 +51,8 @@ pub(super) enum Input {
     Inquired(Subject, Range<OutboxIndex>, Finding),
     /// The operator wants to know how things stand.
     Report(oneshot::Sender<PeerReports>),
+    /// Somebody wants to know how much of a room's outbox may expire.
+    FirstUndelivered(OwnedRoomId, oneshot::Sender<OutboxIndex>),
 }
 
 #[derive(Debug)]
@@ -121,6 +123,10 @@ impl Machine {
                 self.rooms.values().for_each(|room| room.outbox.report(&mut reports));
                 self.links.report(now, &mut reports);
                 reply.send(reports).ok();
+            }
+            Input::FirstUndelivered(id, reply) => {
+                let first = self.rooms.get(&id).map(|room| room.outbox.first_undelivered());
+                reply.send(first.unwrap_or_default()).ok();
             }
             Input::Edus(peers) => peers.into_iter().for_each(|peer| self.links.owe_edus(now, peer)),
             Input::Ended(peer, outcome) => self.ended(now, peer, outcome),

@@ -276,6 +276,20 @@ impl Outbox {
         }
     }
 
+    /// Where the events begin that some peer is entitled to and is not known to have taken. What
+    /// gossip brings a peer counts as taken once our entries to it have.
+    pub(super) fn first_undelivered(&self) -> OutboxIndex {
+        let News { end, destinations, route, .. } = &self.news;
+        let first_owed = |peer: &OwnedServerName| {
+            let taken = match route.gossiped.contains(peer) {
+                true => self.cursor(peer).max(self.cursor(&self.us)),
+                false => self.cursors.unconfirmed.get(peer).copied().unwrap_or(self.cursor(peer)),
+            };
+            destinations.owed(peer, taken..*end).map(|owed| owed.start)
+        };
+        destinations.ever_entitled().filter_map(first_owed).min().unwrap_or(*end)
+    }
+
     fn unsent(&self, peer: &OwnedServerName) -> Option<Range<OutboxIndex>> {
         let start = self.consigned.get(peer).copied().unwrap_or_default().max(self.cursor(peer));
         if self.news.route.gossiped.contains(peer) {

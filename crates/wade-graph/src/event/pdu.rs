@@ -246,6 +246,10 @@ impl Pdu {
         self.edited(|object| redaction::redact(version, object).is_ok())
     }
 
+    pub fn is_redaction(&self) -> bool {
+        *self.kind() == TimelineEventType::RoomRedaction
+    }
+
     /// Whether a redaction may strip something from it that the authorization rules read.
     pub fn loses_rules_when_redacted(&self) -> bool {
         use TimelineEventType::{RoomCreate, RoomPowerLevels, RoomThirdPartyInvite};

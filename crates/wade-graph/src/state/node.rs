@@ -95,6 +95,15 @@ impl Node {
         self.digest
     }
 
+    /// Each has a lower number than this node, since it was made first.
+    pub fn children(&self) -> impl Iterator<Item = NodeId> {
+        let children = match &self.shape {
+            Shape::Leaf(_) => &[][..],
+            Shape::Branch(branch) => &branch.children,
+        };
+        children.iter().copied().flatten()
+    }
+
     /// Roughly the memory that the node takes, for caches.
     pub fn weight(&self) -> usize {
         size_of::<Self>()

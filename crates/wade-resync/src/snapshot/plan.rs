@@ -7,7 +7,7 @@ use ruma::{OwnedEventId, OwnedServerName};
 use tokio::time::Instant;
 use wade_graph::{Change, Digest, EventIndex, FullState, Prefix, Subtree};
 use wade_protocol::manifest::Manifest;
-use wade_rooms::{PackedEvent, Result, View};
+use wade_rooms::{LogIndex, PackedEvent, Result, View};
 
 use super::chunk::{Events, MAX_JSON_BYTES};
 use crate::large_answer::Listing;
@@ -29,6 +29,8 @@ pub(super) struct Plan {
     /// The members, or the whole state if a newcomer does not have the rest from its join.
     chunked: Prefix,
     subtrees: Vec<Subtree>,
+    /// Where the log ended at the cut. Once that has expired, `state` may no longer be readable.
+    log_end: LogIndex,
     /// No chunk was packed before this event came.
     cut_after: EventIndex,
     /// What the redactions since then had done already, and so is in no chunk.
@@ -55,6 +57,7 @@ impl Plan {
             state,
             chunked,
             subtrees,
+            log_end: view.status().log_end,
             cut_after,
             redacted_at_cut,
             spine,
@@ -68,7 +71,8 @@ impl Plan {
     }
 
     pub(super) fn is_near(&self, view: &View, state: FullState) -> Result<bool> {
-        Ok(self.changes(view, state, MAX_DRIFT)?.is_some())
+        Ok(self.log_end >= view.status().horizon.shown_from
+            && self.changes(view, state, MAX_DRIFT)?.is_some())
     }
 
     pub(super) fn manifest(

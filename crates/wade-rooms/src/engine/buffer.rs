@@ -146,7 +146,11 @@ impl WriteBuffer {
         change: impl FnOnce(&mut EventMeta),
     ) -> Result<()> {
         let mut meta = self.meta(index)?;
+        let earlier_row = meta.log_index;
         change(&mut meta);
+        if meta.log_index < earlier_row {
+            meta.first_cited.get_or_insert(LogIndex::MIN);
+        }
         self.draft.metas.insert(index, meta);
         Ok(())
     }
@@ -170,6 +174,9 @@ impl WriteBuffer {
         self.batch.add_event(room, &event, body, &parents);
         if let Some(target) = event.redacts(self.cache.version).and_then(|id| EventHash::of(&id)) {
             self.batch.add_redaction(room, target, index);
+        }
+        if body == Body::Intact && self.cache.store.may_be_targeted(event.hash()) {
+            self.batch.add_erasure(room, event.hash());
         }
         // Only state events are ever in an auth chain.
         if event.state_key().is_some() {
@@ -206,8 +213,44 @@ impl WriteBuffer {
         self.draft.log.insert(row.log_index, row);
     }
 
+    pub(super) fn remove_log_row(&mut self, log_index: LogIndex) {
+        self.batch.remove_log_row(self.cache.number, log_index);
+    }
+
+    /// Keeps a message on disk for good, since something other than its own rows has its number.
+    pub(super) fn pin(&mut self, event: EventIndex) -> Result<()> {
+        self.amend(event, |meta| _ = meta.first_cited.get_or_insert(LogIndex::MIN))
+    }
+
+    pub(super) fn forget_nodes(&mut self) {
+        self.recent_nodes.clear();
+    }
+
+    /// [`Self::commit`], which also puts the `erased` copies in place and removes events.
+    pub(super) fn commit_with_removals(
+        &mut self,
+        erased: &[Arc<Event>],
+        removed: &BTreeMap<EventIndex, EventHash>,
+    ) -> Result<()> {
+        let room = self.cache.number;
+        erased.iter().for_each(|event| self.batch.erase_event(room, event));
+        self.cache.store.remove_events(
+            room,
+            &removed.keys().copied().collect(),
+            &mut self.batch,
+        )?;
+        self.commit()?;
+        removed.values().for_each(|hash| _ = self.recent_ids.remove(hash));
+        for index in erased.iter().map(|event| event.index).chain(removed.keys().copied()) {
+            self.recent_bodies.remove(&index);
+            self.cache.forget_event(index);
+        }
+        Ok(())
+    }
+
     /// Returns once everything is on disk, with its position if there was anything.
     pub(super) fn commit(&mut self) -> Result<Option<StreamPosition>> {
+        self.pin_events_with_further_rows()?;
         self.counters.save(&self.cache, &mut self.batch);
         let (room, mut batch) = (self.cache.number, std::mem::take(&mut self.batch));
         let mut draft = std::mem::take(&mut self.draft);
@@ -229,6 +272,17 @@ impl WriteBuffer {
         }
         draft.nodes.into_iter().for_each(|(id, node)| self.cache.remember_node(id, node));
         Ok(Some(position))
+    }
+
+    /// An event that comes again may get a row after the last that its own record names.
+    fn pin_events_with_further_rows(&mut self) -> Result<()> {
+        for row in Vec::from_iter(self.draft.log.values().copied()) {
+            let meta = self.meta(row.event)?;
+            if Some(row.log_index) > meta.log_index.max(meta.shown_early) {
+                self.pin(row.event)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A peer's event goes through [`receive`], and our own users' events start in [`send`].
 //! [`partial_state`] covers a join until the room has full state, [`backfill`] what came before it,
-//! and [`recovery`] what was lost with a disk.
+//! [`recovery`] what was lost with a disk, and [`expiry`] what is no longer kept.
 //!
 //! The [`Engine`] is made of parts. Each part's fields are private to its file, which also has the
 //! engine's methods that change them. So to see how something can change, read that one file.
 
 mod backfill;
 mod buffer;
+mod expiry;
 mod loader;
 mod log;
 mod partial_state;
@@ -44,6 +45,7 @@ use self::{
 };
 pub use self::{
     backfill::history::{Backfilled, Gap, History, Stop},
+    expiry::horizon::Horizon,
     partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
     receive::{intake::Arrival, pending::KeySearch},
     send::{merge::is_dummy, removals::Removal},
@@ -51,6 +53,7 @@ pub use self::{
 pub(crate) use self::{
     backfill::{history::gap_field, redaction::too_late_field},
     buffer::Demand,
+    expiry::states::UnusedNodes,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
@@ -63,6 +66,7 @@ pub(crate) struct Engine {
     identity: Arc<Identity>,
     buffer: WriteBuffer,
     log: Log,
+    horizon: Saved<Horizon>,
 
     // Receiving.
     pending: Pending,
@@ -138,6 +142,7 @@ impl Engine {
             removals: Removals::load(&cache)?,
             confirmation: Saved::load(&cache, "join confirmation")?,
             catching_up: Saved::load(&cache, "catching up")?,
+            horizon: Saved::load(&cache, "horizon")?,
             log,
             identity,
             buffer: WriteBuffer::load(cache)?,
@@ -158,12 +163,12 @@ impl Engine {
             version: _, identity: _, merges: _, early: _, stalled: _, announced: _, buffer,
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up, policy,
+            departures, removals, confirmation, catching_up, policy, horizon,
         } = self;
         let parts: &mut [&mut dyn Part] = &mut [
             log, pending, heads, tips, current, soft_failures, sender_order, join, reauth, supplied,
             bridges, unconfirmed_auth, unproven, forgeries, gaps, outbox, transactions, last_sent,
-            departures, removals, confirmation, catching_up, policy,
+            departures, removals, confirmation, catching_up, policy, horizon,
         ];
         parts.iter_mut().for_each(|part| part.save(&buffer.cache, &mut buffer.batch));
     }
@@ -229,6 +234,7 @@ impl Engine {
             position,
             state: self.state(),
             log_end: self.log.end(),
+            horizon: *self.horizon,
             local_members: self.announced.local_members(),
             heads: self.heads.indexes().collect(),
             uncounted_heads: self.heads.uncounted().collect(),

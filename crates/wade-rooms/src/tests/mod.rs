@@ -7,6 +7,7 @@ mod arrival;
 mod backfill_auth;
 mod cases;
 mod early_messages;
+mod expiry;
 mod forks;
 mod gaps;
 mod hostile;

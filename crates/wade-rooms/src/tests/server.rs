@@ -38,6 +38,7 @@ pub(super) const SMALL_STEPS: Tuning = Tuning {
     checkpoint_every: 16,
     sender_order_flush_every: 16,
     long_resync: 32,
+    sweep_rows: 7,
 };
 
 /// A time by which every debt for a resolution has been paid off.

@@ -22,6 +22,14 @@ impl Database for Disk {
         self.database.query(sql, params)
     }
 
+    fn bytes_in_use(&self) -> Result<u64> {
+        self.database.bytes_in_use()
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        self.database.reclaim()
+    }
+
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         self.database.transaction(work)?;
         if self.fails_next.swap(false, Relaxed) {

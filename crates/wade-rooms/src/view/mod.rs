@@ -136,7 +136,7 @@ impl View {
     }
 
     /// Up to `limit` entries from one end of `range`: [`Display::Live`] ones for a sync, and
-    /// with [`Display::Quiet`] all that `/messages` has.
+    /// with [`Display::Quiet`] all that `/messages` has. What has expired is left out.
     pub fn log(
         &self,
         range: Range<LogIndex>,
@@ -144,6 +144,7 @@ impl View {
         display: Display,
         limit: usize,
     ) -> Result<Vec<LogEntry>> {
+        let range = range.start.max(self.status.horizon.shown_from)..range.end;
         let rows = self.cache.store.log(self.cache.number, range, direction, display, limit)?;
         self.preload(rows.iter().map(|row| row.event))?;
         rows.into_iter().map(|row| self.entry(row)).collect()
@@ -184,7 +185,30 @@ impl View {
     pub fn gap(&self, participation: u32) -> Result<Option<Gap>> {
         let gap =
             self.cache.store.room_field::<Gap>(self.cache.number, &gap_field(participation))?;
-        Ok(gap.filter(|gap| !gap.frontier.is_empty()))
+        Ok(gap.filter(|gap| {
+            !gap.frontier.is_empty() && !self.status.horizon.closes_gap(participation)
+        }))
+    }
+
+    /// The rows that each participation has and that have not expired, the latest participation first.
+    /// They have no gaps, since the room's creation is left out if backfill has put it far below the rest.
+    pub fn stretches(&self) -> Result<Vec<Range<LogIndex>>> {
+        let outermost = |range: Range<LogIndex>, direction| -> Result<_> {
+            let range = range.start.max(self.status.horizon.shown_from)..range.end;
+            let mut rows = self.store().log(self.number(), range, direction, Display::Hidden, 1)?;
+            Ok(rows.pop().map(|row| row.log_index))
+        };
+        let (mut stretches, mut end) = (Vec::new(), LogIndex::MAX);
+        while let Some(last) = outermost(LogIndex::MIN..end, Direction::Backward)? {
+            end = LogIndex::floor_of(last.participation());
+            let first = outermost(end.next()..last, Direction::Forward)?;
+            stretches.push(first.unwrap_or(last)..last.next());
+        }
+        Ok(stretches)
+    }
+
+    pub(crate) fn body(&self, event: EventIndex) -> Result<Body> {
+        self.cache.body(event)
     }
 
     /// A stored event, whatever its standing.
@@ -220,8 +244,7 @@ impl View {
     }
 
     pub fn outbox(&self, range: Range<OutboxIndex>) -> Result<Vec<Arc<Event>>> {
-        let indexes = self.cache.store.outbox(self.cache.number, range)?;
-        indexes.into_iter().map(|index| self.event(index)).collect()
+        self.cache.outbox(range)?.into_iter().map(|index| self.event(index)).collect()
     }
 
     /// The stored event among `ids` that fills `slot`.

@@ -9,7 +9,7 @@ use ruma::{
 };
 use wade_graph::{AuthEvents, Event, EventIndex, Graph, PackedPdu, Slot};
 
-use crate::{PackedEvent, Result, View, engine::too_late_field};
+use crate::{Display, PackedEvent, Result, View, engine::too_late_field};
 
 const BULK: usize = 512;
 
@@ -91,22 +91,25 @@ impl View {
         Ok(redacted)
     }
 
-    pub(super) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
+    pub(crate) fn redacted_copy(&self, event: &Event) -> Arc<Event> {
         let pdu = event.redacted(self.version());
         Arc::new(Event::new(event.index, pdu, event.auth.clone()))
     }
 
-    fn redaction_of(&self, target: &Event) -> Result<Option<Arc<Event>>> {
+    pub(crate) fn redaction_of(&self, target: &Event) -> Result<Option<Arc<Event>>> {
         // As in Synapse: before version 11 it would lose the room's version.
         if *target.kind() == TimelineEventType::RoomCreate {
             return Ok(None);
         }
         for index in self.cache.store.redactions(self.cache.number, target.hash())? {
-            let Some(redaction) = self.log_entry(index)? else { continue };
-            if is_by_same_server(&redaction.event, target)
-                || self.has_power_to_redact(&redaction.event)?
-            {
-                return Ok(Some(redaction.event));
+            // One that has expired is no longer shown, but counts for as long as it has its row.
+            let row = self.meta(index)?.log_index.map(|it| self.store().log_row(self.number(), it));
+            if row.transpose()?.flatten().is_none_or(|row| row.display == Display::Hidden) {
+                continue;
+            }
+            let redaction = self.event(index)?;
+            if is_by_same_server(&redaction, target) || self.has_power_to_redact(&redaction)? {
+                return Ok(Some(redaction));
             }
         }
         Ok(None)

@@ -28,6 +28,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(30);
 #[derive(PartialEq, Eq)]
 pub(crate) enum Urgency {
     AtOnce,
+    /// At once, and before anything else in its turn.
+    First,
     /// For a small transaction from this server. In a busy room it waits to share a commit.
     Batched(OwnedServerName),
 }
@@ -39,11 +41,15 @@ pub(crate) trait Job: Send {
     /// Fails only if the engine may have been left half-way.
     fn run(&mut self, engine: &mut Engine) -> Result<()>;
 
+    /// Whether it must run at the start of a turn, while nothing is uncommitted.
+    fn goes_first(&self) -> bool;
+
     fn answer(self: Box<Self>, committed: Result<()>);
 }
 
 struct Call<F, T> {
     change: Option<F>,
+    goes_first: bool,
     outcome: Option<Result<T>>,
     reply: oneshot::Sender<Result<T>>,
 }
@@ -55,6 +61,10 @@ impl<F: FnOnce(&mut Engine) -> Result<T> + Send, T: Send> Job for Call<F, T> {
             Some(Err(error @ Error::Store(_))) => Err(error.clone()),
             _ => Ok(()),
         }
+    }
+
+    fn goes_first(&self) -> bool {
+        self.goes_first
     }
 
     fn answer(self: Box<Self>, committed: Result<()>) {
@@ -90,13 +100,25 @@ impl Queue {
         self.call_with(Urgency::AtOnce, change).await
     }
 
+    pub(crate) async fn call_first<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.call_with(Urgency::First, change).await
+    }
+
     pub(crate) async fn call_with<T: Send + 'static>(
         &self,
         urgency: Urgency,
         change: impl FnOnce(&mut Engine) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (reply, outcome) = oneshot::channel();
-        let call = Call { change: Some(change), outcome: None, reply };
+        let call = Call {
+            change: Some(change),
+            goes_first: urgency == Urgency::First,
+            outcome: None,
+            reply,
+        };
         self.jobs.send((urgency, Box::new(call))).await.map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
@@ -156,7 +178,7 @@ impl Arrivals {
             None => first.await,
         };
         let (now, deadline, mut seen) = (Instant::now(), self.last_turn + BATCH_INTERVAL, 0);
-        let can_wait = |(urgency, _): &Queued| *urgency != Urgency::AtOnce;
+        let can_wait = |(urgency, _): &Queued| matches!(urgency, Urgency::Batched(_));
         if self.traffic.is_busy(now) && now < deadline {
             let gather = async {
                 while (seen + 1..QUEUE_LIMIT).contains(&group.len())

@@ -14,6 +14,9 @@ use crate::{
     value::params,
 };
 
+/// Longer blocks mean fewer filters to test, and more events to read for each that matches.
+pub const ROWS_PER_BLOCK: u64 = 128;
+
 impl Store {
     /// The stretch of each participation's log that has been indexed.
     pub fn indexed_stretches(&self, room: RoomNumber) -> Result<BTreeMap<u32, Range<LogIndex>>> {
@@ -40,6 +43,13 @@ impl Batch {
              ON CONFLICT (room, participation) DO UPDATE SET low = excluded.low, high = excluded.high",
             params![room, stretch.start.participation(), stretch.start, stretch.end],
         );
+    }
+
+    /// Forgets the rows before `end`.
+    pub fn trim_index(&mut self, room: RoomNumber, end: LogIndex) {
+        let block = end.0 / ROWS_PER_BLOCK;
+        self.push("DELETE FROM relations WHERE room = ?1 AND log_index < ?2", params![room, end]);
+        self.push("DELETE FROM log_blocks WHERE room = ?1 AND number < ?2", params![room, block]);
     }
 
     pub fn remove_changed_event(&mut self, room: RoomNumber, event: EventHash, at: StreamPosition) {

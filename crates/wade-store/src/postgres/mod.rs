@@ -11,6 +11,7 @@ mod dialect;
 mod lease;
 mod link;
 mod readers;
+mod space;
 mod writer;
 
 use std::sync::Arc;
@@ -97,6 +98,14 @@ impl Database for Postgres {
 
     fn succession(&self) -> Option<Succession> {
         Some(self.0.lease.succession())
+    }
+
+    fn bytes_in_use(&self) -> Result<u64> {
+        space::bytes_in_use(&self.0.readers)
+    }
+
+    fn reclaim(&self) -> Result<()> {
+        space::reclaim(&self.0.readers)
     }
 
     fn transaction(&self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {

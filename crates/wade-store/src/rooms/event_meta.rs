@@ -31,7 +31,8 @@ pub struct EventMeta {
     pub shown_early: Option<LogIndex>,
     /// It was added to the graph at that row, under partial state, and later taken out again.
     pub was_set_aside: bool,
-    /// The first row whose settled judgement relied on it as an auth event.
+    /// The first row whose settled judgement relied on it as an auth event. A message has one if
+    /// anything but its own rows names it by its number, and then it is never removed.
     pub first_cited: Option<LogIndex>,
 }
 
@@ -85,6 +86,18 @@ impl EventMeta {
     /// Whether the row at `log_index` only shows the event, and so may come before its parents'.
     pub fn is_only_shown_at(&self, log_index: LogIndex) -> bool {
         self.shown_early == Some(log_index) && !self.was_set_aside
+    }
+
+    /// Every state that it names. The pattern lists every field, so that a new one is not forgotten:
+    /// a state that is missing here would lose its nodes when older events expire.
+    #[rustfmt::skip]
+    pub fn states(&self) -> impl Iterator<Item = State> + use<> {
+        let Self {
+            supplied_state, provisional, under_full_state, fails_auth_events: _, below_join: _,
+            log_index: _, shown_early: _, was_set_aside: _, first_cited: _,
+        } = *self;
+        let results = provisional.map(|it| it.auth_result).into_iter().chain(under_full_state);
+        results.flat_map(|it| [it.before, it.after]).chain(supplied_state)
     }
 
     /// Whether it is rejected under full state.

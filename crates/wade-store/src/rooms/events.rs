@@ -130,8 +130,9 @@ impl Store {
                 (self.hashes_of(room, indexes())?, self.of_events(Table::Events, room, indexes())?);
             let event_meta = self.of_events(Table::EventMeta, room, indexes())?;
             for &(index, at) in some {
-                let hash = theirs.hash(index)?;
-                if hash == hashes[at] {
+                let hash = hashes[at];
+                // One that has expired meanwhile has no hash.
+                if theirs.0.get(&index) == Some(&hash) {
                     is_held[at] = true;
                     let summary = unpack::<Record<'_>>(records.get(index)?)?.summary()?;
                     let meta = event_meta.0.get(&index.0.into()).map(|bytes| unpack(bytes));
@@ -152,7 +153,7 @@ impl Store {
             .collect())
     }
 
-    fn hashes_of(
+    pub(super) fn hashes_of(
         &self,
         room: RoomNumber,
         events: impl Iterator<Item = EventIndex>,
@@ -270,6 +271,7 @@ impl Batch {
         let sql = "INSERT INTO redactions VALUES (?1, ?2) ON CONFLICT DO NOTHING";
         self.push(sql, params![target, room.key(redaction.0)]);
         self.targets.push(target);
+        self.add_erasure(room, target);
     }
 
     pub fn add_state_node(&mut self, room: RoomNumber, id: NodeId, node: &Node) {

@@ -1,13 +1,16 @@
 //! The tables of rooms. Only a room's writer writes to them.
 
+mod erasures;
 mod event_meta;
 mod events;
+mod expiry;
 mod log;
 mod memberships;
 mod outbox;
 mod pending;
 mod purge;
 mod record;
+mod roots;
 mod sender_order;
 mod size;
 mod transactions;
@@ -103,6 +106,10 @@ impl Batch {
     pub fn add_room(&mut self, number: RoomNumber, id: &RoomId, version: RoomVersion) {
         let params = params![number, id, version.id().as_str()];
         self.push("INSERT INTO rooms VALUES (?1, ?2, ?3)", params);
+    }
+
+    pub fn remove_room_field(&mut self, room: RoomNumber, name: &str) {
+        self.changes.set(NamedTable::Fields, room, name.as_bytes(), None);
     }
 
     pub fn set_room_field(&mut self, room: RoomNumber, name: &str, field: &impl Serialize) {

@@ -61,6 +61,7 @@ macro_rules! rows {
 const BY_NUMBER: &[Rows] = &[
     rows!("audience" ("room, server_name") where "room = ?1"),
     rows!("changed_events" ("room, position, event") where "room = ?1"),
+    rows!("erasures" ("room, position, target") where "room = ?1"),
     rows!("indexed_stretches" ("room, participation") where "room = ?1"),
     rows!("log" ("room, number") where "room = ?1"),
     rows!("log_blocks" ("room, number") where "room = ?1"),

@@ -8,6 +8,10 @@ use wade_graph::{Body, Event, EventHash, EventIndex, Membership, PackedPdu, Pdu,
 
 use crate::{Error, Result, value::pack};
 
+/// A parent is named by its number only if that is at most so much lower. So whoever removes an event
+/// knows where to look for those that need its hash.
+pub(super) const NEAR: u32 = 1024;
+
 /// What can be known of an event without parsing it.
 #[derive(Clone, Debug)]
 pub struct Summary {
@@ -40,8 +44,10 @@ impl Record<'_> {
     pub(super) fn pack(event: &Event, body: Body, parents: &[Option<EventIndex>]) -> Vec<u8> {
         let packed = PackedPdu::of(event);
         let parent = |(n, &hash): (usize, _)| match parents.get(n).copied().flatten() {
-            Some(parent) => Parent::Back(event.index.0.wrapping_sub(parent.0)),
-            None => Parent::Unheld(hash),
+            Some(parent) if parent < event.index && event.index.0 - parent.0 <= NEAR => {
+                Parent::Back(event.index.0 - parent.0)
+            }
+            _ => Parent::Unheld(hash),
         };
         pack(&Record {
             intact: body == Body::Intact,
@@ -65,6 +71,19 @@ impl Record<'_> {
             Parent::Unheld(_) => None,
         });
         self.auth.iter().copied().take(self.cited).chain(parents).chain([index])
+    }
+
+    /// The record with hashes in place of the numbers of `removed` parents, if it has any of them.
+    pub(super) fn apart_from(mut self, index: EventIndex, removed: &Hashes) -> Option<Vec<u8>> {
+        let mut has_changed = false;
+        for parent in &mut self.parents {
+            if let Parent::Back(distance) = *parent
+                && let Some(&hash) = removed.0.get(&EventIndex(index.0.wrapping_sub(distance)))
+            {
+                (*parent, has_changed) = (Parent::Unheld(hash), true);
+            }
+        }
+        has_changed.then(|| pack(&self))
     }
 
     pub(super) fn packed(self, index: EventIndex, hashes: &Hashes) -> Result<PackedEvent> {

@@ -31,6 +31,7 @@ pub(crate) const SCRIPTS: &[&str] = &[
     include_str!("admin_tokens.sql"),
     include_str!("checked_rooms.sql"),
     include_str!("moderation.sql"),
+    include_str!("retention.sql"),
 ];
 
 pub(crate) fn migrate(database: &impl Database) -> Result<()> {

@@ -126,6 +126,9 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, to: *mut c_void, size: c_int,
     let page = unsafe { slice::from_raw_parts(to.cast::<u8>(), size as usize) };
     match page.split_last_chunk() {
         Some((content, seal)) if *seal == seal_of(content, at) => code,
+        // While it moves pages, SQLite may read one that the file does not have yet. It notices by
+        // itself if a file is shorter than its header says.
+        _ if code == ffi::SQLITE_IOERR_SHORT_READ && page.iter().all(|&byte| byte == 0) => code,
         _ => BROKEN,
     }
 }

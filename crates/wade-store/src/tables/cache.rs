@@ -55,8 +55,8 @@ pub(crate) enum Query {
 /// One block, or none if there is no such block. For a query, whatever its asker makes of the rows.
 type Rows = Arc<[Vec<u8>]>;
 
-/// A row of a table, with its table, room and number.
-pub(crate) type Block = (Table, RoomNumber, u64, Vec<u8>);
+/// A row of a table, with its table, room and number. `None` if it has been removed.
+pub(crate) type Block = (Table, RoomNumber, u64, Option<Vec<u8>>);
 
 pub(crate) struct RowCache(Cache<Key, Rows, ByBytes>);
 
@@ -115,7 +115,7 @@ impl RowCache {
         for (table, room, number, block) in blocks {
             let key = Key::Block(table, room, number);
             self.0.remove(&key);
-            self.0.insert(key, [block].into());
+            block.into_iter().for_each(|block| self.0.insert(key, [block].into()));
         }
         for query in queries {
             self.0.remove(&Key::Query(query));
@@ -143,7 +143,7 @@ mod tests {
         let (cache, table, fields) =
             (RowCache::default(), Table::Log, Query::FirstNamed(NamedTable::Fields, ROOM));
         let overtaken = |_: &[Range<u64>]| {
-            cache.follow(vec![(table, ROOM, 7, b"new".into())], [].into_iter());
+            cache.follow(vec![(table, ROOM, 7, Some(b"new".into()))], [].into_iter());
             Ok(vec![(7, b"old".into())])
         };
         cache.blocks(table, ROOM, &[7], overtaken).unwrap();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wade_graph::EventIndex;
 
-use super::{NamedTable, Query, Table};
+use super::{NamedTable, Query, Table, ids::Entry};
 use crate::numbers::RoomNumber;
 
 /// About what a key costs, in the row of a commit.
@@ -19,15 +19,46 @@ pub(crate) struct Changes {
     pub(crate) named: BTreeMap<(NamedTable, RoomNumber, Vec<u8>), Option<Vec<u8>>>,
     /// An event, and a state event that cites it.
     pub(crate) citations: BTreeSet<(RoomNumber, EventIndex, EventIndex)>,
+    /// Changes that remove anything are flushed at once, so this is never in memory or in `recent`.
+    #[serde(skip)]
+    pub(crate) removals: Removals,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Removals {
+    pub(crate) records: BTreeSet<(Table, RoomNumber, u64)>,
+    /// What the index of event IDs has for the events among them.
+    pub(crate) ids: BTreeSet<Entry>,
+    /// Whether records are replaced whose earlier form must not stay in `recent`.
+    pub(crate) has_erased: bool,
+}
+
+impl Removals {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.records.is_empty() && !self.has_erased
+    }
+
+    fn extend(&mut self, later: Self) {
+        self.records.extend(later.records);
+        self.ids.extend(later.ids);
+        self.has_erased |= later.has_erased;
+    }
 }
 
 impl Changes {
     pub(crate) fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.named.is_empty() && self.citations.is_empty()
+        self.records.is_empty()
+            && self.named.is_empty()
+            && self.citations.is_empty()
+            && self.removals.is_empty()
     }
 
     pub(crate) fn put(&mut self, table: Table, room: RoomNumber, number: u64, record: Vec<u8>) {
         self.records.insert((table, room, number), record);
+    }
+
+    pub(crate) fn remove(&mut self, table: Table, room: RoomNumber, number: u64) {
+        self.removals.records.insert((table, room, number));
     }
 
     pub(crate) fn set(
@@ -51,6 +82,7 @@ impl Changes {
             self.records.extend(later.records);
             self.named.extend(later.named);
             self.citations.extend(later.citations);
+            self.removals.extend(later.removals);
         }
     }
 

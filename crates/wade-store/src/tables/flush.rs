@@ -19,9 +19,9 @@ pub(super) fn flush(
     to: &mut dyn Transaction,
     mut written: impl FnMut(Block),
 ) -> Result<()> {
-    let records = older.records.iter().chain(&newer.records);
-    let records =
-        Vec::from_iter(BTreeMap::from_iter(records.map(|(&key, record)| (key, &**record))));
+    let added = older.records.iter().chain(&newer.records).map(|(&key, it)| (key, Some(&**it)));
+    let removed = newer.removals.records.iter().map(|&key| (key, None));
+    let records = Vec::from_iter(BTreeMap::from_iter(added.chain(removed)));
     let block_of = |(table, room, number): (Table, RoomNumber, u64)| {
         (table, room, table.layout().block_of(number))
     };
@@ -43,7 +43,10 @@ pub(super) fn flush(
             let (_, room, number) = block_of(records[0].0);
             let records = records.iter().map(|&((.., number), record)| (number, record));
             let block = updated_block(layout, number, old_blocks.remove(&(room, number)), records)?;
-            to.execute(layout.put, &[room.into(), number.into(), block.as_slice().into()])?;
+            match &block {
+                Some(block) => to.execute(layout.put, &params![room, number, block.as_slice()])?,
+                None => to.execute(layout.remove, &params![room, number])?,
+            }
             written((table, room, number, block));
         }
     }
@@ -69,14 +72,15 @@ pub(super) fn flush(
     Ok(())
 }
 
+/// `None` removes a record, and a block that is left without any.
 fn updated_block<'a>(
     layout: &Layout,
     number: u64,
     old_block: Option<Vec<u8>>,
-    records: impl Iterator<Item = (u64, &'a [u8])>,
-) -> Result<Vec<u8>> {
+    records: impl Iterator<Item = (u64, Option<&'a [u8]>)>,
+) -> Result<Option<Vec<u8>>> {
     if layout.records_per_block == 1 {
-        return Ok(records.last().map(|(_, record)| record.to_vec()).unwrap_or_default());
+        return Ok(records.last().and_then(|(_, record)| record.map(<[u8]>::to_vec)));
     }
     let offset = |number: u64| (number % layout.records_per_block) as u8;
     let mut old = Vec::new();
@@ -84,7 +88,9 @@ fn updated_block<'a>(
         layout
             .open(number, &block, |number, record| old.push((offset(number), record.to_vec())))?;
     }
-    let old = old.iter().map(|(offset, record)| (*offset, &**record));
+    let old = old.iter().map(|(offset, record)| (*offset, Some(&**record)));
     let new = records.map(|(number, record)| (offset(number), record));
-    Ok(block::write(BTreeMap::from_iter(old.chain(new))))
+    let all = BTreeMap::from_iter(old.chain(new)).into_iter();
+    let block = block::write(all.filter_map(|(offset, record)| Some((offset, record?))));
+    Ok(Some(block).filter(|block| !block.is_empty()))
 }

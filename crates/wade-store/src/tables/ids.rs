@@ -22,7 +22,7 @@ const BLOCKS_AT_ONCE: u64 = 1024;
 /// The first four bytes of a hash. Whoever finds an event by it must compare the rest.
 pub(crate) type Fingerprint = i32;
 
-type Entry = (Fingerprint, RoomNumber, EventIndex);
+pub(super) type Entry = (Fingerprint, RoomNumber, EventIndex);
 
 pub(crate) fn fingerprint(hash: &[u8]) -> Fingerprint {
     Fingerprint::from_be_bytes(hash.first_chunk().copied().unwrap_or_default())
@@ -122,6 +122,19 @@ impl Ids {
             to.execute(sql, &[room.into(), events.into()])?;
         }
         Ok(Some(SweepStep { entries, sweep, next }))
+    }
+
+    /// Takes events out of the index on disk. It follows any sweep, which may have put them there.
+    pub(crate) fn remove(entries: &BTreeSet<Entry>, to: &mut dyn Transaction) -> Result<()> {
+        entries.iter().try_for_each(|&(fingerprint, room, index)| {
+            let sql = "DELETE FROM event_ids WHERE fingerprint = ?1 AND key = ?2";
+            to.execute(sql, &[i64::from(fingerprint).into(), room.key(index.0).into()])
+        })
+    }
+
+    /// Their removal is on disk.
+    pub(crate) fn removed(&mut self, entries: &BTreeSet<Entry>) {
+        entries.iter().for_each(|entry| _ = self.entries.remove(entry));
     }
 
     /// The step is on disk.

@@ -83,7 +83,8 @@ impl Memory {
         limits: Limits,
         to: &mut dyn Transaction,
     ) -> Result<Written> {
-        let weight = Some(changes.weight()).filter(|&new| new <= limits.unflushed_bytes / LARGE);
+        let weight = changes.removals.is_empty().then(|| changes.weight());
+        let weight = weight.filter(|&new| new <= limits.unflushed_bytes / LARGE);
         let weight =
             weight.map(|new| self.weight + new).filter(|&all| all <= limits.unflushed_bytes);
         let (mut sweep_step, mut blocks) = (None, Vec::new());
@@ -95,6 +96,7 @@ impl Memory {
             // Twice as fast as they come, so that it ends.
             sweep_step =
                 self.ids.sweep(limits.least_swept.max(2 * added), limits.unswept_ids, to)?;
+            Ids::remove(&changes.removals.ids, to)?;
         }
         let unflushed = weight.map(|_| Packed(changes));
         to.execute("INSERT INTO recent VALUES (?1, ?2)", &[position.into(), unflushed.into()])?;
@@ -110,6 +112,7 @@ impl Memory {
         }
         written.sweep_step.into_iter().for_each(|sweep_step| self.ids.swept(sweep_step));
         changes.hashes().for_each(|(room, index, hash)| self.ids.add(room, index, hash));
+        self.ids.removed(&changes.removals.ids);
         (self.position, self.weight) = (written.position, written.weight.unwrap_or(0));
         match written.weight {
             Some(_) => self.changes.extend(changes),

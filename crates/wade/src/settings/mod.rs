@@ -1,5 +1,6 @@
 //! Every setting, its default, and what makes it wrong. `wade.example.toml` explains them.
 
+mod retention;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,7 @@ pub(crate) struct Settings {
     pub federation: Federation,
     pub registration: Registration,
     pub media: wade_media::Settings,
+    pub retention: wade_retention::Policy,
     pub default_room_version: RoomVersion,
     pub partial_state_wait: Duration,
     pub presence: PresenceMode,
@@ -135,7 +137,11 @@ impl Settings {
         let turn_uris: Vec<String> = source.take("turn.uris")?.unwrap_or_default();
         let turn_secret: Option<String> = source.take("turn.shared_secret")?;
         let registration = Registration::read(&mut source)?;
-        let media = read_media(&mut source, &data_dir, rate_limits)?;
+        let retention = retention::read(&mut source)?;
+        let mut media = read_media(&mut source, &data_dir, rate_limits)?;
+        if let Some(budget) = retention.budget {
+            media.cache_bytes = media.cache_bytes.min(budget.for_media_cache());
+        }
         let room_version: String =
             source.take("rooms.default_version")?.unwrap_or_else(|| "12".into());
         let wait_s: u16 = source.take("rooms.partial_state_wait_s")?.unwrap_or(55);
@@ -181,6 +187,7 @@ impl Settings {
             federation,
             registration,
             media,
+            retention,
             default_room_version: room_version
                 .parse()
                 .context("wrong value for `rooms.default_version`")?,

@@ -23,6 +23,7 @@ mod operating;
 mod postgres;
 mod push;
 mod repairing;
+mod retention;
 mod rooms;
 mod security;
 mod serving;

@@ -171,7 +171,9 @@ impl Engine {
     pub(crate) fn to_backfill(&self) -> Vec<u32> {
         let needs_more = |(&participation, (gap, _)): (&u32, &(Saved<Gap>, _))| {
             let fetched = LogIndex::start_of(participation).0.saturating_sub(gap.oldest.0);
-            let is_owed = fetched < MOST_UNASKED && gap.ancestry.needs_more(&gap.frontier);
+            let is_owed = !self.horizon.closes_gap(participation)
+                && fetched < MOST_UNASKED
+                && gap.ancestry.needs_more(&gap.frontier);
             is_owed.then_some(participation)
         };
         self.gaps.0.iter().rev().filter_map(needs_more).collect()
@@ -191,6 +193,9 @@ impl Engine {
     }
 
     pub(crate) fn backfill(&mut self, participation: u32, history: &History) -> Result<Backfilled> {
+        if self.horizon.closes_gap(participation) {
+            return Ok(Backfilled { added: 0, needs_state: None });
+        }
         let mut events: HashMap<&OwnedEventId, Arc<Event>> = HashMap::new();
         for id in &history.events {
             if let Some(index) = self.buffer.find(id)? {

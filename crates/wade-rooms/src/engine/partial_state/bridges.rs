@@ -63,6 +63,20 @@ impl Engine {
         Ok(())
     }
 
+    /// `child` leaves the graph, so its parents are of no more use.
+    pub(crate) fn forget_bridge(&mut self, child: &Event) {
+        for id in child.prev_events() {
+            if let Some(parent) = EventHash::of(id)
+                && self.bridges.0.contains(&(parent, child.index))
+            {
+                self.bridges.0.remove(&(parent, child.index));
+                if !self.is_bridged(parent) {
+                    self.pending.give_up_hole(id);
+                }
+            }
+        }
+    }
+
     /// Whether a child of `parent` was added to the graph without it.
     pub(crate) fn is_bridged(&self, parent: EventHash) -> bool {
         self.bridged_children(parent).next().is_some()

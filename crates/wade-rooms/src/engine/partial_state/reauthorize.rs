@@ -127,7 +127,8 @@ impl Engine {
             false => self.log.floor(),
         };
         let every = self.cache().tuning.checkpoint_every;
-        let start = LogIndex(log_index.0 - log_index.0 % every).max(floor);
+        let start =
+            LogIndex(log_index.0 - log_index.0 % every).max(floor).max(self.horizon.kept_from);
         if self.reauth.until.is_some_and(|until| until <= log_index || until < start) {
             return;
         }
@@ -213,6 +214,20 @@ impl Engine {
             let heads = of_reauth.unwrap_or((&self.heads, self.heads.behind()));
             let room = self.buffer.cache.number;
             self.buffer.batch.set_room_field(room, &checkpoint_field(log_index), &heads);
+        }
+    }
+
+    /// The heads that were saved just before `checkpoint`, if it is one.
+    pub(crate) fn heads_before(&self, checkpoint: LogIndex) -> Result<Option<Heads>> {
+        let cache = self.cache();
+        let saved = cache.store.room_field(cache.number, &checkpoint_field(checkpoint))?;
+        Ok(saved.map(|(heads, _): (Heads, Behind)| heads))
+    }
+
+    /// For a row at which no re-authorization will begin any more.
+    pub(crate) fn remove_checkpoint(&mut self, row: LogIndex) {
+        if row.0.is_multiple_of(self.cache().tuning.checkpoint_every) {
+            self.buffer.batch.remove_room_field(self.buffer.cache.number, &checkpoint_field(row));
         }
     }
 

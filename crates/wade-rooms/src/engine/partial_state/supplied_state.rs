@@ -67,6 +67,15 @@ impl SuppliedStates {
         Arc::make_mut(&mut self.unchecked).remove(&event);
     }
 
+    /// `event` leaves the graph.
+    pub(crate) fn forget(&mut self, event: EventIndex) {
+        // Asking first spares us saving lists that have not changed.
+        if self.at.contains(&event) || self.earlier.contains_key(&event) {
+            self.remove(event);
+            self.earlier.remove(&event);
+        }
+    }
+
     pub(crate) fn was_corrected(&self) -> bool {
         *self.was_corrected
     }

@@ -104,10 +104,10 @@ impl Engine {
             return Ok(false);
         }
         // Depth is only a claim. The child of a possible head is a possible head itself.
-        let join = self.log.start();
+        let join = self.log.start().max(self.horizon.kept_from);
         for parent in event.prev_events() {
-            if let Some((_, parent)) = self.buffer.find_meta(parent)?
-                && parent.log_index.is_some_and(|row| row >= join)
+            if let Some((index, parent)) = self.buffer.find_meta(parent)?
+                && (parent.log_index.is_some_and(|row| row >= join) || self.heads.contains(index))
                 && !parent.below_join
             {
                 return Ok(false);
@@ -135,6 +135,7 @@ impl Engine {
             || self.precedes_join(event)
             || is_late_creation
             || self.is_refused_by_policy(event.id())?
+            || self.has_expired(event)?
         {
             return Ok(Display::Hidden);
         }

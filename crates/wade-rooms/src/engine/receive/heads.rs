@@ -164,6 +164,11 @@ impl Heads {
         self.states.keys().copied()
     }
 
+    /// Every event that it names, whether or not that is a head.
+    pub(crate) fn named(&self) -> impl Iterator<Item = EventIndex> {
+        self.indexes().chain(self.own.iter().copied()).chain(self.uncounted())
+    }
+
     /// How many more there may be before they are a crowd.
     pub(crate) fn vacancies(&self) -> usize {
         CROWD.saturating_sub(self.states.len())

@@ -132,6 +132,11 @@ impl Engine {
                 return Ok(false);
             }
         }
+        // State events never expire, so one that we do not have is new, however old it looks.
+        let is_wanted = event.state_key().is_some() || self.pending.needed_as(event.id()).is_some();
+        if !is_wanted && self.has_expired(event)? {
+            return Ok(false);
+        }
         self.check_for_lost_event(event)?;
         Ok(true)
     }

@@ -103,6 +103,12 @@ impl Engine {
         if let Err(why) = by_auth_events {
             tracing::debug!(event = %event.id(), "rejected by its own auth events: {why}");
             self.buffer.amend(event.index, |meta| meta.fails_auth_events = true)?;
+            // Only such an event can cite a message.
+            for &cited in &event.auth {
+                if self.buffer.event(cited)?.state_key().is_none() {
+                    self.buffer.pin(cited)?;
+                }
+            }
         }
         self.wake_waiters_of(&event)?;
         Ok(event)

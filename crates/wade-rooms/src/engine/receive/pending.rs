@@ -261,6 +261,13 @@ impl Pending {
         self.holes.insert(hole.to_owned(), request);
     }
 
+    /// Stops seeking `hole`, unless a pending event waits for it too.
+    pub(crate) fn give_up_hole(&mut self, hole: &EventId) {
+        if !self.waiters.contains_key(hole) {
+            self.stop_seeking(hole);
+        }
+    }
+
     fn stop_seeking(&mut self, id: &EventId) {
         self.missing.remove(id);
         self.keyless.remove(id);

@@ -27,6 +27,13 @@ const REACH: usize = 32;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LastSentByUser(BTreeMap<OwnedUserId, LastSent>);
 
+impl LastSentByUser {
+    /// Every event that it names.
+    pub(crate) fn named(&self) -> impl Iterator<Item = EventIndex> {
+        self.0.values().flat_map(|sent| [Some(sent.last_event), sent.exit, sent.cited_by]).flatten()
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LastSent {
     last_event: EventIndex,
@@ -51,7 +58,7 @@ impl Engine {
         let (cache, end) = (self.cache(), self.outbox.end());
         let start = OutboxIndex(end.0.saturating_sub(OUTBOX_ROWS)).max(self.outbox.floor());
         let mut last = BTreeMap::new();
-        for index in cache.store.outbox(cache.number, start..end)? {
+        for index in cache.outbox(start..end)? {
             let event = self.buffer.event(index)?;
             if event.sender().server_name() == self.identity.server_name {
                 last.insert(event.sender().to_owned(), event);

@@ -46,7 +46,8 @@ pub struct Removal {
 
 impl Removal {
     pub(crate) fn read(cache: &ReadCache, server: &ServerName) -> Result<Option<Self>> {
-        Ok(cache.store.room_field(cache.number, &Self::field(server))?)
+        let saved = cache.store.room_field::<Self>(cache.number, &Self::field(server))?;
+        saved.map(|it| Ok(Self { heads: cache.still_stored(it.heads)?, ..it })).transpose()
     }
 
     fn field(server: &ServerName) -> String {

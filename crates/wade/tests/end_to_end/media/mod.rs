@@ -80,7 +80,7 @@ pub(crate) fn noise(length: usize) -> Vec<u8> {
 }
 
 /// The bytes of all the files in a folder and below it.
-fn bytes_in(path: &Path) -> u64 {
+pub(crate) fn bytes_in(path: &Path) -> u64 {
     match fs::read_dir(path) {
         Ok(entries) => entries.map(|entry| bytes_in(&entry.unwrap().path())).sum(),
         Err(_) => path.metadata().map_or(0, |file| file.len()),

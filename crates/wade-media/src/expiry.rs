@@ -1,0 +1,22 @@
+//! Removing the files in the cache that nobody has wanted for a long time.
+
+use wade_http::Result;
+
+use crate::Media;
+
+const FILES_AT_ONCE: u64 = 256;
+
+impl Media {
+    /// Removes other servers' files and thumbnails that were last used before `time`, in milliseconds
+    /// since 1970. They are fetched or made again if anybody wants them.
+    pub async fn expire_unused_since(&self, time: u64) -> Result<()> {
+        loop {
+            let mut stale = self.0.store.read(|it| it.stalest_cached_media(FILES_AT_ONCE)).await?;
+            stale.retain(|record| record.last_used < time);
+            if stale.is_empty() {
+                return Ok(());
+            }
+            self.0.cache.remove(&stale).await?;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The task that applies the policy.
+
+use std::time::Duration;
+
+use tokio::time::{self, Instant};
+use wade_delivery::outbound::Delivery;
+use wade_limits::media::FILE_OVERHEAD;
+use wade_media::Media;
+use wade_rooms::{LogIndex, Result, Rooms, View};
+use wade_store::{Store, StreamPosition};
+
+use crate::{
+    Budget, Policy,
+    budget::{self, Holding},
+    clock::{self, Cutoff},
+    sweeper::Sweeper,
+};
+
+/// Between hiding rows and removing them, so that a request which has just found one can still read it.
+const GRACE: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_hours(1);
+
+pub struct Parts {
+    pub store: Store,
+    pub rooms: Rooms,
+    pub media: Media,
+    pub delivery: Delivery,
+}
+
+pub fn start(policy: Policy, Parts { store, rooms, media, delivery }: Parts) {
+    let sweeper = Sweeper::new(delivery);
+    let service = Service { policy, store, rooms, media, sweeper, noted: None, warned: None };
+    wade_tasks::spawn_service("retention", service.run());
+}
+
+struct Service {
+    policy: Policy,
+    store: Store,
+    rooms: Rooms,
+    media: Media,
+    sweeper: Sweeper,
+    /// The position of the last note of the time.
+    noted: Option<StreamPosition>,
+    /// When the operator was last told that the budget cannot be met.
+    warned: Option<Instant>,
+}
+
+impl Service {
+    async fn run(mut self) {
+        let mut next_step = Instant::now();
+        loop {
+            time::sleep(self.policy.pause()).await;
+            if Instant::now() >= next_step {
+                next_step = Instant::now() + self.policy.step();
+                if let Err(error) = self.apply_ages().await {
+                    tracing::warn!("what is due to expire stays for now: {error}");
+                }
+            }
+            if let Some(budget) = self.policy.budget
+                && let Err(error) = self.keep_within(budget).await
+            {
+                tracing::warn!("cannot make room within the disk budget: {error}");
+            }
+        }
+    }
+
+    async fn apply_ages(&mut self) -> Result<()> {
+        clock::note_time(&self.store, &mut self.noted).await?;
+        if let Some(age) = self.policy.remote_media_for
+            && let Err(error) = self.media.expire_unused_since(clock::ago(age)).await
+        {
+            tracing::warn!("old files stay for now: {error}");
+        }
+        if let Some(age) = self.policy.messages_for {
+            self.expire_messages(age).await?;
+        }
+        if self.erase_redacted().await? | self.sweep().await {
+            self.store.read(Store::reclaim).await?;
+        }
+        Ok(())
+    }
+
+    async fn expire_messages(&self, age: Duration) -> Result<()> {
+        let Some(cutoff) = Cutoff::at(&self.store, age).await? else { return Ok(()) };
+        let mut has_moved = false;
+        for room in self.rooms.all() {
+            let row = room.read(move |view| cutoff.row_in(view)).await?;
+            if row > room.status().horizon.shown_from {
+                room.expire_before(row, cutoff.time).await?;
+                has_moved = true;
+            }
+        }
+        if has_moved {
+            time::sleep(GRACE).await;
+        }
+        Ok(())
+    }
+
+    /// Says whether anything may have been erased.
+    async fn erase_redacted(&self) -> Result<bool> {
+        let cutoff = Cutoff::at(&self.store, self.policy.redacted_for).await?;
+        let Some(Cutoff { position, .. }) = cutoff else { return Ok(false) };
+        let due = self.store.read(move |store| store.rooms_with_erasures(position)).await?;
+        for room in due.iter().filter_map(|&number| self.rooms.numbered(number)) {
+            room.erase_redacted(position).await?;
+        }
+        Ok(!due.is_empty())
+    }
+
+    /// Says whether anything may have been removed. One room's failure does not keep the others waiting.
+    async fn sweep(&mut self) -> bool {
+        let mut has_swept = false;
+        for room in self.rooms.all() {
+            has_swept |= self.sweeper.sweep(&room).await.unwrap_or_else(|error| {
+                tracing::warn!(room = %room.id(), "expired events stay on the disk for now: {error}");
+                false
+            });
+        }
+        has_swept
+    }
+
+    async fn keep_within(&mut self, budget: Budget) -> Result<()> {
+        let mut used = self.bytes_used().await?;
+        if !budget.is_short(used) {
+            return Ok(());
+        }
+        let before = used;
+        while budget.excess(used) > 0 && self.give_up_rows(budget, used).await? {
+            self.store.read(Store::reclaim).await?;
+            used = self.bytes_used().await?;
+        }
+        let (used_mib, freed_mib) = (used >> 20, before.saturating_sub(used) >> 20);
+        if !budget.is_short(used) {
+            tracing::info!(used_mib, freed_mib, "old messages have expired for the disk budget");
+        } else if self.warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+            self.warned = Some(Instant::now());
+            tracing::warn!(used_mib, "the disk budget is short, and no more messages may expire");
+        }
+        Ok(())
+    }
+
+    /// Says whether any room could.
+    async fn give_up_rows(&mut self, budget: Budget, used: u64) -> Result<bool> {
+        // A long series of these must not leave the messages that come meanwhile without a time.
+        clock::note_time(&self.store, &mut self.noted).await?;
+        let cutoff = Cutoff::at(&self.store, budget.messages_at_least).await?;
+        let Some(cutoff) = cutoff else { return Ok(false) };
+        let (rooms, mut holdings) = (self.rooms.all(), Vec::new());
+        for room in &rooms {
+            holdings.push(room.read(move |view| holding(view, cutoff)).await?);
+        }
+        let Some((chosen, row)) = budget::choose(&holdings, budget.excess(used), used) else {
+            return Ok(false);
+        };
+        rooms[chosen].expire_before(row, cutoff.time).await?;
+        time::sleep(GRACE).await;
+        self.sweeper.sweep(&rooms[chosen]).await
+    }
+
+    async fn bytes_used(&self) -> Result<u64> {
+        let measure = |store: &Store| {
+            let media = store.media_usage()?;
+            Ok(store.bytes_in_use()? + media.bytes + media.files * FILE_OVERHEAD)
+        };
+        self.store.read(measure).await
+    }
+}
+
+fn holding(view: &View, cutoff: Cutoff) -> Result<Holding> {
+    let may_expire = view.status().is_steady && !view.status().state.is_partial();
+    let old_until = if may_expire { cutoff.row_in(view)? } else { LogIndex::MIN };
+    Ok(Holding { stretches: view.stretches()?, old_until })
+}

@@ -1,0 +1,101 @@
+//! Erasing content from the disk. Until then a redaction is only applied when its target is read.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use ruma::events::TimelineEventType::RoomServerAcl;
+use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Membership};
+use wade_store::StreamPosition;
+
+use crate::{Result, View, engine::Engine};
+
+/// What is to be erased or removed in one commit.
+pub(super) struct Edits {
+    /// It shows all that the engine has, since nothing is uncommitted at the start of a turn.
+    view: View,
+    erased: Vec<Arc<Event>>,
+    removed: BTreeMap<EventIndex, EventHash>,
+}
+
+impl Edits {
+    pub(super) fn new(engine: &Engine) -> Self {
+        let view = View::new(engine.cache().clone().into(), engine.status(), Default::default());
+        Self { view, erased: Vec::new(), removed: BTreeMap::new() }
+    }
+
+    pub(super) fn erase(&mut self, event: &Event) -> Result<()> {
+        let redacted = self.view.redacted_copy(event);
+        // A copy that came without its content would still be replaced by an intact one.
+        if redacted.size() != event.size() || self.view.body(event.index)? == Body::Redacted {
+            self.erased.push(redacted);
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove(&mut self, event: &Event) {
+        self.removed.insert(event.index, event.hash());
+    }
+}
+
+impl Engine {
+    /// Erases some of the events that were redacted by `until`, and says whether there may be more.
+    /// Call it first in a turn.
+    pub(crate) fn erase_redacted(&mut self, until: StreamPosition) -> Result<bool> {
+        // The redaction could still be withdrawn.
+        if self.join.is_partial() || self.reauth.is_under_way() {
+            return Ok(false);
+        }
+        let (cache, mut edits) = (self.cache().clone(), Edits::new(self));
+        let due = cache.store.erasures(cache.number, until, cache.tuning.sweep_rows)?;
+        for &(hash, at) in &due {
+            self.buffer.batch.remove_erasure(cache.number, hash, at);
+            let Some(target) = edits.view.find(&hash.event_id())? else { continue };
+            if edits.view.redaction_of(&target)?.is_some() {
+                if is_erasable(&target) {
+                    edits.erase(&target)?;
+                }
+            } else if self.has_pending_redaction(hash)? {
+                self.buffer.batch.add_erasure(cache.number, hash);
+            }
+        }
+        self.commit_edits(edits)?;
+        Ok(!due.is_empty())
+    }
+
+    fn has_pending_redaction(&self, target: EventHash) -> Result<bool> {
+        for redaction in self.cache().store.redactions(self.cache().number, target)? {
+            if self.pending.get(self.buffer.event(redaction)?.id()).is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// If `event` is a redaction in force, erases its target, which would otherwise show its content
+    /// again once `event` has gone. Says whether `event` may go.
+    pub(super) fn finish_redaction(&self, event: &Event, edits: &mut Edits) -> Result<bool> {
+        let cache = self.cache();
+        let target = event.is_redaction().then(|| cache.store.target_of(cache.number, event.index));
+        let target = target.transpose()?.flatten().map(|hash| edits.view.find(&hash.event_id()));
+        let Some(target) = target.transpose()?.flatten() else { return Ok(true) };
+        if edits.view.redaction_of(&target)?.is_none_or(|it| it.index != event.index) {
+            return Ok(true);
+        }
+        if is_erasable(&target) {
+            edits.erase(&target)?;
+        }
+        Ok(is_erasable(&target))
+    }
+
+    /// Commits at once, since the rest of the turn must not find what has gone.
+    pub(super) fn commit_edits(&mut self, Edits { erased, removed, .. }: Edits) -> Result<()> {
+        self.save_parts();
+        self.buffer.commit_with_removals(&erased, &removed)
+    }
+}
+
+/// We authorize events by what was sent, redacted or not, so that must stay for all to agree.
+fn is_erasable(event: &Event) -> bool {
+    let is_plain_invite = event.membership() == Some(Membership::Invite)
+        && !event.content().get().contains("third_party_invite");
+    is_plain_invite || !event.loses_rules_when_redacted() && *event.kind() != RoomServerAcl
+}

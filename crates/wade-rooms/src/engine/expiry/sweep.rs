@@ -1,0 +1,177 @@
+//! Taking expired events off the disk, some rows at a time.
+//!
+//! A state event becomes an outlier, as it is for a server that joined later. A message is removed.
+//! Whatever is still needed keeps its row, so the rows before the horizon are the list of what is to
+//! be looked at again.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use ruma::api::Direction::Forward;
+use wade_graph::{Event, EventIndex};
+use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
+
+use super::erasure::Edits;
+use crate::{
+    Result,
+    engine::{Engine, too_late_field},
+};
+
+/// How far a sweep of the log has come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Swept {
+    /// `None` once it has reached the horizon.
+    pub(crate) next: Option<LogIndex>,
+    /// The first row that it passed over because the event is still to be delivered.
+    pub(crate) first_owed: Option<LogIndex>,
+}
+
+/// The events that the engine names by their numbers.
+struct Named {
+    events: BTreeSet<EventIndex>,
+    /// The row of the oldest head at the checkpoint where a re-authorization could begin.
+    oldest_head: LogIndex,
+}
+
+impl Engine {
+    /// Our own events from `owed_from` on are left as they are. Call it first in a turn.
+    pub(crate) fn sweep_rows(&mut self, from: LogIndex, owed_from: EventIndex) -> Result<Swept> {
+        let (cache, rest) = (self.cache().clone(), from..self.horizon.shown_from);
+        let most = cache.tuning.sweep_rows;
+        let rows = cache.store.log(cache.number, rest, Forward, Display::Hidden, most)?;
+        let Some(end) = rows.last().map(|row| row.log_index.next()) else {
+            return Ok(Swept { next: None, first_owed: None });
+        };
+        let indexes = Vec::from_iter(rows.iter().map(|row| row.event));
+        let events = cache.store.events(cache.number, &cache.id, &indexes)?;
+        let (named, mut edits, mut first_owed) = (self.named()?, Edits::new(self), None);
+        for (row, event) in rows.iter().zip(events) {
+            if self.is_ours(&event) && event.index >= owed_from {
+                first_owed.get_or_insert(row.log_index);
+            } else {
+                self.sweep_row(row, event, &named, &mut edits)?;
+            }
+        }
+        self.buffer.batch.trim_index(cache.number, end);
+        self.commit_edits(edits)?;
+        Ok(Swept { next: Some(end).filter(|_| rows.len() == most), first_owed })
+    }
+
+    fn sweep_row(
+        &mut self,
+        row: &LogRow,
+        event: Event,
+        named: &Named,
+        edits: &mut Edits,
+    ) -> Result<()> {
+        let (meta, is_due) =
+            (self.buffer.meta(event.index)?, row.log_index < self.horizon.kept_from);
+        if is_due {
+            self.remove_checkpoint(row.log_index);
+        }
+        // Of an event's rows, its last decides.
+        if Some(row.log_index) != meta.log_index.max(meta.shown_early) {
+            if is_due && self.pending.get(event.id()).is_none() {
+                self.buffer.remove_log_row(row.log_index);
+            }
+            return Ok(());
+        }
+        if self.pending.get(event.id()).is_some() || !self.finish_redaction(&event, edits)? {
+            return Ok(());
+        }
+        // Re-authorization looks through these to find which head an event follows.
+        let hides_a_head =
+            (meta.is_rejected() || meta.below_join) && row.log_index > named.oldest_head;
+        let leaves = is_due
+            && !hides_a_head
+            && !self.is_named(event.index, named)
+            && (self.looks_old(&event) || meta.is_rejected());
+        if leaves {
+            self.buffer.remove_log_row(row.log_index);
+            self.take_out_of_graph(&event, meta)?;
+        }
+        match event.state_key() {
+            Some(_) => {}
+            None if leaves && meta.first_cited.is_none() => self.remove_message(event, edits),
+            None => edits.erase(&event)?,
+        }
+        Ok(())
+    }
+
+    /// Takes some events off the start of `range`, and removes the messages among them that never got
+    /// a row. Gives the rest of `range`. Call it first in a turn.
+    pub(crate) fn sweep_outliers(
+        &mut self,
+        mut range: Range<EventIndex>,
+    ) -> Result<Range<EventIndex>> {
+        let (cache, named, mut edits) = (self.cache().clone(), self.named()?, Edits::new(self));
+        for index in
+            cache.store.messages_among(cache.number, &mut range, cache.tuning.sweep_rows)?
+        {
+            let meta = self.buffer.meta(index)?;
+            if meta.log_index.or(meta.shown_early).is_some() {
+                continue;
+            }
+            let event = cache.store.event(cache.number, &cache.id, index)?;
+            if self.pending.get(event.id()).is_some() {
+                continue;
+            } else if meta.first_cited.is_some() || self.is_named(index, &named) {
+                edits.erase(&event)?;
+            } else {
+                self.take_out_of_graph(&event, meta)?;
+                self.remove_message(event, &mut edits);
+            }
+        }
+        self.commit_edits(edits)?;
+        Ok(range)
+    }
+
+    /// A verdict of rejection stays, since later events may cite the event.
+    fn take_out_of_graph(&mut self, event: &Event, meta: EventMeta) -> Result<()> {
+        self.tips.remove(event.hash());
+        self.supplied.forget(event.index);
+        self.forget_bridge(event);
+        let under_full_state = meta.under_full_state.filter(|_| meta.is_rejected());
+        self.buffer.amend(event.index, |meta| {
+            *meta =
+                EventMeta { supplied_state: None, provisional: None, under_full_state, ..*meta };
+        })
+    }
+
+    fn remove_message(&mut self, message: Event, edits: &mut Edits) {
+        let (room, is_ours) = (self.cache().number, self.is_ours(&message));
+        let batch = &mut self.buffer.batch;
+        if is_ours {
+            batch.remove_client_transaction(room, message.index);
+        }
+        if message.is_redaction() {
+            batch.remove_redaction(room, message.index);
+            batch.remove_room_field(room, &too_late_field(message.index));
+        }
+        edits.remove(&message);
+    }
+
+    fn named(&mut self) -> Result<Named> {
+        let mut events = BTreeSet::new();
+        for checkpoint in [self.horizon.kept_from, self.horizon.kept_from.max(self.log.floor())] {
+            events.extend(self.heads_before(checkpoint)?.iter().flat_map(|heads| heads.named()));
+        }
+        let mut oldest_head = LogIndex::MAX;
+        for &head in &events {
+            oldest_head =
+                self.buffer.meta(head)?.log_index.map_or(oldest_head, |it| it.min(oldest_head));
+        }
+        events.extend(self.heads.named().chain(self.last_sent.named()));
+        events.extend(self.confirmation.unconfirmed());
+        Ok(Named { events, oldest_head })
+    }
+
+    fn is_named(&self, event: EventIndex, named: &Named) -> bool {
+        named.events.contains(&event)
+            || self.forgeries.contains(&event)
+            || self.unconfirmed_auth.cited_by(event).is_some()
+    }
+
+    fn is_ours(&self, event: &Event) -> bool {
+        event.sender().server_name() == self.identity.server_name
+    }
+}

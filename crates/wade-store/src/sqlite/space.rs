@@ -1,0 +1,53 @@
+//! How much of SQLite's file is in use, and giving the rest back to the file system.
+
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use rusqlite::Connection;
+
+use crate::Result;
+
+/// Each step moves this many pages at most, and then lets a commit pass.
+const ONE_STEP: &str = "PRAGMA incremental_vacuum(512)";
+
+/// How long commits wait for readers to leave the write-ahead log. A backup may not for minutes.
+const WAIT_FOR_READERS: Duration = Duration::from_millis(50);
+/// What a connection is opened with.
+const USUAL_WAIT: Duration = Duration::from_secs(5);
+
+/// Only a file that was made so can shrink. In any other, free pages are just used again.
+pub(super) fn make_shrinkable_if_new(connection: &Connection) -> Result<()> {
+    if pragma(connection, "page_count")? == 0 {
+        connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL")?;
+    }
+    Ok(())
+}
+
+pub(super) fn bytes_in_use(connection: &Connection) -> Result<u64> {
+    let pages = pragma(connection, "page_count")?.saturating_sub(free_pages(connection)?);
+    Ok(pages * pragma(connection, "page_size")?)
+}
+
+/// Deleted content is overwritten where its page stays in use. Free pages and the write-ahead log
+/// still have it, so both are cut off.
+pub(super) fn reclaim(writer: &Mutex<Connection>) -> Result<()> {
+    let (mut writer, mut free) = (writer.lock(), u64::MAX);
+    while let left @ 1.. = free_pages(&writer)?
+        && left < std::mem::replace(&mut free, left)
+    {
+        // It frees one page for each row that is asked for.
+        writer.prepare(ONE_STEP)?.query(())?.mapped(|_| Ok(())).try_for_each(|row| row)?;
+        MutexGuard::bump(&mut writer);
+    }
+    writer.busy_timeout(WAIT_FOR_READERS)?;
+    let outcome = writer.query_one("PRAGMA wal_checkpoint(TRUNCATE)", (), |_| Ok(()));
+    Ok(writer.busy_timeout(USUAL_WAIT).and(outcome)?)
+}
+
+fn free_pages(connection: &Connection) -> Result<u64> {
+    pragma(connection, "freelist_count")
+}
+
+fn pragma(connection: &Connection, name: &str) -> Result<u64> {
+    Ok(connection.pragma_query_value(None, name, |row| row.get::<_, i64>(0))?.unsigned_abs())
+}

@@ -1,0 +1,153 @@
+//! Old messages and remote media expire, redacted content is erased, and the space comes back.
+
+use std::fs;
+
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+
+use crate::{
+    harness::{Server, Speaks, User, World, escape, eventually},
+    joining::{converge, public_room, scroll_back},
+    media::{bytes_in, download, noise, upload},
+};
+
+/// Whether `text` is anywhere in its files, or in a dump of its PostgreSQL.
+fn stores(server: &Server, text: &str) -> bool {
+    let (stored, hex) = (server.stored_text(), text.bytes().map(|byte| format!("{byte:02x}")));
+    stored.contains(text) || stored.contains(&hex.collect::<String>())
+}
+
+async fn forgets(server: &Server, text: &str) {
+    eventually(&format!("{text} is gone"), async || (!stores(server, text)).then_some(())).await;
+}
+
+async fn chat(user: &User, room: &str, count: usize, text: &str) {
+    stream::iter(0..count).map(|_| user.say(room, text)).buffer_unordered(32).count().await;
+}
+
+#[tokio::test]
+async fn redacted_content_is_erased_from_the_disk() {
+    let mut server = Server::new(&World::new());
+    server.set("retention.redacted_for", "1s").start().await;
+    let (ada, room) = public_room(&server).await;
+    let short = ada.say(&room, "zq-my-password").await;
+    let long = ada.say(&room, &"zq-a-long-secret ".repeat(2000)).await;
+    let topic = ada.set_topic(&room, "zq-a-rude-topic").await;
+    ada.say(&room, "zq-this-stays").await;
+    assert!(stores(&server, "zq-my-password"));
+
+    for (n, event) in [&short, &long, &topic].into_iter().enumerate() {
+        ada.put(&format!("/rooms/{room}/redact/{}/{n}", escape(event)), json!({})).await.ok();
+    }
+    for text in ["zq-my-password", "zq-a-long-secret", "zq-a-rude-topic"] {
+        forgets(&server, text).await;
+    }
+    server.crash_and_restart().await;
+    assert!(stores(&server, "zq-this-stays"));
+    let shown = ada.event(&room, &escape(&short)).await.ok();
+    assert_eq!(shown["unsigned"]["redacted_because"]["sender"], ada.id);
+}
+
+#[tokio::test]
+async fn messages_expire_by_age_and_neither_repair_nor_scrolling_brings_them_back() {
+    let world = World::new();
+    let ((hub, gate), mut tidy) = (world.gated(Speaks::Wade).await, Server::new(&world));
+    tidy.set("retention.messages_for", "2s").start().await;
+    let ((ada, room), bob) = (public_room(&hub).await, tidy.user("bob").await);
+    ada.say(&room, "Before the join").await;
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    let token = bob.token_now().await;
+    chat(&ada, &room, 1100, "zq-old-news").await;
+    let last = ada.say(&room, "zq-the-last").await;
+    eventually("the last has come", async || stores(&tidy, "zq-the-last").then_some(())).await;
+    forgets(&tidy, "zq-old-news").await;
+    forgets(&tidy, "zq-the-last").await;
+    bob.event(&room, &escape(&last)).await.refused(404, "M_NOT_FOUND");
+
+    // A start compares heads with the hub, which still has everything.
+    let asked = gate.requests().len();
+    tidy.stop().await;
+    tidy.unset("retention.messages_for").start().await;
+    let hello = bob.say(&room, "Still here").await;
+    ada.sees(&room, &hello).await;
+    assert_eq!(scroll_back(&bob, &room).await, ["Still here"]);
+    let is_fetch = |it: &&String| ["/event/", "missing", "backfill"].iter().any(|s| it.contains(s));
+    assert_eq!(gate.requests()[asked..].iter().find(is_fetch), None);
+
+    let timeline = &bob.sync(Some(&token)).await["rooms"]["join"][&room]["timeline"];
+    assert_eq!(
+        (&timeline["limited"], &timeline["events"][0]["event_id"]),
+        (&json!(true), &json!(hello))
+    );
+    let cleo = world.wade().await;
+    let cleo_user = cleo.user("cleo").await;
+    cleo_user.join(&room, tidy.name()).await;
+    converge(&cleo_user, &ada, &room).await;
+}
+
+#[tokio::test]
+async fn our_message_outlasts_its_age_until_a_peer_that_was_away_has_taken_it() {
+    let world = World::new();
+    let (mut hub, (mut away, _gate)) =
+        (Server::new(&world), world.gated(Speaks::PlainMatrix).await);
+    hub.set("retention.messages_for", "2s").start().await;
+    let ((ada, room), bob) = (public_room(&hub).await, away.user("bob").await);
+    bob.join(&room, hub.name()).await;
+    converge(&bob, &ada, &room).await;
+    bob.sees(&room, &ada.say(&room, "zq-delivered").await).await;
+    forgets(&hub, "zq-delivered").await;
+
+    away.kill();
+    let owed = ada.say(&room, "zq-owed").await;
+    // When a later message has gone, the first has been looked at.
+    ada.say(&ada.create_public_room().await, "zq-later").await;
+    forgets(&hub, "zq-later").await;
+    hub.crash_and_restart().await;
+    away.start().await;
+    assert_eq!(bob.sees(&room, &owed).await["content"]["body"], "zq-owed");
+    forgets(&hub, "zq-owed").await;
+}
+
+#[tokio::test]
+async fn a_disk_budget_is_met_by_the_largest_room() {
+    const BUDGET_MIB: u64 = 32;
+    let mut server = Server::new(&World::new());
+    server.set("retention.disk_budget_mib", BUDGET_MIB).set("retention.messages_at_least", "1s");
+    server.start().await;
+    let (ada, room) = public_room(&server).await;
+    let quiet = ada.create_public_room().await;
+    ada.say(&quiet, "The oldest of all").await;
+    let first = ada.say(&room, "The first").await;
+    // Random, since PostgreSQL would compress anything else.
+    let text = String::from_iter(noise(3900).iter().map(|byte| char::from(b'#' + byte % 56)));
+    chat(&ada, &room, 9000, &text).await;
+    let last = ada.say(&room, "The last").await;
+
+    server.logs("old messages have expired for the disk budget").await;
+    let is_within = async || {
+        let files = fs::read_dir(server.data_dir()).unwrap().flatten();
+        let bytes: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
+        let has_expired = ada.event(&room, &escape(&first)).await.status == 404;
+        (has_expired && bytes < BUDGET_MIB << 20).then_some(())
+    };
+    eventually("the folder is within the budget", is_within).await;
+    ada.event(&room, &escape(&last)).await.ok();
+    assert_eq!(ada.history(&quiet).await, ["The oldest of all"]);
+}
+
+#[tokio::test]
+async fn another_servers_file_expires_and_an_upload_does_not() {
+    let world = World::new();
+    let (home, mut away) = (world.wade().await, Server::new(&world));
+    away.set("retention.remote_media_for", "1s").start().await;
+    let (ada, bob) = (home.user("ada").await, away.user("bob").await);
+    let theirs = upload(&ada, "theirs", "x/y", &noise(5000)).await;
+    let ours = upload(&bob, "ours", "x/y", &noise(300)).await;
+    download(&bob, &theirs).await;
+
+    let folder = away.data_dir().join("media");
+    eventually("only the upload is left", async || (bytes_in(&folder) == 300).then_some(())).await;
+    assert_eq!(download(&bob, &ours).await.body().len(), 300);
+    assert_eq!(download(&bob, &theirs).await.body().len(), 5000);
+}
