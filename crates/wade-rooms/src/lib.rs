@@ -30,6 +30,7 @@ mod expiry;
 mod fair_list;
 mod full_state;
 mod import;
+mod in_flight;
 mod join_boundary;
 mod lag;
 mod notifier;

@@ -4,9 +4,34 @@
 //! last. With the database a millisecond away and nothing cached, as after a takeover, it would fall
 //! behind a busy room. Here the reads of many events overlap, and leave their rows in the store's cache.
 
-use wade_graph::{Graph, Pdu, Slot, Verified};
+use std::cmp::Reverse;
 
-use crate::{Result, Room, View};
+use wade_graph::{EventHash, Graph, Pdu, Slot, Verified};
+
+use crate::{Result, Room, View, engine::stored_counts};
+
+/// After a start, fills the cache with what the rooms are likely to need, the last to have changed first.
+pub(crate) async fn warm_up(mut rooms: Vec<Room>) {
+    rooms.sort_by_cached_key(|room| Reverse(room.status().position));
+    for room in rooms {
+        if let Err(error) = room.read(warm_up_one).await {
+            // Whatever is needed is read then.
+            return tracing::debug!("cannot warm the cache up: {error}");
+        }
+    }
+}
+
+fn warm_up_one(view: &View) -> Result<()> {
+    let (store, room) = (view.store(), view.number());
+    let (events, nodes) = stored_counts(store, room)?;
+    store.warm_up(room, events, nodes)?;
+    if view.status().pending > 0 {
+        let mut pending = store.pending(room)?;
+        pending.sort_by_key(|record| record.event.depth());
+        store.map_in_parallel(&pending, |record| read_for(view, &record.event))?;
+    }
+    Ok(())
+}
 
 impl Room {
     /// Gives `events` back.
@@ -23,9 +48,8 @@ impl Room {
 }
 
 fn read_for(view: &View, event: &Pdu) -> Result<()> {
-    if view.has(event.hash())? {
-        return Ok(());
-    }
+    let parents = event.prev_events().iter().filter_map(|id| EventHash::of(id));
+    parents.chain([event.hash()]).try_for_each(|hash| view.has(hash).map(drop))?;
     for id in event.auth_events() {
         let Some(cited) = view.find(id)? else { continue };
         view.meta(cited.index)?;

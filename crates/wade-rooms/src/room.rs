@@ -15,7 +15,7 @@ use wade_graph::{
     Draft, Edits, Event, EventHash, EventIndex, FullState, Listed, Prefix, RoomVersion, State,
     Trust, Verified,
 };
-use wade_store::rooms::ClientTransaction;
+use wade_store::{Store, rooms::ClientTransaction};
 
 pub use self::policy::PolicyClient;
 use self::policy::SendersTurns;
@@ -26,6 +26,7 @@ use crate::{
     Members, Result, StateIds, Status, View, blocking,
     cache::ReadCache,
     engine::{Demand, Engine, MemberBatch},
+    in_flight::InFlight,
     notifier::Notifier,
     send_gate::{self, SendBlock, SendGate},
     view::Reconciled,
@@ -45,6 +46,7 @@ pub struct Room {
     writer: Queue,
     status: watch::Receiver<Status>,
     send_gate: watch::Sender<SendGate>,
+    in_flight: Arc<InFlight>,
     policy_client: SharedPolicyClient,
     senders: SendersTurns,
     lag: Lag,
@@ -96,6 +98,7 @@ impl Room {
             cache,
             writer,
             status,
+            in_flight: Arc::default(),
             send_gate: watch::Sender::default(),
             policy_client,
             senders: SendersTurns::default(),
@@ -198,7 +201,19 @@ impl Room {
             return self.send_under_policy(draft, transaction).await;
         }
         let now = MilliSecondsSinceUnixEpoch::now;
-        self.writer.call(move |engine| engine.send(&draft, transaction, now())).await
+        let Some(transaction) = transaction.clone().filter(|_| self.cache.store.is_remote()) else {
+            return self.writer.call(move |engine| engine.send(&draft, transaction, now())).await;
+        };
+        let (claim, room) = (self.in_flight.claim(transaction).await, self.cache.number);
+        let look_up = move |store: &Store| {
+            store.event_of_transaction(room, &claim.transaction).map(|made| (claim, made))
+        };
+        let (claim, made) = self.cache.store.read(look_up).await?;
+        // The claim is a part of the outcome, so it is dropped only after the commit.
+        let send = move |engine: &mut Engine| {
+            Ok((engine.send_unless(made, &draft, claim.transaction.clone(), now())?, claim))
+        };
+        Ok(self.writer.call(send).await?.0)
     }
 
     /// Like [`Self::send`] for a state event, but only if `old` is still the one that it replaces.

@@ -66,6 +66,9 @@ impl Rooms {
             tracing::warn!("purged rooms stay until the next start: {error}");
         }
         rooms.blocking(Shared::load_the_rest).await?;
+        if rooms.0.store.is_remote() {
+            wade_tasks::spawn(crate::read_ahead::warm_up(rooms.all()));
+        }
         Ok(rooms)
     }
 

@@ -13,8 +13,8 @@ use wade_graph::{
     Body, Digest, Event, EventHash, EventIndex, Graph, GraphMut, Node, NodeId, Pdu, Standpoint,
 };
 use wade_store::{
-    Batch, StreamPosition,
-    rooms::{EventMeta, LogIndex, LogRow},
+    Batch, Store, StreamPosition,
+    rooms::{EventMeta, LogIndex, LogRow, RoomNumber},
 };
 
 use super::saved::{Part, Saved};
@@ -54,6 +54,14 @@ struct Counters {
     nodes: u64,
 }
 
+const COUNTERS_FIELD: &str = "counters";
+
+/// The ends of the numbers that a room has given to events and to state nodes.
+pub(crate) fn stored_counts(store: &Store, room: RoomNumber) -> Result<(u64, u64)> {
+    let Counters { events, nodes } = store.room_field(room, COUNTERS_FIELD)?.unwrap_or_default();
+    Ok((events.into(), nodes + 1))
+}
+
 #[derive(Default)]
 struct Uncommitted {
     ids: HashMap<EventHash, EventIndex>,
@@ -69,7 +77,7 @@ impl WriteBuffer {
     pub(super) fn load(cache: ReadCache) -> Result<Self> {
         let recent = cache.caches.recent_events();
         Ok(Self {
-            counters: Saved::load(&cache, "counters")?,
+            counters: Saved::load(&cache, COUNTERS_FIELD)?,
             cache,
             batch: Batch::default(),
             allowed: Cache::new(RECENT_SENDERS),

@@ -52,7 +52,7 @@ pub use self::{
 };
 pub(crate) use self::{
     backfill::{history::gap_field, redaction::too_late_field},
-    buffer::Demand,
+    buffer::{Demand, stored_counts},
     expiry::states::UnusedNodes,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},

@@ -3,6 +3,7 @@
 mod citers;
 mod finding;
 mod reading;
+mod warming;
 
 use crate::{Batch, Limits, Result, Store};
 

@@ -53,17 +53,25 @@ impl Store {
         numbers: &[u64],
         cache: Option<&RowCache>,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        let read = |sql, each: Vec<_>| {
-            self.database.query_each(sql, &each)?.into_iter().map(Row::read).collect()
-        };
         let Some(cache) = cache else {
-            let each = numbers.iter().map(|&number| params![room, number]);
-            return read(table.layout().get, each.collect());
+            let each = Vec::from_iter(numbers.iter().map(|&number| params![room, number]));
+            let rows = self.database.query_each(table.layout().get, &each)?;
+            return rows.into_iter().map(Row::read).collect();
         };
-        cache.blocks(table, room, numbers, |runs| {
-            let each = runs.iter().map(|it| params![room, it.start, it.end - 1, it.end - it.start]);
-            read(table.layout().forward, each.collect())
-        })
+        cache.blocks(table, room, numbers, |runs| self.runs_of_blocks(table, room, runs))
+    }
+
+    /// In one round trip.
+    pub(super) fn runs_of_blocks(
+        &self,
+        table: Table,
+        room: RoomNumber,
+        runs: &[Range<u64>],
+    ) -> Result<Vec<(u64, Vec<u8>)>> {
+        let each =
+            runs.iter().map(|run| params![room, run.start, run.end - 1, run.end - run.start]);
+        let rows = self.database.query_each(table.layout().forward, &Vec::from_iter(each))?;
+        rows.into_iter().map(Row::read).collect()
     }
 
     /// Those of `numbers` that there are.

@@ -1,5 +1,7 @@
 //! How far each sender's events have been shown.
 
+use std::collections::BTreeMap;
+
 use ruma::UserId;
 use wade_graph::Slot;
 
@@ -35,6 +37,15 @@ impl Store {
         let sql = "SELECT place, depth, time FROM speakers WHERE room = ?1 AND sender = ?2";
         let row = self.rows(sql, params![room, sender])?.pop();
         Ok(row.map(|(log_index, depth, time)| LastShown { log_index, depth, time }))
+    }
+
+    /// [`Self::last_shown`] for every sender.
+    pub fn all_last_shown(&self, room: RoomNumber) -> Result<BTreeMap<SenderKey, LastShown>> {
+        let sql = "SELECT sender, place, depth, time FROM speakers WHERE room = ?1";
+        let rows = self.rows(sql, params![room])?.into_iter();
+        Ok(rows
+            .map(|(who, log_index, depth, time)| (who, LastShown { log_index, depth, time }))
+            .collect())
     }
 }
 

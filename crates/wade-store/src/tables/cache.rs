@@ -25,8 +25,8 @@ use wade_graph::EventIndex;
 use super::{NamedTable, Table, ids::Fingerprint};
 use crate::{Result, numbers::RoomNumber};
 
-/// Enough for the hashes and verdicts of a room with 400,000 state events, and most of the events.
-const BYTES: u64 = 192 << 20;
+/// Enough for all of a room with 400,000 state events, and for what it adds in an hour or so.
+const BYTES: u64 = 320 << 20;
 
 /// A row that holds one record is read with its neighbours, as SQLite would read their page. Events
 /// that came together are shown together, and a state's nodes are written together.
@@ -46,10 +46,19 @@ enum Key {
 pub(crate) enum Query {
     /// The first few rows that a room has in a named table.
     FirstNamed(NamedTable, RoomNumber),
-    /// The first few rows of an event's citers.
-    FirstCiters(RoomNumber, EventIndex),
+    /// The rows of the citers of some neighbouring events, the first of which this is.
+    Citers(RoomNumber, EventIndex),
     /// What `event_ids` has for a fingerprint.
     Swept(Fingerprint),
+}
+
+impl Query {
+    /// How many events' citers are read together. Most have one or none.
+    pub(crate) const CITED_TOGETHER: u32 = 1024;
+
+    pub(crate) fn citers_near(room: RoomNumber, cited: EventIndex) -> Self {
+        Self::Citers(room, EventIndex(cited.0 - cited.0 % Self::CITED_TOGETHER))
+    }
 }
 
 /// One block, or none if there is no such block. For a query, whatever its asker makes of the rows.
@@ -76,10 +85,9 @@ impl RowCache {
         numbers: &[u64],
         read: impl FnOnce(&[Range<u64>]) -> Result<Vec<(u64, Vec<u8>)>>,
     ) -> Result<Vec<(u64, Vec<u8>)>> {
-        let key = |number| Key::Block(table, room, number);
         let (mut found, mut missing) = (Vec::new(), BTreeSet::new());
         for &number in numbers {
-            match self.0.get(&key(number)) {
+            match self.0.get(&Key::Block(table, room, number)) {
                 Some(rows) => found.extend(rows.first().map(|it| (number, it.clone()))),
                 None => _ = missing.insert(number),
             }
@@ -87,18 +95,38 @@ impl RowCache {
         let length = if table.layout().records_per_block == 1 { READ_TOGETHER } else { 1 };
         let starts = BTreeSet::from_iter(missing.iter().map(|number| number - number % length));
         let runs = Vec::from_iter(starts.into_iter().map(|start| start..start + length));
+        let read = self.fill(table, room, &runs, read)?;
+        found.extend(read.into_iter().filter(|(number, _)| missing.contains(number)));
+        Ok(found)
+    }
+
+    /// Reads whole runs of blocks, keeps those that were not here, and gives them all.
+    pub(crate) fn fill(
+        &self,
+        table: Table,
+        room: RoomNumber,
+        runs: &[Range<u64>],
+        read: impl FnOnce(&[Range<u64>]) -> Result<Vec<(u64, Vec<u8>)>>,
+    ) -> Result<BTreeMap<u64, Vec<u8>>> {
         // Waiting for another reader's reservation while holding some could deadlock.
-        let reserve = |number| match self.0.get_value_or_guard(&key(number), Some(Duration::ZERO)) {
-            GuardResult::Guard(entry) => Some((number, entry)),
-            GuardResult::Value(_) | GuardResult::Timeout => None,
+        let reserve = |number| {
+            let key = Key::Block(table, room, number);
+            match self.0.get_value_or_guard(&key, Some(Duration::ZERO)) {
+                GuardResult::Guard(entry) => Some((number, entry)),
+                GuardResult::Value(_) | GuardResult::Timeout => None,
+            }
         };
         let reserved = Vec::from_iter(runs.iter().cloned().flatten().filter_map(reserve));
-        let read = BTreeMap::from_iter(read(&runs)?);
+        let read = BTreeMap::from_iter(read(runs)?);
         for (number, entry) in reserved {
             _ = entry.insert(read.get(&number).cloned().into_iter().collect());
         }
-        found.extend(read.into_iter().filter(|(number, _)| missing.contains(number)));
-        Ok(found)
+        Ok(read)
+    }
+
+    /// Whether it can take more without pushing out what has really been asked for.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.0.weight() < BYTES / 4 * 3
     }
 
     /// `read` is asked if the answer is not here.

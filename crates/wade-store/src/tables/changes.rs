@@ -96,7 +96,7 @@ impl Changes {
     /// The queries whose answers change when it is flushed.
     pub(crate) fn queries(&self) -> impl Iterator<Item = Query> {
         let named = self.named.keys().map(|&(table, room, _)| Query::FirstNamed(table, room));
-        named.chain(self.citations.iter().map(|&(room, cited, _)| Query::FirstCiters(room, cited)))
+        named.chain(self.citations.iter().map(|&(room, cited, _)| Query::citers_near(room, cited)))
     }
 
     /// The hashes of the events that it adds.

@@ -36,6 +36,9 @@ pub(crate) struct SenderOrder {
     skips: Saved<Option<Skips>>,
     /// Each sender's latest event among the rows that are not yet flushed. Read on first use.
     unflushed: Option<LastShownBySender>,
+    /// A copy of what is on disk, if that is across a network. After a gap nearly every event of the
+    /// backlog is looked up there. It is read on first use after each flush.
+    flushed: Option<LastShownBySender>,
     /// The last event signed for each of our users in this participation, since the room was loaded.
     signed: BTreeMap<SenderKey, EventHash>,
 }
@@ -44,7 +47,12 @@ type LastShownBySender = BTreeMap<SenderKey, LastShown>;
 
 impl SenderOrder {
     pub(crate) fn load(cache: &ReadCache) -> Result<Self> {
-        Ok(Self { skips: Saved::load(cache, "skips")?, unflushed: None, signed: BTreeMap::new() })
+        Ok(Self {
+            skips: Saved::load(cache, "skips")?,
+            unflushed: None,
+            flushed: None,
+            signed: BTreeMap::new(),
+        })
     }
 }
 
@@ -106,7 +114,7 @@ impl Engine {
         let sender = SenderKey::of(event.sender());
         let shown = match self.unflushed(skips)?.get(&sender) {
             Some(&shown) => Some(shown),
-            None => self.cache().store.last_shown(self.cache().number, sender)?,
+            None => self.flushed(sender)?,
         };
         Ok(shown.filter(|shown| shown.depth > event.depth()))
     }
@@ -135,6 +143,7 @@ impl Engine {
             let past = (skips.latest, skips.deepest);
             self.buffer.batch.set_last_shown_unless_past(room, sender, shown, past);
         }
+        self.sender_order.flushed = None;
         *self.sender_order.skips = Some(Skips { flushed_until: end, ..skips });
     }
 
@@ -149,6 +158,16 @@ impl Engine {
         }
         *self.sender_order.skips = Some(Skips { flushed_until: start, ..skips });
         Ok(())
+    }
+
+    fn flushed(&mut self, sender: SenderKey) -> Result<Option<LastShown>> {
+        let ReadCache { store, number, .. } = &self.buffer.cache;
+        if !store.is_remote() {
+            return Ok(store.last_shown(*number, sender)?);
+        }
+        let all =
+            self.sender_order.flushed.take().map_or_else(|| store.all_last_shown(*number), Ok)?;
+        Ok(self.sender_order.flushed.insert(all).get(&sender).copied())
     }
 
     fn unflushed(&mut self, skips: Skips) -> Result<&mut LastShownBySender> {

@@ -93,6 +93,21 @@ impl Engine {
         self.send_built(event, transaction)
     }
 
+    /// [`Self::send`] for a caller who knows what the transaction has `made` so far.
+    pub(crate) fn send_unless(
+        &mut self,
+        made: Option<EventIndex>,
+        draft: &Draft,
+        transaction: ClientTransaction,
+        now: MilliSecondsSinceUnixEpoch,
+    ) -> Result<OwnedEventId> {
+        if let Some(made) = made {
+            return Ok(self.buffer.event(made)?.id().to_owned());
+        }
+        let event = self.build(draft, now)?;
+        self.send_built(event, Some(transaction))
+    }
+
     /// The event that a transaction made, if it has been seen before.
     pub(crate) fn made_by(
         &self,
