@@ -51,6 +51,12 @@ pub trait Transaction {
     /// call, or from the commit.
     fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()>;
 
+    /// Runs `INSERT ... VALUES (...)` for each list of parameters, which a backend may make cheaper.
+    /// No two of the rows may have the same key.
+    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+        each.iter().try_for_each(|params| self.execute(sql, params))
+    }
+
     /// Waits for the queued statements, and returns the first error among them.
     fn wait(&mut self) -> Result<()> {
         Ok(())

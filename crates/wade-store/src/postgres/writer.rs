@@ -5,11 +5,11 @@
 //! that row next, a successor or this process on a new connection, knows that all earlier
 //! transactions have ended, and reads which was the last to commit.
 
-use std::{mem, thread, time::Duration};
+use std::{borrow::Cow, mem, thread, time::Duration};
 
 use super::{
     connection::{Connection, Rows},
-    dialect::translate,
+    dialect::{translate, with_rows},
     lease::Lease,
 };
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 
 /// Bounds the memory of the statements that wait to be sent.
 const MAX_QUEUED: usize = 1024;
+
+/// A statement costs both sides several times as much as one more row in it.
+const ROWS_PER_INSERT: usize = 64;
 
 /// How often the database is asked about a commit whose answer was lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -85,7 +88,7 @@ impl Writer {
         let mut open = Open { lease: &self.lease, connection, queued: Vec::new() };
         work(&mut open)?;
         // After an error that `work` has ignored, a `COMMIT` alone would roll back and say nothing.
-        open.queued.extend([("SELECT", Vec::new()), ("COMMIT", Vec::new())]);
+        open.queued.extend(["SELECT", "COMMIT"].map(|sql| (sql.into(), Vec::new())));
         match open.wait() {
             Ok(()) => self.connection = Some(open.connection),
             Err(error) => {
@@ -132,21 +135,36 @@ impl Writer {
 pub(super) struct Open<'a> {
     pub(super) lease: &'a Lease,
     pub(super) connection: Connection,
-    queued: Vec<(&'static str, Vec<Value>)>,
+    queued: Vec<(Cow<'static, str>, Vec<Value>)>,
 }
 
 impl Open<'_> {
+    fn queue(&mut self, sql: Cow<'static, str>, params: Vec<Value>) -> Result<()> {
+        self.queued.push((sql, params));
+        if self.queued.len() < MAX_QUEUED { Ok(()) } else { self.wait() }
+    }
+
     fn send_queued(&mut self) -> Result<Rows> {
         let queued = mem::take(&mut self.queued);
-        let statements = Vec::from_iter(queued.iter().map(|(sql, params)| (*sql, &**params)));
+        let statements = Vec::from_iter(queued.iter().map(|(sql, params)| (&**sql, &**params)));
         self.lease.run(self.connection.run(&statements))
     }
 }
 
 impl Transaction for Open<'_> {
     fn execute(&mut self, sql: &'static str, params: &[Value]) -> Result<()> {
-        self.queued.push((sql, params.to_vec()));
-        if self.queued.len() < MAX_QUEUED { Ok(()) } else { self.wait() }
+        self.queue(sql.into(), params.to_vec())
+    }
+
+    fn insert_each(&mut self, sql: &'static str, each: &[Vec<Value>]) -> Result<()> {
+        let (groups, rest) = each.as_chunks::<ROWS_PER_INSERT>();
+        if let Some([first, ..]) = groups.first() {
+            let sql = with_rows(sql, first.len(), ROWS_PER_INSERT);
+            for rows in groups {
+                self.queue(sql.clone().into(), rows.concat())?;
+            }
+        }
+        rest.iter().try_for_each(|params| self.execute(sql, params))
     }
 
     fn wait(&mut self) -> Result<()> {
@@ -154,7 +172,7 @@ impl Transaction for Open<'_> {
     }
 
     fn query(&mut self, sql: &'static str, params: &[Value]) -> Result<Rows> {
-        self.queued.push((sql, params.to_vec()));
+        self.queued.push((sql.into(), params.to_vec()));
         self.send_queued()
     }
 
@@ -162,7 +180,7 @@ impl Transaction for Open<'_> {
         if each.is_empty() {
             return Ok(Vec::new());
         }
-        self.queued.extend(each.iter().map(|params| (sql, params.clone())));
+        self.queued.extend(each.iter().map(|params| (sql.into(), params.clone())));
         self.send_queued()
     }
 

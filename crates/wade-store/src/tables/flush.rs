@@ -39,16 +39,18 @@ pub(super) fn flush(
             let (room, number, block): (RoomNumber, u64, Vec<u8>) = Row::read(row)?;
             old_blocks.insert((room, number), block);
         }
+        let mut rows = Vec::new();
         for records in blocks {
             let (_, room, number) = block_of(records[0].0);
             let records = records.iter().map(|&((.., number), record)| (number, record));
             let block = updated_block(layout, number, old_blocks.remove(&(room, number)), records)?;
             match &block {
-                Some(block) => to.execute(layout.put, &params![room, number, block.as_slice()])?,
+                Some(block) => rows.push(params![room, number, block.as_slice()]),
                 None => to.execute(layout.remove, &params![room, number])?,
             }
             written((table, room, number, block));
         }
+        to.insert_each(layout.put, &rows)?;
     }
 
     for ((table, room, name), record) in older.named.iter().chain(&newer.named) {
@@ -63,13 +65,12 @@ pub(super) fn flush(
 
     let citations = Vec::from_iter(older.citations.union(&newer.citations).copied());
     let by_cited = citations.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
-    for row in by_cited.flat_map(|citations| citations.chunks(CITERS_PER_ROW)) {
+    let rows = by_cited.flat_map(|citations| citations.chunks(CITERS_PER_ROW)).map(|row| {
         let (room, cited, last) = row[row.len() - 1];
         let steps_back = Vec::from_iter(row.windows(2).rev().map(|pair| pair[1].2.0 - pair[0].2.0));
-        let params = params![room.key(cited.0), last, Packed(steps_back)];
-        to.execute("INSERT INTO citers VALUES (?1, ?2, ?3)", &params)?;
-    }
-    Ok(())
+        params![room.key(cited.0), last, Packed(steps_back)]
+    });
+    to.insert_each("INSERT INTO citers VALUES (?1, ?2, ?3)", &Vec::from_iter(rows))
 }
 
 /// `None` removes a record, and a block that is left without any.

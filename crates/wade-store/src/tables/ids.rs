@@ -112,10 +112,11 @@ impl Ids {
         };
         let mut ahead = self.entries.range((sweep.from, RoomNumber(0), EventIndex(0))..).copied();
         let entries = Vec::from_iter(ahead.by_ref().take(count));
-        for &(fingerprint, room, index) in &entries {
-            let sql = "INSERT INTO event_ids VALUES (?1, ?2) ON CONFLICT DO NOTHING";
-            to.execute(sql, &[i64::from(fingerprint).into(), room.key(index.0).into()])?;
-        }
+        let row = |&(fingerprint, room, index): &Entry| {
+            params![i64::from(fingerprint), room.key(index.0)]
+        };
+        let sql = "INSERT INTO event_ids VALUES (?1, ?2) ON CONFLICT DO NOTHING";
+        to.insert_each(sql, &Vec::from_iter(entries.iter().map(row)))?;
         let next = ahead.next().map(|(fingerprint, ..)| fingerprint);
         for (&room, &events) in sweep.ends.iter().filter(|_| next.is_none()) {
             let sql = "INSERT INTO swept VALUES (?1, ?2) ON CONFLICT (room) DO UPDATE SET events = excluded.events";
