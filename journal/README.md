@@ -19,6 +19,7 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [SQLite behind portable SQL](the-store.md)
 - [The same store on PostgreSQL](two-databases.md)
 - [Which process may write](right-to-write.md)
+- [Expiry makes a server a later joiner](retention.md)
 - [After an old or empty disk](lost-disks.md)
 
 ## Rooms and partial state

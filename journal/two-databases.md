@@ -33,7 +33,7 @@ Times for the start and the sync are medians of three, for 500 small rooms with 
 | first sync after a start | 21,061 | 14.9 s | 0.18 s | 9,014 | 7.1 s | 0.41 s |
 | the same sync again | 8,530 | 6.0 s | 0.09 s | 2,004 | 1.5 s | 0.14 s |
 
-In these runs the sync still visited its rooms one after the other, without `map_in_parallel`. It is far from the aim of 1.5 times SQLite's time.
+In these runs the sync still visited its rooms one after the other, without `map_in_parallel`.
 
 Joining a room of 30,000 members and 400 servers at 50 messages a second, two runs each ("store: overlap and spare round trips to PostgreSQL"):
 
@@ -45,6 +45,53 @@ Joining a room of 30,000 members and 400 servers at 50 messages a second, two ru
 The full-size `lone-join` is too much for three cores, so it gives no comparison: the joiner on PostgreSQL spoke after 3.7 s and had full state after 135 s,
 and the one on SQLite was stopped without it after 270 s. `wade migrate` copied and verified 62,000 rows in 0.65 s.
 
+### A first sync
+
+The rooms of a sync now overlap, a room's transaction IDs are read together, and a missing event or node is read with its 15 neighbours, as SQLite
+would read their page. That left 2 round trips for each room, or about 8 after a start. On a quiet machine of 8 cores, 0.64 ms away:
+
+| 500 rooms | SQLite | PostgreSQL | times |
+|---|---|---|---|
+| on a server that has been running, one run | 0.166 s | 0.239 s | 1.44 |
+| just after a start, median of five | 0.214 s | 0.354 s | 1.65 |
+| the same sync again | 0.097 s | 0.125 s | 1.29 |
+
+### A takeover
+
+On one machine the scenario `failover` passed. On six it failed twice, because there the database is 1.5 to 3 ms away. A room has one writer, so
+each read that it makes for an event is a ceiling: at 2.5 ms, one read for each event is all that 300 events a second allow. A takeover starts with
+an empty cache *and* a backlog. The writer fell behind, clients retried, and the next fault found more waiting than the last, until the room's quota for
+pending events was full.
+
+A proxy that adds the delay showed the same on one machine, and the trace of round trips named the reads:
+
+| the writer waited for | now |
+|---|---|
+| a new sender's member event, its hash, its verdict and its path in the state: about eight reads | They are read before the events are queued, for many events at once. |
+| old records all over the room, for the events that were pending at the crash and for resolving forks | A start reads each room in bulk, newest first, while the cache has room. |
+| the citers of an event, and the index of event IDs, which were not cached | They are cached, and a flush replaces what it changes. |
+| the last event shown of each sender, after a gap | The writer reads that table whole. |
+| whether a client's transaction is new, for each retry too | The request asks, while it has that transaction to itself. |
+
+| on three loaded cores | before | after |
+|---|---|---|
+| 1.5 ms away, a cold start: a message is visible everywhere, median | 20.8 s | 0.05 s, with the first and third rows alone |
+| 2.6 ms away, four kills in a minute: a join among them | not in five minutes | 2.9 s |
+
+My wrong guess was that the first row would be enough. I had tried it against a cold start, and not against a cold start with a backlog.
+
+### The ceiling of one process
+
+256 clients that each send as fast as they are answered, for 15 s, to a server on four quiet cores, with PostgreSQL on two others and 0.65 ms away:
+
+| sends a second, and cores used | SQLite | PostgreSQL |
+|---|---|---|
+| in one room | 7,313 on 1.5 | 993 on 0.4 |
+| in 64 rooms | 3,561 on 1.9 | 961 on 0.7 |
+| in 64 rooms, while all of them sync | 3,255 on 2.3 | 1,248 on 1.1 |
+
+That was before transaction IDs were looked up outside the writer. The process was mostly waiting, so more processes would not have helped.
+
 ## What failed
 
 - **Pipelining alone** ("store: run on PostgreSQL, with a standby that takes over and a verified migration"). The writer of a joined room reads the hash, the
@@ -55,6 +102,6 @@ and the one on SQLite was stopped without it after 270 s. `wade migrate` copied 
 
 ## Whether it still stands
 
-Yes. The cache may take 192 MiB, and only on PostgreSQL. After a takeover it is empty, so a busy room again pays about three round trips for each sender's first message;
-that has not been measured. Batching the look-ups for a whole group of incoming events is the next step, and comes before spreading rooms or syncs over processes.
-The ceiling of one active process has not been measured either.
+Yes. The cache may take 320 MiB, and only on PostgreSQL. A room whose state does not fit in it, or is scattered through a long history, gains less from
+the reading in bulk, and that has not been measured. In `lone-join` on a quiet machine, a joiner on PostgreSQL 0.8 ms away spoke after 2.25 s and had full state after 98.9 s,
+where one on SQLite took 1.83 and 34.2 s. That was before a flush inserted 64 rows with each statement.

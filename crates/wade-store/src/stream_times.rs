@@ -22,3 +22,29 @@ impl Batch {
         self.push_at_position("INSERT INTO stream_times VALUES (?2, ?1)", params![now]);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::TestDatabase;
+
+    #[test]
+    fn a_clock_that_was_once_wrong_neither_hastens_nor_stops_expiry() {
+        for database in TestDatabase::of_each_kind() {
+            let store = database.open();
+            let [first, _, _, fourth] = [100, 200, 1, 300].map(|time| record(&store, time));
+            assert_eq!(store.position_at(50, 400).unwrap(), None);
+            assert_eq!(store.position_at(150, 400).unwrap(), Some(first));
+
+            let [_, last] = [9000, 400].map(|time| record(&store, time));
+            assert_eq!(store.position_at(350, 500).unwrap(), Some(fourth));
+            assert_eq!(store.position_at(450, 500).unwrap(), Some(last));
+        }
+    }
+
+    fn record(store: &Store, time: u64) -> StreamPosition {
+        let mut batch = Batch::default();
+        batch.record_time(time);
+        store.commit_blocking(batch).expect("it is saved")
+    }
+}

@@ -97,6 +97,14 @@ fn what_is_read_does_not_depend_on_filings_sweeps_or_restarts() {
             for _ in 0..[3, 3, 3, 80][rng.random_range(0..4)] {
                 models[which].change(ROOMS[which], &mut batch, rng);
             }
+            // Whole blocks go, and parts of others.
+            if rng.random_bool(0.1) {
+                let first = rng.random_range(0..200);
+                for number in first..first + 70 {
+                    batch.changes.remove(Table::Log, ROOMS[which], number);
+                    models[which].log.remove(&number);
+                }
+            }
             // The cache must not go on saying so.
             let newest = *models[which].hashes.last().unwrap();
             assert_eq!(store.index_of(ROOMS[which], newest).unwrap(), None);

@@ -91,7 +91,7 @@ impl Engine {
         }
         match event.state_key() {
             Some(_) => {}
-            None if leaves && meta.first_cited.is_none() => self.remove_message(event, edits),
+            None if leaves && meta.first_cited.is_none() => self.remove_message(event, edits)?,
             None => edits.erase(&event)?,
         }
         Ok(())
@@ -118,7 +118,7 @@ impl Engine {
                 edits.erase(&event)?;
             } else {
                 self.take_out_of_graph(&event, meta)?;
-                self.remove_message(event, &mut edits);
+                self.remove_message(event, &mut edits)?;
             }
         }
         self.commit_edits(edits)?;
@@ -137,7 +137,7 @@ impl Engine {
         })
     }
 
-    fn remove_message(&mut self, message: Event, edits: &mut Edits) {
+    fn remove_message(&mut self, message: Event, edits: &mut Edits) -> Result<()> {
         let (room, is_ours) = (self.cache().number, self.is_ours(&message));
         let batch = &mut self.buffer.batch;
         if is_ours {
@@ -148,6 +148,7 @@ impl Engine {
             batch.remove_room_field(room, &too_late_field(message.index));
         }
         edits.remove(&message);
+        self.forget_refusal(message.id())
     }
 
     fn named(&mut self) -> Result<Named> {

@@ -63,6 +63,14 @@ impl Engine {
         outcome
     }
 
+    /// `event` has expired.
+    pub(crate) fn forget_refusal(&mut self, event: &EventId) -> Result<()> {
+        if self.is_refused_by_policy(event)? {
+            self.buffer.batch.remove_room_field(self.buffer.cache.number, &refused_field(event));
+        }
+        Ok(())
+    }
+
     pub(crate) fn is_refused_by_policy(&self, event: &EventId) -> Result<bool> {
         let ReadCache { store, number, .. } = self.cache();
         Ok(self.policy.is_set

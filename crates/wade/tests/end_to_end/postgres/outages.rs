@@ -116,3 +116,19 @@ async fn a_server_name_that_no_index_can_hold_does_not_fail_a_rooms_commit() {
     bob.join(&room, hub.name()).await;
     ada.sees(&room, &bob.say(&room, "Hello").await).await;
 }
+
+#[tokio::test]
+async fn a_transaction_that_is_sent_many_times_at_once_makes_one_event() {
+    let server = World::on_postgres().wade().await;
+    let ada = server.user("ada").await;
+    let room = ada.create_public_room().await;
+    let path = format!("/rooms/{room}/send/m.room.message/again");
+    let send = |_| ada.put(&path, serde_json::json!({ "msgtype": "m.text", "body": "Once" }));
+    let answers = futures_util::future::join_all((0..20).map(send)).await;
+
+    let ids = std::collections::HashSet::<_>::from_iter(
+        answers.into_iter().map(|it| it.text("event_id")),
+    );
+    assert_eq!(ids.len(), 1);
+    assert_eq!(ada.history(&room).await, ["Once"]);
+}
