@@ -5,7 +5,9 @@ use ruma::{MilliSecondsSinceUnixEpoch, api::Direction::Forward};
 use wade_graph::EventIndex;
 use wade_store::StreamPosition;
 
-use crate::{Display, Horizon, LogIndex, OutboxIndex, Result, Room, View, engine::UnusedNodes};
+use crate::{
+    Display, Horizon, LogIndex, OutboxIndex, Result, Room, View, unused_nodes::UnusedNodes,
+};
 
 /// How far [`Room::sweep`] has come. With a new one it looks at everything before the horizon again.
 #[derive(Clone, Copy, Debug, Default)]

@@ -29,12 +29,14 @@ mod error;
 mod expiry;
 mod fair_list;
 mod full_state;
+mod horizon;
 mod import;
 mod in_flight;
 mod join_boundary;
 mod lag;
 mod notifier;
 mod read_ahead;
+mod redactions;
 mod room;
 mod rooms;
 mod scratch;
@@ -47,6 +49,7 @@ mod tests;
 mod tests;
 mod tuning;
 mod unproven;
+mod unused_nodes;
 mod view;
 mod writer;
 
@@ -59,11 +62,12 @@ pub use self::tests::play_random_room;
 pub use self::{
     destinations::Destinations,
     engine::{
-        Arrival, Authenticity, Backfilled, Gap, History, Horizon, KeySearch, MemberBatch, Members,
-        Removal, Stop, is_dummy,
+        Arrival, Authenticity, Backfilled, Gap, History, KeySearch, MemberBatch, Members, Removal,
+        Stop, is_dummy,
     },
     error::{Error, PolicyRefusal, Result},
     expiry::Sweep,
+    horizon::Horizon,
     import::{Import, Imported},
     join_boundary::JoinBoundary,
     lag::Lag,

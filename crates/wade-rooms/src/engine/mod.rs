@@ -43,23 +43,21 @@ use self::{
         rejoin::LastSentByUser, removals::Removals,
     },
 };
-pub use self::{
-    backfill::history::{Backfilled, Gap, History, Stop},
-    expiry::horizon::Horizon,
-    partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
-    receive::{intake::Arrival, pending::KeySearch},
-    send::{merge::is_dummy, removals::Removal},
-};
 pub(crate) use self::{
-    backfill::{history::gap_field, redaction::too_late_field},
+    backfill::history::gap_field,
     buffer::{Demand, stored_counts},
-    expiry::states::UnusedNodes,
     loader::Loader,
     partial_state::supplied_state::{SUPPLIED_FIELD, SuppliedAt},
     receive::resolve::MergeJob,
     send::{local::create_event, merge::moderators_in, removals::has_left_by_itself},
 };
-use crate::{CatchingUp, Forgeries, Result, Status, Unproven, cache::ReadCache};
+pub use self::{
+    backfill::history::{Backfilled, Gap, History, Stop},
+    partial_state::{forgery::Authenticity, gather::MemberBatch, join::Members},
+    receive::{intake::Arrival, pending::KeySearch},
+    send::{merge::is_dummy, removals::Removal},
+};
+use crate::{CatchingUp, Forgeries, Horizon, Result, Status, Unproven, cache::ReadCache};
 
 pub(crate) struct Engine {
     version: RoomVersion,

@@ -14,7 +14,7 @@ use super::{
     random,
     server::Server,
 };
-use crate::{Display, LogIndex, engine::UnusedNodes};
+use crate::{Display, LogIndex, unused_nodes::UnusedNodes};
 
 const NOTHING_OWED: EventIndex = EventIndex(u32::MAX);
 
@@ -97,11 +97,10 @@ fn expire_at_random(case: &Case) {
     for mut rng in case.steps(90) {
         let id = match rng.random_bool(0.5) {
             true => random::grow(&mut model, &mut rng, 0),
-            false => model.add_after(
-                message(FOUNDER, "chat"),
-                &model.order[model.order.len() - 1..].to_vec(),
-                &[],
-            ),
+            false => {
+                let last = Vec::from_iter(model.order.last().cloned());
+                model.add_after(message(FOUNDER, "chat"), &last, &[])
+            }
         };
         match rng.random_range(0..10) {
             0 => {}

@@ -207,10 +207,6 @@ impl View {
         Ok(stretches)
     }
 
-    pub(crate) fn body(&self, event: EventIndex) -> Result<Body> {
-        self.cache.body(event)
-    }
-
     /// A stored event, whatever its standing.
     pub fn find(&self, id: &EventId) -> Result<Option<Arc<Event>>> {
         self.cache.find(id)?.map(|index| self.event(index)).transpose()

@@ -46,7 +46,7 @@ pub(super) fn flush(
             let block = updated_block(layout, number, old_blocks.remove(&(room, number)), records)?;
             match &block {
                 Some(block) => rows.push(params![room, number, block.as_slice()]),
-                None => to.execute(layout.remove, &params![room, number])?,
+                None => to.execute(layout.remove, &[room.into(), number.into()])?,
             }
             written((table, room, number, block));
         }

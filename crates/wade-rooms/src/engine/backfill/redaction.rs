@@ -15,12 +15,8 @@ use wade_graph::{AuthEvents, Event, EventIndex, Graph, Slot, State};
 use crate::{
     Result,
     engine::{Engine, buffer::WriteBuffer},
+    redactions::too_late_field,
 };
-
-/// The name of the saved field that says whether a redaction came after its sender lost the power.
-pub(crate) fn too_late_field(redaction: EventIndex) -> String {
-    format!("too late {}", redaction.0)
-}
 
 /// A power-level event, or the time before the first.
 pub(super) type Levels = Option<EventIndex>;

@@ -6,26 +6,25 @@ use ruma::events::TimelineEventType::RoomServerAcl;
 use wade_graph::{Body, Event, EventHash, EventIndex, Graph, Membership};
 use wade_store::StreamPosition;
 
-use crate::{Result, View, engine::Engine};
+use crate::{Result, cache::ReadCache, engine::Engine};
 
 /// What is to be erased or removed in one commit.
 pub(super) struct Edits {
-    /// It shows all that the engine has, since nothing is uncommitted at the start of a turn.
-    view: View,
+    /// It has all that the engine has, since nothing is uncommitted at the start of a turn.
+    cache: ReadCache,
     erased: Vec<Arc<Event>>,
     removed: BTreeMap<EventIndex, EventHash>,
 }
 
 impl Edits {
     pub(super) fn new(engine: &Engine) -> Self {
-        let view = View::new(engine.cache().clone().into(), engine.status(), Default::default());
-        Self { view, erased: Vec::new(), removed: BTreeMap::new() }
+        Self { cache: engine.cache().clone(), erased: Vec::new(), removed: BTreeMap::new() }
     }
 
     pub(super) fn erase(&mut self, event: &Event) -> Result<()> {
-        let redacted = self.view.redacted_copy(event);
+        let redacted = self.cache.redacted_copy(event);
         // A copy that came without its content would still be replaced by an intact one.
-        if redacted.size() != event.size() || self.view.body(event.index)? == Body::Redacted {
+        if redacted.size() != event.size() || self.cache.body(event.index)? == Body::Redacted {
             self.erased.push(redacted);
         }
         Ok(())
@@ -48,8 +47,8 @@ impl Engine {
         let due = cache.store.erasures(cache.number, until, cache.tuning.sweep_rows)?;
         for &(hash, at) in &due {
             self.buffer.batch.remove_erasure(cache.number, hash, at);
-            let Some(target) = edits.view.find(&hash.event_id())? else { continue };
-            if edits.view.redaction_of(&target)?.is_some() {
+            let Some(target) = stored(&edits.cache, hash)? else { continue };
+            if edits.cache.redaction_of(&target)?.is_some() {
                 if is_erasable(&target) {
                     edits.erase(&target)?;
                 }
@@ -75,9 +74,9 @@ impl Engine {
     pub(super) fn finish_redaction(&self, event: &Event, edits: &mut Edits) -> Result<bool> {
         let cache = self.cache();
         let target = event.is_redaction().then(|| cache.store.target_of(cache.number, event.index));
-        let target = target.transpose()?.flatten().map(|hash| edits.view.find(&hash.event_id()));
+        let target = target.transpose()?.flatten().map(|hash| stored(&edits.cache, hash));
         let Some(target) = target.transpose()?.flatten() else { return Ok(true) };
-        if edits.view.redaction_of(&target)?.is_none_or(|it| it.index != event.index) {
+        if edits.cache.redaction_of(&target)?.is_none_or(|it| it.index != event.index) {
             return Ok(true);
         }
         if is_erasable(&target) {
@@ -91,6 +90,10 @@ impl Engine {
         self.save_parts();
         self.buffer.commit_with_removals(&erased, &removed)
     }
+}
+
+fn stored(cache: &ReadCache, hash: EventHash) -> Result<Option<Arc<Event>>> {
+    cache.store.index_of(cache.number, hash)?.map(|index| cache.event(index)).transpose()
 }
 
 /// We authorize events by what was sent, redacted or not, so that must stay for all to agree.

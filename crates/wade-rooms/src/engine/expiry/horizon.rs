@@ -1,7 +1,6 @@
-//! How much of the log has expired, and how an expired event is known if a peer brings it again.
+//! Moving the horizon, and how an expired event is known if a peer brings it again.
 
 use ruma::MilliSecondsSinceUnixEpoch;
-use serde::{Deserialize, Serialize};
 use wade_graph::{EventHash, Graph, Pdu};
 use wade_store::rooms::LogIndex;
 
@@ -9,24 +8,6 @@ use crate::{Result, engine::Engine};
 
 /// An event that is dated further ahead than this would otherwise be kept until that date.
 const PLAUSIBLE_SKEW_MS: u64 = 24 * 3_600_000;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Horizon {
-    /// No earlier row is shown, and its message loses its content.
-    pub shown_from: LogIndex,
-    /// Earlier rows leave the graph too. It is the last checkpoint before `shown_from`, since
-    /// re-authorization can begin only at a checkpoint.
-    pub kept_from: LogIndex,
-    /// All that has expired was received before this time, by our clock.
-    received_before: u64,
-}
-
-impl Horizon {
-    /// Whether the history before a participation would be expired if it were fetched.
-    pub(crate) fn closes_gap(self, participation: u32) -> bool {
-        LogIndex::start_of(participation) <= self.shown_from
-    }
-}
 
 impl Engine {
     /// See [`crate::Room::expire_before`].

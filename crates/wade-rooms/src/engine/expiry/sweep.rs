@@ -11,10 +11,7 @@ use wade_graph::{Event, EventIndex};
 use wade_store::rooms::{Display, EventMeta, LogIndex, LogRow};
 
 use super::erasure::Edits;
-use crate::{
-    Result,
-    engine::{Engine, too_late_field},
-};
+use crate::{Result, engine::Engine, redactions::too_late_field};
 
 /// How far a sweep of the log has come.
 #[derive(Clone, Copy, Debug)]
