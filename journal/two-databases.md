@@ -90,7 +90,13 @@ My wrong guess was that the first row would be enough. I had tried it against a 
 | in 64 rooms | 3,561 on 1.9 | 961 on 0.7 |
 | in 64 rooms, while all of them sync | 3,255 on 2.3 | 1,248 on 1.1 |
 
-That was before transaction IDs were looked up outside the writer. The process was mostly waiting, so more processes would not have helped.
+The process was mostly waiting, for two things that have changed since. One room waited for the look-up of each transaction ID: without it, three
+loaded cores sent 2,615 a second. Many rooms waited for each other: their writers queued for the turn to commit even when another's commit had taken their batch, and
+then each committed the one batch that had come meanwhile. There were 4,291 commits for 4,600 sends. Now one thread waits for the turn, and the rest for
+their outcomes, which gave 1,829 commits for 11,200 sends in a debug build. The table has not been measured again.
+
+Rooms do not need spreading over processes next: one process takes three times the Riverbend peak even by that table, without filling two cores.
+Syncs, whose cost grows with the users, would be the first to need it.
 
 ## What failed
 

@@ -27,7 +27,7 @@ type Outcome = Result<StreamPosition>;
 
 pub(crate) struct Committer {
     database: Arc<dyn Database>,
-    waiting: Mutex<Vec<(Batch, oneshot::Sender<Outcome>)>>,
+    waiting: Mutex<Waiting>,
     /// Held from before a transaction until `memory` has followed it.
     turn: Mutex<Turn>,
     /// `None` after a failure, since a failed commit may yet be on disk.
@@ -36,6 +36,13 @@ pub(crate) struct Committer {
     durable: AtomicU64,
     pub(crate) targets: Targets,
     pub(crate) change_index: ChangeIndex,
+}
+
+#[derive(Default)]
+struct Waiting {
+    batches: Vec<(Batch, oneshot::Sender<Outcome>)>,
+    /// Whether a thread is already waiting for the turn in order to commit them.
+    has_thread: bool,
 }
 
 struct Turn {
@@ -74,14 +81,24 @@ impl Committer {
     pub(crate) fn enqueue(&self, batch: Batch) -> (oneshot::Receiver<Outcome>, bool) {
         batch.targets.iter().for_each(|&target| self.targets.add(target));
         let ((reply, outcome), mut waiting) = (oneshot::channel(), self.waiting.lock());
-        waiting.push((batch, reply));
-        (outcome, waiting.len() == 1)
+        waiting.batches.push((batch, reply));
+        (outcome, waiting.batches.len() == 1)
+    }
+
+    /// [`Self::flush`], unless another thread is about to. Threads that all waited for the turn would
+    /// still be waiting when their batches were on disk, and would then commit one new batch each.
+    pub(crate) fn flush_unless_another_will(&self, limits: Limits) {
+        let is_another = std::mem::replace(&mut self.waiting.lock().has_thread, true);
+        if !is_another {
+            self.flush(limits);
+        }
     }
 
     /// Returns once all that was enqueued before has its outcome.
     pub(crate) fn flush(&self, limits: Limits) {
         let mut turn = self.turn.lock();
-        let (batches, replies): (Vec<_>, Vec<_>) = self.waiting.lock().drain(..).unzip();
+        let waiting = std::mem::take(&mut *self.waiting.lock());
+        let (batches, replies): (Vec<_>, Vec<_>) = waiting.batches.into_iter().unzip();
         if batches.is_empty() {
             return;
         }

@@ -128,9 +128,9 @@ impl Store {
 
     /// [`Self::commit`] for threads that may block.
     pub fn commit_blocking(&self, batch: Batch) -> Result<StreamPosition> {
-        let (mut outcome, _) = self.committer.enqueue(batch);
-        self.committer.flush(self.limits);
-        outcome.try_recv().map_err(stopped)?
+        let (outcome, _) = self.committer.enqueue(batch);
+        self.committer.flush_unless_another_will(self.limits);
+        futures_executor::block_on(tokio::task::unconstrained(outcome)).map_err(stopped)?
     }
 
     /// See [`Database::bytes_in_use`].

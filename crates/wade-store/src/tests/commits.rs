@@ -40,6 +40,29 @@ async fn a_conflict_undoes_its_own_batch_and_no_other() {
 }
 
 #[test]
+fn every_one_of_many_threads_that_commit_at_once_gets_its_own_outcome() {
+    for database in TestDatabase::of_each_kind() {
+        let store = &database.open();
+        std::thread::scope(|scope| {
+            for thread in 0..16 {
+                scope.spawn(move || {
+                    for room in thread * 10 + 1..thread * 10 + 11 {
+                        assert!(
+                            store.commit_blocking(adding(room, room)).unwrap() <= store.position()
+                        );
+                        assert_eq!(store.room_field(RoomNumber(room), "note").unwrap(), Some(room));
+                        assert!(matches!(
+                            store.commit_blocking(adding(room, 0)),
+                            Err(Error::Conflict)
+                        ));
+                    }
+                });
+            }
+        });
+    }
+}
+
+#[test]
 fn positions_go_on_after_a_restart() {
     for database in TestDatabase::of_each_kind() {
         let before = database.open().commit_blocking(adding(1, 1)).unwrap();
