@@ -80,3 +80,4 @@ Many figures are single runs on an overloaded machine, and say so. Where a rival
 - [The lab](the-lab.md)
 - [The checker](the-checker.md)
 - [The simulator](the-simulator.md)
+- [Checking from outside](checking-from-outside.md)
