@@ -75,3 +75,5 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | the same | A peer's 401 was kept from clients, but not the error code that goes with it. | `another_server_cannot_tell_our_users_that_their_sessions_have_ended` | |
 | the same | Notifications took every row after a user's join for visible, and a late event from before it is not. | `a_message_from_before_a_users_join_does_not_notify_them_by_arriving_after_it` | |
 | the same | The ACL did not apply to a room's policy server. | `a_policy_server_that_the_acl_shuts_out_is_shown_nothing_more` | |
+| an audit on real machines | A restored server told a user who had since left that their join was done, from a state that it knew to be old. | `a_restored_server_does_not_tell_a_user_who_has_since_left_that_they_are_joined` | |
+| the same | A server whose old state listed no peers declared itself caught up while its own lost events were still waiting for their parents. | `nothing_is_signed_while_a_lost_event_that_has_come_back_waits_for_its_parents` | |

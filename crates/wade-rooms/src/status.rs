@@ -161,4 +161,7 @@ impl Tips {
 pub struct CatchingUp {
     /// How many of our own events have come back so far.
     pub(crate) own_events_found: u32,
+    /// The deepest of those, with its depth. Our next event must descend from it.
+    #[serde(default)]
+    pub latest_found: Option<(u64, EventHash)>,
 }

@@ -53,7 +53,11 @@ impl Memberships {
         let mut content = self.introduction(user, None).await?;
         // We sign the event, so an authoriser that the client named would pass for our word.
         content.extend(own_content.into_iter().filter(|(name, _)| name != AUTHORISER));
-        let room = self.rooms.caught_up(id).await.filter(|room| room.status().is_live());
+        let room = self.rooms.caught_up(id).await;
+        if let Some(room) = &room {
+            self.patience.until_caught_up(room).await?;
+        }
+        let room = room.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
         match record.as_ref().map(|record| record.membership) {
             Some(Membership::Join) => return Ok(()),
@@ -99,6 +103,7 @@ impl Memberships {
     /// Also rejects an invite or takes back a knock.
     pub async fn leave(&self, id: &RoomId, user: &UserId, reason: Option<String>) -> Result<()> {
         if let Some(room) = self.rooms.caught_up(id).await {
+            self.patience.until_caught_up(&room).await?;
             self.patience.recognize(&room, user).await?;
         }
         let record = self.record(id, user).await?.ok_or_else(not_in_room)?;

@@ -101,16 +101,26 @@ impl Patience {
                 Ok(room.send(draft, transaction).await?)
             }
             Err(Error::CatchingUp) => {
-                let caught_up = room.until(|status| status.catching_up.is_none());
-                timeout(self.0, caught_up).await.map_err(|_| Error::CatchingUp)?;
+                self.until_caught_up(room).await?;
                 Ok(room.send(draft, transaction).await?)
             }
             sent => Ok(sent?),
         }
     }
 
+    /// A room that knows that it has lost events signs nothing, and cannot say either that a
+    /// request would change nothing (ruling 13).
+    pub(super) async fn until_caught_up(self, room: &Room) -> Result<()> {
+        if room.status().catching_up.is_some() {
+            let caught_up = room.until(|status| status.catching_up.is_none());
+            timeout(self.0, caught_up).await.map_err(|_| Error::CatchingUp)?;
+        }
+        Ok(())
+    }
+
     /// State requests carry no transaction ID, so a repeat is known by changing nothing.
     pub(super) async fn set_state(self, room: &Room, draft: Draft) -> Result<OwnedEventId> {
+        self.until_caught_up(room).await?;
         match room.read(|view| already_set(view, &draft).map(|id| (id, draft))).await? {
             (Some(event_id), _) => Ok(event_id),
             (None, draft) => {

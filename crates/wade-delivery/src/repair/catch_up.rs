@@ -20,7 +20,7 @@ use tokio::{
 };
 use wade_protocol::heads;
 use wade_resync::failure::Failure;
-use wade_rooms::{Error, Result, Room, Rooms};
+use wade_rooms::{CatchingUp, Error, HeadStatus, Result, Room, Rooms};
 use wade_store::Store;
 use wade_tasks::spawn;
 
@@ -118,6 +118,9 @@ impl CatchUp {
         let (began, mut was_level_with_some) = (Instant::now(), false);
         while let Some(as_of) = room.status().catching_up {
             let timeout = (began.elapsed() / 4).clamp(SHORTEST_TIMEOUT, LONGEST_TIMEOUT);
+            // The peers that our old state lists may not be those that have the event, and its
+            // ancestors may bring others. But those may be lost too, so this wait has an end.
+            let is_following = began.elapsed() >= FETCH_TIMEOUT || is_in_graph(&room, as_of).await;
             let level =
                 self.attempt(&room, timeout, &Notify::new()).await.unwrap_or(LevelWith::Nobody);
             // A peer whose heads we cannot get may be slow, and gets another chance. But it may
@@ -125,7 +128,7 @@ impl CatchUp {
             let is_enough =
                 level == LevelWith::All || level == LevelWith::Some && was_level_with_some;
             was_level_with_some |= level == LevelWith::Some;
-            if !is_enough || room.end_catching_up(as_of).await.is_err() {
+            if !(is_enough && is_following) || room.end_catching_up(as_of).await.is_err() {
                 time::sleep(timeout).await;
             }
         }
@@ -168,6 +171,13 @@ impl CatchUp {
             _ => LevelWith::All,
         })
     }
+}
+
+/// Whether the latest of our lost events that has come back is in the graph, if any has.
+async fn is_in_graph(room: &Room, catching_up: CatchingUp) -> bool {
+    let Some((_, event)) = catching_up.latest_found else { return true };
+    let status = room.read(move |view| view.head_status(&event.event_id())).await;
+    status.is_ok_and(|status| !matches!(status, HeadStatus::Lacking))
 }
 
 async fn ask_for_heads(

@@ -22,7 +22,10 @@ impl Engine {
                 let room = event.room_id();
                 tracing::warn!(%room, "we have lost events, and sign none until we have caught up");
             }
-            self.catching_up.get_or_insert_default().own_events_found += 1;
+            let catching_up = self.catching_up.get_or_insert_default();
+            catching_up.own_events_found += 1;
+            catching_up.latest_found =
+                catching_up.latest_found.max(Some((event.depth(), event.hash())));
         }
         Ok(())
     }

@@ -3,14 +3,14 @@
 use std::fs;
 
 use super::{copy_disk, go_back_to};
-use crate::harness::{Gate, Server, Speaks, User, World, eventually};
+use crate::{harness::{Gate, Server, Speaks, User, World, eventually}, joining::has_membership};
 
 const BEHIND: &str = "ORG.RIVERBENDCOMMONS.CATCHING_UP";
 
 /// Bob, whose server refuses at once what it would otherwise wait for, is in a room of Ada's.
 struct Scene {
     world: World,
-    _hub: Server,
+    hub: Server,
     gate: Gate,
     home: Server,
     room: String,
@@ -27,7 +27,7 @@ impl Scene {
         bob.join(&room, hub.name()).await;
         bob.state(&room).await;
         home.set("rooms.partial_state_wait_s", 0);
-        Self { world, _hub: hub, gate, home, room, ada, bob }
+        Self { world, hub, gate, home, room, ada, bob }
     }
 
     /// Returns the IDs of the two messages.
@@ -110,4 +110,40 @@ async fn a_restored_room_without_other_servers_has_nobody_to_wait_for() {
     scene.restore().await;
 
     scene.bob.say(&own, "Just me").await;
+}
+
+#[tokio::test]
+async fn a_restored_server_does_not_tell_a_user_who_has_since_left_that_they_are_joined() {
+    let mut scene = Scene::new(Speaks::Wade).await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    scene.bob.leave(&scene.room).await;
+    has_membership(&scene.ada, &scene.room, &scene.bob, "leave").await;
+    scene.gate.shut_out(scene.home.name());
+    go_back_to(&copy, &mut scene.home).await;
+    scene.home.kill();
+    assert!(scene.home.command("restored").output().unwrap().status.success());
+    scene.home.start().await;
+
+    scene.bob.try_join(&scene.room, scene.hub.name()).await.refused(503, BEHIND);
+}
+
+/// By its old state the room has no other server, so there is nobody to ask for heads.
+#[tokio::test]
+async fn nothing_is_signed_while_a_lost_event_that_has_come_back_waits_for_its_parents() {
+    let mut scene = Scene::new(Speaks::PlainMatrix).await;
+    scene.room = scene.bob.create_public_room().await;
+    let copy = copy_disk(&scene.world, &mut scene.home).await;
+    scene.ada.join(&scene.room, scene.home.name()).await;
+    scene.ada.state(&scene.room).await;
+    let [one, _] = scene.say_one_and_two().await;
+    scene.gate.hold("/get_missing_events/");
+    scene.gate.hold(&one[1..]);
+    go_back_to(&copy, &mut scene.home).await;
+    scene.ada.send(&scene.room, "org.example.nudge", serde_json::json!({})).await;
+    scene.home.logs("we have lost events").await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    scene.is_refused().await;
+
+    scene.goes_on_in_order().await;
 }
