@@ -77,3 +77,4 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | the same | The ACL did not apply to a room's policy server. | `a_policy_server_that_the_acl_shuts_out_is_shown_nothing_more` | |
 | an audit on real machines | A restored server told a user who had since left that their join was done, from a state that it knew to be old. | `a_restored_server_does_not_tell_a_user_who_has_since_left_that_they_are_joined` | |
 | the same | A server whose old state listed no peers declared itself caught up while its own lost events were still waiting for their parents. | `nothing_is_signed_while_a_lost_event_that_has_come_back_waits_for_its_parents` | |
+| random graphs | Once a child was woken only by its last parent, one that was listed as waiting for a parent already in the graph was never woken. | `any_gaps_and_any_lies_about_them_leave_no_trace_once_they_are_filled` | |

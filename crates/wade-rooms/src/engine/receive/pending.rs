@@ -322,7 +322,9 @@ impl Pending {
     fn wake_unless_held_up(&mut self, child: &EventId) {
         let Some(waiting) = self.get(child).filter(|waiting| !waiting.is_ready) else { return };
         let holds_it_up = |parent: &OwnedEventId| {
-            self.waiters.get(parent).is_some_and(|waiters| waiters.contains(child))
+            // A child may also be listed as waiting for a parent that is in the graph already.
+            (self.events.contains_key(parent) || self.missing.contains_key(parent))
+                && self.waiters.get(parent).is_some_and(|waiters| waiters.contains(child))
                 && (waiting.is_waiting_for_state || !self.may_be_passed(parent))
         };
         if !waiting.event.prev_events().iter().any(holds_it_up) {
