@@ -62,6 +62,6 @@ These are single runs in a small room. A large server adds its start-up time.
 Yes. Its costs are one round trip for each commit, and 3 s for a lone process that restarts after a crash. Its one assumption about time is that
 a paused machine's monotonic or wall clock shows the pause. If neither does, the process can give stale answers until its next renewal, half a second later, and still cannot write.
 
-The scenario `failover` has since run on six machines, with the full-size room at 300 messages a second and a database 1.5 to 3 ms away. Over 15 faults the server saved again
-3.4 to 5.4 s after its active process was lost. Over five losses of the primary with its disk, a replica was promoted after 7.3 to 7.8 s, and the server saved again after 13.6 to 13.9 s.
-That run [found that the writer fell behind](two-databases.md#a-takeover).
+The scenario `failover` has since run on six machines, with the full-size room at 300 messages a second and a database 1.5 to 3 ms away. Two runs
+[found that the writer fell behind](two-databases.md#a-takeover). In the third, the server saved again 3.3 to 4.4 s after each of 15 losses of its active process. After each of five
+losses of the primary with its disk, a replica was promoted in 7.6 to 7.9 s, and the server saved again in 13.3 to 13.9 s.

@@ -110,4 +110,5 @@ Syncs, whose cost grows with the users, would be the first to need it.
 
 Yes. The cache may take 320 MiB, and only on PostgreSQL. A room whose state does not fit in it, or is scattered through a long history, gains less from
 the reading in bulk, and that has not been measured. In `lone-join` on a quiet machine, a joiner on PostgreSQL 0.8 ms away spoke after 2.25 s and had full state after 98.9 s,
-where one on SQLite took 1.83 and 34.2 s. That was before a flush inserted 64 rows with each statement.
+where one on SQLite took 1.83 and 34.2 s. Since then a flush inserts 64 rows with each statement. On a loaded machine, 0.6 ms away and with
+no delay between the servers, one run each then gave 0.30 and 47.2 s against 0.21 and 29.2 s. So full state takes 1.6 times as long, and the aim was 1.5.
