@@ -23,7 +23,7 @@ use crate::{
     lookups::Lookups,
     profile::Profiles,
     rate_limit::Limiters,
-    rooms::{Aliases, Memberships, Patience, Successors, search::Searches},
+    rooms::{Aliases, Memberships, StateWait, Successors, search::Searches},
     settings::Settings,
     sync::{EncryptionSync, SentMembersCache, Sources, sliding},
 };
@@ -61,7 +61,7 @@ services! {
     nonces: Arc<Nonces>,
     notifications: Notifications,
     password_stage: PasswordStage,
-    patience: Patience,
+    state_wait: StateWait,
     poller: Poller,
     presence: Presence,
     profiles: Profiles,
@@ -102,7 +102,7 @@ impl Services {
             edu_handlers,
             ..
         } = features;
-        let (us, patience) = (&settings.server_name, Patience(settings.partial_state_wait));
+        let (us, state_wait) = (&settings.server_name, StateWait(settings.partial_state_wait));
         let accounts = Accounts::new(us.clone(), store.clone());
         let lookups = Lookups::new(remote.clone());
         let limiters = Arc::new(Limiters::new(settings.rate_limits));
@@ -149,10 +149,10 @@ impl Services {
                 rooms.clone(),
                 remote.clone(),
                 lookups.clone(),
-                patience,
+                state_wait,
             ),
             nonces: Arc::default(),
-            patience,
+            state_wait,
             notifications,
             poller,
             presence,

@@ -22,7 +22,7 @@ use wade_http::{Json, MatrixError, Result};
 use wade_rooms::{Room, Rooms};
 use wade_store::{Batch, Store, aliases::Alias};
 
-use super::{Patience, find, not_in_room};
+use super::{StateWait, find, not_in_room};
 use crate::{
     lookups::{Enquirer, Lookups},
     session::Session,
@@ -222,13 +222,13 @@ pub(crate) async fn get(
 }
 
 pub(crate) async fn create(
-    (aliases, rooms, patience): (Aliases, Rooms, Patience),
+    (aliases, rooms, state_wait): (Aliases, Rooms, StateWait),
     session: Session,
     request: create::Request,
 ) -> Result<create::Response> {
     let taken = || MatrixError::new(StatusCode::CONFLICT, ErrorCode::Unknown, "The alias is taken");
     let claim = aliases.claim(&request.room_alias).await?.ok_or_else(taken)?;
-    patience.find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?;
     claim.give_to(&request.room_id, &session.user_id).await?;
     Ok(create::Response::new())
 }

@@ -15,7 +15,7 @@ use wade_index::{Indexer, Reader};
 use wade_limits::reading::{BACKFILLS, PAGE_EVENTS};
 use wade_rooms::{Display, Error, LogEntry, LogIndex, Room, Rooms, View};
 
-use super::{Patience, no_such_event, not_in_room, require_access};
+use super::{StateWait, no_such_event, not_in_room, require_access};
 use crate::{
     reading::{ClientEvent, Context, Listing, Scan, Token, Viewer, stream},
     session::Session,
@@ -81,17 +81,17 @@ struct Response {
 }
 
 pub(crate) async fn context(
-    (rooms, remote, patience, indexer): (Rooms, Remote, Patience, Indexer),
+    (rooms, remote, state_wait, indexer): (Rooms, Remote, StateWait, Indexer),
     session: Session,
     Request { room_id, event_id, limit, filter, .. }: Request,
 ) -> Result<JsonStream> {
-    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let hash = EventHash::of(&event_id).ok_or_else(no_such_event)?;
     backfill_to(&remote, &room, &event_id).await?;
     let is_lazy = !filter.lazy_load_options.is_disabled();
     if !is_lazy {
-        patience.full_state(&room).await?;
+        state_wait.full_state(&room).await?;
     }
     indexer.catch_up(&room).await;
 

@@ -8,17 +8,17 @@ use wade_index::{Indexer, dates};
 use wade_limits::reading::BACKFILLS;
 use wade_rooms::Rooms;
 
-use super::{Patience, require_access};
+use super::{StateWait, require_access};
 use crate::{reading::Viewer, session::Session};
 
 /// If the date lies in history that we have not fetched, we fetch some, so that the client can then
 /// show the event. If that does not reach it, other servers are asked.
 pub(crate) async fn nearest_event(
-    (rooms, remote, patience, indexer): (Rooms, Remote, Patience, Indexer),
+    (rooms, remote, state_wait, indexer): (Rooms, Remote, StateWait, Indexer),
     session: Session,
     Request { room_id, ts, dir, .. }: Request,
 ) -> Result<Response> {
-    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
     require_access(&room, &session).await?;
     let time = ts.get().into();
     let gap = || room.read(move |view| dates::gap_around(view, time));

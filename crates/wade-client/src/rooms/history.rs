@@ -14,7 +14,7 @@ use wade_index::Indexer;
 use wade_rooms::{Display, LogEntry, LogIndex, Room, Rooms};
 use wade_store::{Moment, Store};
 
-use super::{Patience, no_such_event, not_in_room};
+use super::{StateWait, no_such_event, not_in_room};
 use crate::{
     reading::{ClientEvent, Context, Listing, Page, Scan, Token, Viewer, stream},
     session::Session,
@@ -62,7 +62,7 @@ struct Messages {
 }
 
 pub(crate) async fn messages(
-    (store, rooms, remote, patience, indexer): (Store, Rooms, Remote, Patience, Indexer),
+    (store, rooms, remote, state_wait, indexer): (Store, Rooms, Remote, StateWait, Indexer),
     session: Session,
     incoming: Incoming,
 ) -> Result<JsonStream> {
@@ -70,7 +70,7 @@ pub(crate) async fn messages(
     let request: messages::Request = incoming.with_default_param("dir", "f")?.parse()?;
     let from = Token::parse(request.from.as_deref(), &store)?;
     let (to, direction) = (Token::parse(request.to.as_deref(), &store)?, request.dir);
-    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     let (viewer, range) = room
         .read(move |view| -> Result<_> {
             let viewer = Viewer::new(view, session)?;

@@ -14,7 +14,7 @@ use wade_http::{MatrixError, Result};
 use wade_rooms::{MembershipRecord, Room, Rooms, View};
 use wade_store::{Batch, Store, accounts::Profile};
 
-use super::{Patience, not_in_room, texts};
+use super::{StateWait, not_in_room, texts};
 use crate::lookups::{Enquirer, Lookups};
 
 /// An invite is sent without the invitee's profile if their server takes longer to give it.
@@ -29,7 +29,7 @@ pub struct Memberships {
     rooms: Rooms,
     remote: Remote,
     lookups: Lookups,
-    patience: Patience,
+    state_wait: StateWait,
 }
 
 impl Memberships {
@@ -38,9 +38,9 @@ impl Memberships {
         rooms: Rooms,
         remote: Remote,
         lookups: Lookups,
-        patience: Patience,
+        state_wait: StateWait,
     ) -> Self {
-        Self { store, rooms, remote, lookups, patience }
+        Self { store, rooms, remote, lookups, state_wait }
     }
 
     pub(super) async fn join(
@@ -55,7 +55,7 @@ impl Memberships {
         content.extend(own_content.into_iter().filter(|(name, _)| name != AUTHORISER));
         let room = self.rooms.caught_up(id).await;
         if let Some(room) = &room {
-            self.patience.until_caught_up(room).await?;
+            self.state_wait.until_caught_up(room).await?;
         }
         let room = room.filter(|room| room.status().is_live());
         let record = self.record(id, user).await?;
@@ -76,7 +76,7 @@ impl Memberships {
                 Ok(word) => {
                     content.extend(word);
                     let join = Draft::membership(user, user, Membership::Join, content);
-                    return self.patience.send(&room, join, None).await.map(drop);
+                    return self.state_wait.send(&room, join, None).await.map(drop);
                 }
                 Err(refusal) if !may_be_granted_elsewhere(&refusal) => return Err(refusal),
                 Err(_) => via.extend(room.read(servers_with_power).await?),
@@ -97,14 +97,14 @@ impl Memberships {
             return Ok(self.remote.knock(id, user, &via, content).await?);
         };
         let knock = Draft::membership(user, user, Membership::Knock, content);
-        self.patience.send(&room, knock, None).await.map(drop)
+        self.state_wait.send(&room, knock, None).await.map(drop)
     }
 
     /// Also rejects an invite or takes back a knock.
     pub async fn leave(&self, id: &RoomId, user: &UserId, reason: Option<String>) -> Result<()> {
         if let Some(room) = self.rooms.caught_up(id).await {
-            self.patience.until_caught_up(&room).await?;
-            self.patience.recognize(&room, user).await?;
+            self.state_wait.until_caught_up(&room).await?;
+            self.state_wait.recognize(&room, user).await?;
         }
         let record = self.record(id, user).await?.ok_or_else(not_in_room)?;
         let content = texts([("reason", reason)]);
@@ -117,7 +117,7 @@ impl Memberships {
         };
         let Some(room) = room else { return Ok(self.remote.leave(id, user, &[], content).await?) };
         let leave = Draft::membership(user, user, Membership::Leave, content);
-        self.patience.send(&room, leave, None).await.map(drop)
+        self.state_wait.send(&room, leave, None).await.map(drop)
     }
 
     /// Leaves each of the user's rooms, and ends their invites and knocks.
@@ -157,8 +157,8 @@ impl Memberships {
         from: &[Membership],
         reason: Option<String>,
     ) -> Result<()> {
-        let room = self.patience.find_joined(&self.rooms, id, sender).await?;
-        let entry = self.patience.lookup(&room, Slot::member(target)).await?;
+        let room = self.state_wait.find_joined(&self.rooms, id, sender).await?;
+        let entry = self.state_wait.lookup(&room, Slot::member(target)).await?;
         let current = entry.and_then(|entry| entry.membership).unwrap_or(Membership::Leave);
         if !from.contains(&current) {
             let why = format!("The user's membership is `{}`", current.as_str());
@@ -166,13 +166,13 @@ impl Memberships {
         }
         let content = texts([("reason", reason)]);
         let removal = Draft::membership(sender, target, Membership::Leave, content);
-        self.patience.send(&room, removal, None).await.map(drop)
+        self.state_wait.send(&room, removal, None).await.map(drop)
     }
 
     /// Sends any member event into a room that one of our users is in.
     pub(super) async fn set(&self, room: &Room, mut draft: Draft) -> Result<OwnedEventId> {
         if !is_resident(room) {
-            self.patience.require_joined(room, &draft.sender).await?;
+            self.state_wait.require_joined(room, &draft.sender).await?;
         }
         // We sign the event, so this would pass for our word.
         draft.content.remove(AUTHORISER);
@@ -180,10 +180,10 @@ impl Memberships {
         let target = target.ok_or_else(|| MatrixError::bad_json("That is not a user ID"))?;
         let is_invite = draft.content.get("membership").and_then(|m| m.as_str()) == Some("invite");
         if !is_invite || target.server_name() == draft.sender.server_name() {
-            return self.patience.set_state(room, draft).await;
+            return self.state_wait.set_state(room, draft).await;
         }
         // The invite must cite the target's membership, which may have been omitted.
-        self.patience.lookup(room, Slot::member(target)).await?;
+        self.state_wait.lookup(room, Slot::member(target)).await?;
         Ok(self.remote.invite(room, draft).await?)
     }
 

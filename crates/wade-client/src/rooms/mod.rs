@@ -7,12 +7,12 @@ pub(crate) mod dates;
 pub(crate) mod history;
 pub(crate) mod members;
 mod memberships;
-mod patience;
 pub(crate) mod preview;
 pub(crate) mod relations;
 pub(crate) mod search;
 pub(crate) mod send;
 pub(crate) mod state;
+mod state_wait;
 mod successors;
 pub(crate) mod upgrade;
 
@@ -25,7 +25,7 @@ use wade_limits::reading;
 use wade_rooms::{Room, Rooms, View};
 
 pub use self::memberships::Memberships;
-pub(crate) use self::{aliases::Aliases, patience::Patience, successors::Successors};
+pub(crate) use self::{aliases::Aliases, state_wait::StateWait, successors::Successors};
 use crate::{reading::Viewer, session::Session};
 
 /// JSON parsers give up at about 128 levels, and an answer wraps content in several more.

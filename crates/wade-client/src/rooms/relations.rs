@@ -25,7 +25,7 @@ use wade_index::{
 use wade_rooms::{ClientTransaction, LogIndex, Room, Rooms};
 use wade_store::Store;
 
-use super::{Patience, no_such_event, not_in_room, page_size};
+use super::{StateWait, no_such_event, not_in_room, page_size};
 use crate::{
     reading::{ClientEvent, Context, Token, Viewer},
     session::Session,
@@ -33,7 +33,7 @@ use crate::{
 
 const DEFAULT_LIMIT: usize = 20;
 
-type Parts = (Store, Rooms, Patience, Indexer);
+type Parts = (Store, Rooms, StateWait, Indexer);
 
 #[derive(Serialize)]
 pub(crate) struct Chunk {
@@ -106,14 +106,14 @@ pub(crate) async fn by_both_types(
 }
 
 async fn children(
-    (store, rooms, patience, indexer): Parts,
+    (store, rooms, state_wait, indexer): Parts,
     session: Session,
     request: Request,
 ) -> Result<Json<Chunk>> {
     let Request { room_id, event_id, rel_type, event_type, from, to, dir, limit, recurse } =
         request;
     let (from, to) = (Token::parse(from.as_deref(), &store)?, Token::parse(to.as_deref(), &store)?);
-    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
     indexer.catch_up(&room).await;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;
@@ -142,7 +142,7 @@ async fn children(
 }
 
 pub(crate) async fn threads(
-    (store, rooms, patience, indexer): Parts,
+    (store, rooms, state_wait, indexer): Parts,
     session: Session,
     request: get_threads::Request,
 ) -> Result<Json<Chunk>> {
@@ -152,7 +152,7 @@ pub(crate) async fn threads(
         _ => return Err(MatrixError::invalid_param("`include` must be `all` or `participated`")),
     };
     let from = Token::parse(request.from.as_deref(), &store)?;
-    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     indexer.catch_up(&room).await;
     room.read(move |view| {
         let viewer = Viewer::new(view, session)?;

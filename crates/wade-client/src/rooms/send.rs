@@ -14,11 +14,11 @@ use wade_http::{MatrixError, Result};
 use wade_index::Indexer;
 use wade_rooms::{ClientTransaction, Room, Rooms, View};
 
-use super::{Aliases, Memberships, Patience, content_from, find, relations, texts};
+use super::{Aliases, Memberships, StateWait, content_from, find, relations, texts};
 use crate::{session::Session, suspension};
 
 pub(crate) async fn send_message(
-    (rooms, patience, remote, indexer): (Rooms, Patience, Remote, Indexer),
+    (rooms, state_wait, remote, indexer): (Rooms, StateWait, Remote, Indexer),
     session: Session,
     request: send_message::Request,
 ) -> Result<send_message::Response> {
@@ -28,13 +28,14 @@ pub(crate) async fn send_message(
         Draft { sender: session.user_id.clone(), kind: kind.into(), state_key: None, content };
     // A client with messages queued may not wait for the answer to its join, and would drop them.
     remote.arrival_in(&request.room_id).await;
-    let room = patience.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
+    let room =
+        state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     relations::check_new(&indexer, &room, session, &draft, &transaction).await?;
-    Ok(send_message::Response::new(send(patience, &room, draft, transaction).await?))
+    Ok(send_message::Response::new(send(state_wait, &room, draft, transaction).await?))
 }
 
 pub(crate) async fn redact(
-    (rooms, patience): (Rooms, Patience),
+    (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: redact::Request,
 ) -> Result<redact::Response> {
@@ -51,13 +52,13 @@ pub(crate) async fn redact(
         state_key: None,
         content: texts([("redacts", Some(request.event_id.into())), ("reason", request.reason)]),
     };
-    Ok(redact::Response::new(send(patience, &room, draft, transaction).await?))
+    Ok(redact::Response::new(send(state_wait, &room, draft, transaction).await?))
 }
 
 pub(crate) async fn send_state(
-    (rooms, patience, remote, aliases, memberships): (
+    (rooms, state_wait, remote, aliases, memberships): (
         Rooms,
-        Patience,
+        StateWait,
         Remote,
         Aliases,
         Memberships,
@@ -71,7 +72,8 @@ pub(crate) async fn send_state(
         state_key: Some(request.state_key),
         content: content_from(request.body.json())?,
     };
-    let room = patience.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
+    let room =
+        state_wait.find_for_sender((&rooms, &remote), &request.room_id, &draft.sender).await?;
     check_state_kind(&draft.kind)?;
     if draft.kind == TimelineEventType::RoomCanonicalAlias {
         aliases.check_canonical(&room, &draft).await?;
@@ -79,11 +81,11 @@ pub(crate) async fn send_state(
     Ok(send_state::Response::new(match draft.kind {
         TimelineEventType::RoomMember => memberships.set(&room, draft).await?,
         TimelineEventType::RoomPowerLevels => {
-            patience.require_joined(&room, &draft.sender).await?;
+            state_wait.require_joined(&room, &draft.sender).await?;
             let draft = room.read(|view| check_levels(view, &draft).map(|()| draft)).await?;
-            patience.set_state(&room, draft).await?
+            state_wait.set_state(&room, draft).await?
         }
-        _ => patience.set_state(&room, draft).await?,
+        _ => state_wait.set_state(&room, draft).await?,
     }))
 }
 
@@ -116,7 +118,7 @@ fn transaction(session: &Session, scope: String, id: OwnedTransactionId) -> Clie
 }
 
 async fn send(
-    patience: Patience,
+    state_wait: StateWait,
     room: &Room,
     mut draft: Draft,
     transaction: ClientTransaction,
@@ -124,7 +126,7 @@ async fn send(
     if draft.kind == TimelineEventType::RoomRedaction {
         draft = room.read(|view| check_redaction(view, &draft).map(|()| draft)).await?;
     }
-    patience.send(room, draft, Some(transaction)).await
+    state_wait.send(room, draft, Some(transaction)).await
 }
 
 /// Other servers apply any redaction of ours to any of our users' events, so only we can stop

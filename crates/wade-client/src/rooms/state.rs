@@ -17,22 +17,22 @@ use wade_http::{JsonStream, MatrixError, Result};
 use wade_rooms::{Display, Error, LogIndex, Mark, Room, Rooms, View};
 use wade_store::Store;
 
-use super::{Patience, not_in_room};
+use super::{StateWait, not_in_room};
 use crate::{
     reading::{Context, JoinedMembers, Listing, Token, Viewer, stream},
     session::Session,
 };
 
 pub(crate) async fn get_one(
-    (rooms, patience): (Rooms, Patience),
+    (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: get_one::Request,
 ) -> Result<get_one::Response> {
-    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
+    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
     let slot = Slot::new(&request.event_type.to_string(), &request.state_key);
     let mark = reach(&room, &session, None).await?;
     let state = match room.read(move |view| view.lookup(mark.state, slot)).await? {
-        Lookup::Unknown => full_state(patience, &room, &session, None).await?.state(),
+        Lookup::Unknown => full_state(state_wait, &room, &session, None).await?.state(),
         Lookup::Found(_) | Lookup::Absent => mark.state.known(),
     };
     room.read(move |view| {
@@ -48,17 +48,17 @@ pub(crate) async fn get_one(
 }
 
 pub(crate) async fn get_all(
-    (rooms, patience): (Rooms, Patience),
+    (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: get_all::Request,
 ) -> Result<JsonStream> {
-    let room = patience.find(&rooms, &request.room_id, &session.user_id).await?;
-    let state = full_state(patience, &room, &session, None).await?;
+    let room = state_wait.find(&rooms, &request.room_id, &session.user_id).await?;
+    let state = full_state(state_wait, &room, &session, None).await?;
     Ok(stream(list(&room, state, Prefix::ALL, |_| true).await?))
 }
 
 pub(crate) async fn members(
-    (store, rooms, patience): (Store, Rooms, Patience),
+    (store, rooms, state_wait): (Store, Rooms, StateWait),
     session: Session,
     members::Request { room_id, at, membership, not_membership, .. }: members::Request,
 ) -> Result<JsonStream> {
@@ -71,13 +71,14 @@ pub(crate) async fn members(
         membership.as_ref().is_none_or(|only| actual == Some(only.as_str()))
             && not_membership.as_ref().is_none_or(|not| actual != Some(not.as_str()))
     };
-    let room = patience.find(&rooms, &room_id, &session.user_id).await?;
-    let state = full_state(patience, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
+    let room = state_wait.find(&rooms, &room_id, &session.user_id).await?;
+    let state =
+        full_state(state_wait, &room, &session, Token::parse(at.as_deref(), &store)?).await?;
     Ok(stream(Response { chunk: list(&room, state, Prefix::MEMBERS, is_wanted).await? }))
 }
 
 pub(crate) async fn joined_members(
-    (rooms, patience): (Rooms, Patience),
+    (rooms, state_wait): (Rooms, StateWait),
     session: Session,
     request: joined_members::Request,
 ) -> Result<JsonStream> {
@@ -85,8 +86,8 @@ pub(crate) async fn joined_members(
     struct Response {
         joined: JoinedMembers,
     }
-    let room = patience.find_joined(&rooms, &request.room_id, &session.user_id).await?;
-    let state = full_state(patience, &room, &session, None).await?;
+    let room = state_wait.find_joined(&rooms, &request.room_id, &session.user_id).await?;
+    let state = full_state(state_wait, &room, &session, None).await?;
     let is_joined = |entry: &Entry| entry.membership == Some(Membership::Join);
     let joined = JoinedMembers(list(&room, state, Prefix::MEMBERS, is_joined).await?);
     Ok(stream(Response { joined }))
@@ -136,7 +137,7 @@ fn mark_with_members(view: &View, at: Token) -> wade_rooms::Result<Option<Mark>>
 }
 
 async fn full_state(
-    patience: Patience,
+    state_wait: StateWait,
     room: &Room,
     session: &Session,
     at: Option<Token>,
@@ -144,7 +145,7 @@ async fn full_state(
     if let Some(state) = reach(room, session, at).await?.state.full() {
         return Ok(state);
     }
-    patience.full_state(room).await?;
+    state_wait.full_state(room).await?;
     // The correction may have changed what the user may know.
     let mark = reach(room, session, at).await?;
     match mark.state.full() {

@@ -20,7 +20,7 @@ use wade_graph::{
 use wade_http::{MatrixError, Result};
 use wade_rooms::{Error, Room, Rooms, View};
 
-use super::{Aliases, Memberships, Patience, Successors, state_content};
+use super::{Aliases, Memberships, StateWait, Successors, state_content};
 use crate::session::Session;
 
 /// The state that the new room starts with, besides its power levels.
@@ -40,9 +40,9 @@ const SETTINGS: [Kind; 9] = [
 const COPIES_AT_ONCE: usize = 64;
 
 pub(crate) async fn upgrade(
-    (rooms, patience, aliases, directory, memberships, successors): (
+    (rooms, state_wait, aliases, directory, memberships, successors): (
         Rooms,
-        Patience,
+        StateWait,
         Aliases,
         Directory,
         Memberships,
@@ -53,9 +53,9 @@ pub(crate) async fn upgrade(
 ) -> Result<Response> {
     let version = RoomVersion::try_from(&request.new_version)
         .map_err(|error| MatrixError::bad_request(ErrorCode::UnsupportedRoomVersion, error))?;
-    let old = patience.find_joined(&rooms, &request.room_id, &user).await?;
+    let old = state_wait.find_joined(&rooms, &request.room_id, &user).await?;
     // The bans are among the members, so these must all be known.
-    let state = patience.full_state(&old).await?;
+    let state = state_wait.full_state(&old).await?;
     let trial = old.build(draft(&user, Kind::RoomTombstone, json!({}))).await?;
 
     let upgrade = Upgrade { user: user.clone(), version, creators: request.additional_creators };
@@ -74,10 +74,10 @@ pub(crate) async fn upgrade(
     let copies = stream::iter(plan.copies).map(|copy| send_if_allowed(&new, copy));
     let results: Vec<_> = copies.buffered(COPIES_AT_ONCE).collect().await;
     results.into_iter().collect::<Result<()>>()?;
-    patience.set_state(&new, plan.levels).await?;
+    state_wait.set_state(&new, plan.levels).await?;
 
     let tombstone = json!({ "body": "This room has been replaced", "replacement_room": new.id() });
-    patience.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
+    state_wait.send(&old, draft(&user, Kind::RoomTombstone, tombstone), None).await?;
     aliases.move_all(old.id(), new.id()).await?;
     directory.replace_published(old.id(), new.id()).await?;
     successors.carry_over(&user, new.id()).await;

@@ -19,10 +19,11 @@ use super::{find, not_in_room};
 /// Several times what a join takes. The wait for full state comes on top of it.
 const RECOVERY: Duration = Duration::from_secs(4);
 
+/// How long a request may wait for full state.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience(pub Duration);
+pub(crate) struct StateWait(pub Duration);
 
-impl Patience {
+impl StateWait {
     pub(super) async fn full_state(self, room: &Room) -> Result<FullState> {
         Ok(timeout(self.0, room.full_state()).await.map_err(|_| Error::PartialState)?)
     }
