@@ -141,8 +141,8 @@ impl Begun {
 /// An answer that is read as it comes, for as long as it does. Dropping it hangs up.
 pub struct Listening {
     exchange: Exchange,
-    /// For the next chunk.
-    patience: Duration,
+    /// How long the next chunk may take.
+    timeout: Duration,
     silence: Duration,
     escaping: Rewriter,
 }
@@ -150,9 +150,9 @@ pub struct Listening {
 impl Listening {
     /// `None` at the answer's end.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
-        let patience = mem::replace(&mut self.patience, self.silence);
+        let timeout = mem::replace(&mut self.timeout, self.silence);
         let chunk = body::next_chunk(self.exchange.response.body_mut());
-        let chunk = time::timeout(patience, chunk).await.unwrap_or(Err(Error::TimedOut))?;
+        let chunk = time::timeout(timeout, chunk).await.unwrap_or(Err(Error::TimedOut))?;
         Ok(chunk.map(|chunk| self.escaping.rewrite(chunk)))
     }
 }
@@ -310,7 +310,7 @@ impl Transport {
         let exchange = time::timeout(beginning, self.exchange(server, request));
         Ok(Listening {
             exchange: exchange.await.or(Err(Error::TimedOut))??,
-            patience: beginning,
+            timeout: beginning,
             silence,
             escaping: Rewriter::escaping(),
         })

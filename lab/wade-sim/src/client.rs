@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Longer than any sync waits.
-const PATIENCE: Duration = Duration::from_mins(11);
+const TIMEOUT: Duration = Duration::from_mins(11);
 
 #[derive(Debug)]
 pub(crate) enum Failure {
@@ -86,7 +86,7 @@ impl Client {
     }
 
     async fn request(&self, method: Method, path: &str, body: Bytes) -> Answer {
-        let exchange = timeout(PATIENCE, self.exchange(method, path, body)).await;
+        let exchange = timeout(TIMEOUT, self.exchange(method, path, body)).await;
         match exchange.unwrap_or_else(|_| Err(anyhow!("timed out"))).map_err(Failure::Unanswered)? {
             (200, body) => Ok(body),
             (status, body) => Err(Failure::Refused {

@@ -27,7 +27,7 @@ use serde_json::json;
 use super::world::{World, host_header};
 use crate::{Error, Limits, SpoolLimits, Transport};
 
-const PATIENT: SpoolLimits = SpoolLimits {
+const GENEROUS: SpoolLimits = SpoolLimits {
     first_byte: Duration::from_mins(1),
     stall: Duration::from_mins(1),
     max_bytes: 4 << 20,
@@ -142,7 +142,7 @@ async fn a_large_answer_is_spooled_whole() {
     {
         let (transport, name) = peer(answer).await;
         let file = tempfile::tempfile().unwrap();
-        let begun = transport.begin(&name, Version::new(), PATIENT).await.unwrap();
+        let begun = transport.begin(&name, Version::new(), GENEROUS).await.unwrap();
         let file = begun.spool(file).await.unwrap();
         assert!(io::read_to_string(file).unwrap() == body);
     }
@@ -154,7 +154,7 @@ async fn a_spooled_answer_that_stalls_times_out() {
         Body::from_stream(stream::iter([Ok::<_, Infallible>("{")]).chain(stream::pending()))
     };
     let (transport, name) = peer(any(stalling)).await;
-    let limits = SpoolLimits { stall: Duration::from_millis(50), ..PATIENT };
+    let limits = SpoolLimits { stall: Duration::from_millis(50), ..GENEROUS };
     let begun = transport.begin(&name, Version::new(), limits).await.unwrap();
     let answer = begun.spool(tempfile::tempfile().unwrap());
     assert!(matches!(answer.await, Err(Error::TimedOut)));

@@ -19,7 +19,7 @@ use self::pool::{Connection, Pool};
 use crate::{Authority, CertificateError, Key, Sockets, authority::bare_host};
 
 /// As long as Synapse waits for a transaction's answer.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The server that makes a request.
 #[derive(Clone, Debug)]
@@ -63,7 +63,7 @@ pub enum CallError {
     Malformed(#[from] http::Error),
     #[error("{0}{cause}", cause = .0.source().map(|cause| format!(": {cause}")).unwrap_or_default())]
     Http(#[from] hyper::Error),
-    #[error("no answer within {PATIENCE:?}")]
+    #[error("no answer within {TIMEOUT:?}")]
     Timeout,
 }
 
@@ -118,7 +118,7 @@ impl FederationClient {
             self.pool.keep(pair, connection);
             Ok(Response::from_parts(head, body))
         };
-        timeout(PATIENCE, exchange).await.unwrap_or(Err(CallError::Timeout))
+        timeout(TIMEOUT, exchange).await.unwrap_or(Err(CallError::Timeout))
     }
 
     async fn connect(&self, from: &ServerName, to: &ServerName) -> Result<Connection, CallError> {

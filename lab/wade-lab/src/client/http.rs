@@ -17,7 +17,7 @@ use wade_lab_check::history::Failure;
 
 /// Longer than any wait that a server may rightly impose, such as the 55 s before it refuses to
 /// list the members of a partial room.
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
 /// With a thousand servers, idle connections are most of the lab's open files.
 const IDLE_CONNECTIONS: usize = 4;
 
@@ -82,7 +82,7 @@ impl Http {
             let (head, body) = self.client.request(request.body(body)?).await?.into_parts();
             anyhow::Ok(Response { status: head.status, body: body.collect().await?.to_bytes() })
         };
-        match tokio::time::timeout(PATIENCE, exchange).await {
+        match tokio::time::timeout(TIMEOUT, exchange).await {
             Ok(answer) => answer.map_err(|error| no_answer(error.root_cause())),
             Err(elapsed) => Err(no_answer(&elapsed)),
         }

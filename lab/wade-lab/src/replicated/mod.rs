@@ -41,7 +41,7 @@ const READY: &str = "/_wade/ready";
 /// For a part to answer whether it is ready. One that is paused never does.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// For anything that should take seconds, such as an election.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// This machine's share of the replicated server.
@@ -237,7 +237,7 @@ where
             sleep(LOOK_AGAIN_AFTER).await;
         }
     };
-    timeout(PATIENCE, waiting).await.with_context(|| format!("waiting until {what}"))
+    timeout(TIMEOUT, waiting).await.with_context(|| format!("waiting until {what}"))
 }
 
 async fn first_ok<const N: usize>(addresses: [SocketAddr; N], path: &str) -> Option<SocketAddr> {

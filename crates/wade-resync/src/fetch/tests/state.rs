@@ -127,7 +127,7 @@ fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
 }
 
 #[test]
-fn a_server_that_runs_out_of_time_makes_us_more_patient_with_the_next() {
+fn a_server_that_runs_out_of_time_makes_us_give_the_next_one_longer() {
     let mut story = Story::just_joined();
     story.edge("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));

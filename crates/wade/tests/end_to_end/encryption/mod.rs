@@ -12,7 +12,7 @@ use ruma::{
 };
 use serde_json::{Value, json};
 
-use crate::harness::{Answer, Puppet, Server, User, patiently, texts};
+use crate::harness::{Answer, Puppet, Server, User, in_time, texts};
 
 /// Device keys for `user`'s device, told apart by `key`.
 fn device_keys(user: &User, key: &str) -> Value {
@@ -87,7 +87,7 @@ impl<'u> Syncs<'u> {
     /// Syncs until `user` is in the `changed` or `left` list, and returns all who were so far.
     async fn until_listed(&mut self, list: &str, user: &str) -> Vec<String> {
         let (what, mut listed) = (format!("{} has {user} in `{list}`", self.user.id), Vec::new());
-        patiently(&what, async {
+        in_time(&what, async {
             while !listed.iter().any(|id| id == user) {
                 listed.extend(texts(&self.next().await["device_lists"][list], ""));
             }
@@ -99,7 +99,7 @@ impl<'u> Syncs<'u> {
     /// Syncs until the message with the text `last` has come, and returns the texts so far.
     async fn until_message(&mut self, last: &str) -> Vec<String> {
         let (what, mut received) = (format!("{} receives {last}", self.user.id), Vec::new());
-        patiently(&what, async {
+        in_time(&what, async {
             while !received.iter().any(|text| text == last) {
                 received.extend(texts(&self.next().await["to_device"]["events"], "/content/text"));
             }

@@ -19,7 +19,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Port, Server, User, World, patiently};
+use super::{Port, Server, User, World, in_time};
 
 const SEND_WITHIN: Duration = Duration::from_secs(1);
 const HEAR_WITHIN: Duration = Duration::from_secs(5);
@@ -122,7 +122,7 @@ async fn converse(ada: User, bob: User, room: String, is_over: CancellationToken
             let started = Instant::now();
             let id = speaker.say(&room, "Still here").await;
             waits.to_send = waits.to_send.max(started.elapsed());
-            patiently("an honest message is heard", hear(listener, &room, &id, token)).await;
+            in_time("an honest message is heard", hear(listener, &room, &id, token)).await;
             waits.to_hear = waits.to_hear.max(started.elapsed());
         }
         is_over.run_until_cancelled(time::sleep(PAUSE_BETWEEN_ROUNDS)).await;

@@ -7,7 +7,7 @@ use hyper_util::{client::legacy, rt::TokioExecutor};
 use serde_json::Value;
 use wade_graph::escaping;
 
-use super::patiently;
+use super::in_time;
 
 /// Makes requests of one server's client API.
 ///
@@ -87,7 +87,7 @@ impl Client {
     /// Sends any body, JSON or not.
     pub(crate) async fn request(&self, method: Method, path: &str, body: String) -> Answer {
         let what = format!("{method} {path} is answered");
-        let answer = patiently(&what, self.try_request(method, path, body)).await;
+        let answer = in_time(&what, self.try_request(method, path, body)).await;
         answer.unwrap_or_else(|error| panic!("failed before {what}: {error:#}"))
     }
 

@@ -22,7 +22,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{World, patiently};
+use super::{World, in_time};
 
 /// A proxy before a server's federation port, with TLS on both sides. It records what peers ask,
 /// and keeps chosen requests waiting: holding `/state_ids` keeps a joiner in partial state.
@@ -128,7 +128,7 @@ impl Gate {
         let find = |seen: &Vec<String>| seen.iter().find(|line| line.contains(pattern)).cloned();
         let mut seen = self.proxy.seen.subscribe();
         let what = format!("a peer asks for {pattern}");
-        find(&patiently(&what, seen.wait_for(|seen| find(seen).is_some())).await.unwrap()).unwrap()
+        find(&in_time(&what, seen.wait_for(|seen| find(seen).is_some())).await.unwrap()).unwrap()
     }
 }
 

@@ -23,7 +23,7 @@ use wade_graph::{Identity, RoomVersion, Unverified};
 use wade_net::{FederationRequest, Limits, Listening, Settings, Transport, testing::Site};
 use wade_protocol::gossip;
 
-use super::{Answer, PATIENCE, Server, World, patiently};
+use super::{Answer, Server, TIMEOUT, World, in_time};
 
 const STREAM: &str = "/_matrix/federation/unstable/org.riverbendcommons.relay/{room}";
 
@@ -124,14 +124,14 @@ impl Puppet {
     }
 
     pub(crate) async fn ask(&self, server: &str, request: impl FederationRequest) -> Answer {
-        let limits = Limits { timeout: PATIENCE, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
+        let limits = Limits { timeout: TIMEOUT, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
         let outcome = self.transport.send_raw(server.try_into().unwrap(), request, limits).await;
         Self::answer_of(server, outcome)
     }
 
     /// A signed `PUT` of any text, which is not parsed on the way.
     pub(crate) async fn put(&self, server: &str, target: &str, body: String) -> Answer {
-        let limits = Limits { timeout: PATIENCE, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
+        let limits = Limits { timeout: TIMEOUT, ..Limits::up_to(wade_limits::sizes::PAGE_ANSWER) };
         let name = server.try_into().unwrap();
         Self::answer_of(
             server,
@@ -160,7 +160,7 @@ impl Puppet {
         self.inbox.send_modify(|inbox| inbox.stream = lines);
         let request = gossip::Request::new(room.parse().unwrap(), gossip::Role::Guest);
         let server = server.try_into().unwrap();
-        self.transport.listen(server, request, PATIENCE, PATIENCE).await.unwrap()
+        self.transport.listen(server, request, TIMEOUT, TIMEOUT).await.unwrap()
     }
 
     /// From now on it denies having the events that it was pushed.
@@ -235,14 +235,14 @@ impl Puppet {
 
     pub(crate) async fn refuses_a_transaction(&self) {
         let mut inbox = self.inbox.subscribe();
-        patiently("a transaction comes", inbox.wait_for(|inbox| inbox.refused > 0)).await.unwrap();
+        in_time("a transaction comes", inbox.wait_for(|inbox| inbox.refused > 0)).await.unwrap();
     }
 
     /// Waits for an event that is `wanted`, and returns all that were pushed so far.
     pub(crate) async fn is_pushed(&self, wanted: impl Fn(&Value) -> bool) -> Vec<Value> {
         let mut inbox = self.inbox.subscribe();
         let arrival = inbox.wait_for(|inbox| inbox.events.iter().any(&wanted));
-        patiently("an event is pushed", arrival).await.unwrap().events.clone()
+        in_time("an event is pushed", arrival).await.unwrap().events.clone()
     }
 
     /// Waits for an EDU of `edu_type`, and returns all that were sent so far.
@@ -250,7 +250,7 @@ impl Puppet {
         let mut inbox = self.inbox.subscribe();
         let arrival =
             inbox.wait_for(|inbox| inbox.edus.iter().any(|edu| edu["edu_type"] == edu_type));
-        patiently(&format!("{edu_type} is sent"), arrival).await.unwrap().edus.clone()
+        in_time(&format!("{edu_type} is sent"), arrival).await.unwrap().edus.clone()
     }
 }
 

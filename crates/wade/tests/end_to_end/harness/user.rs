@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, ops::Deref};
 use ruma::TransactionId;
 use serde_json::{Value, json};
 
-use super::{Answer, Client, escape, patiently, texts};
+use super::{Answer, Client, escape, in_time, texts};
 
 pub(crate) const PASSWORD: &str = "correct horse";
 
@@ -178,7 +178,7 @@ impl User {
                 sync = self.sync(sync["next_batch"].as_str()).await;
             }
         };
-        patiently(what, syncing).await
+        in_time(what, syncing).await
     }
 
     /// Waits for an event to show in a joined room's timeline, and returns it.
@@ -205,7 +205,6 @@ impl Following<'_> {
     }
 
     pub(crate) async fn until(&mut self, is_it: impl Fn(&Value) -> bool) {
-        patiently("a sync has what is expected", async { while !is_it(&self.next().await) {} })
-            .await
+        in_time("a sync has what is expected", async { while !is_it(&self.next().await) {} }).await
     }
 }

@@ -19,7 +19,7 @@ use tokio_rustls::TlsConnector;
 use wade_graph::Identity;
 use wade_net::Stream;
 
-use super::{Answer, Server, World, patiently};
+use super::{Answer, Server, World, in_time};
 
 pub(crate) struct Wire(BufReader<Box<dyn Stream>>);
 
@@ -94,7 +94,7 @@ impl Wire {
 
     /// Waits until an answer has begun or the server has hung up, and reads no more than that.
     pub(crate) async fn await_answer(&mut self) {
-        patiently("the server answers", self.0.fill_buf()).await.ok();
+        in_time("the server answers", self.0.fill_buf()).await.ok();
     }
 
     /// The next answer, or `None` if the server hung up. A streamed answer's body is left unread.
@@ -110,13 +110,13 @@ impl Wire {
             let body = serde_json::from_slice(&body).unwrap_or_default();
             Some(Answer { status: head[9..12].parse().unwrap(), headers: Default::default(), body })
         };
-        patiently("the server answers", reading).await
+        in_time("the server answers", reading).await
     }
 
     pub(crate) async fn read_to_end(&mut self) -> String {
         let mut bytes = Vec::new();
         // A server that hangs up without ending the TLS session has still said all it had to.
-        patiently("the server hangs up", self.0.read_to_end(&mut bytes)).await.ok();
+        in_time("the server hangs up", self.0.read_to_end(&mut bytes)).await.ok();
         String::from_utf8_lossy(&bytes).into_owned()
     }
 }

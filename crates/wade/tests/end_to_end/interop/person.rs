@@ -10,7 +10,7 @@ use tokio::{
 };
 
 use super::installed;
-use crate::harness::{Client, PASSWORD, User, World, eventually, patiently};
+use crate::harness::{Client, PASSWORD, User, World, eventually, in_time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Library {
@@ -109,7 +109,7 @@ impl Person {
         let line = format!("{}\n", json!([command, arguments]));
         self.commands.write_all(line.as_bytes()).await.unwrap();
         let what = format!("{} has done {line}", self.id());
-        let answer = patiently(&what, self.answers.next_line()).await.unwrap();
+        let answer = in_time(&what, self.answers.next_line()).await.unwrap();
         serde_json::from_str(&answer.unwrap_or_else(|| panic!("the client crashed before {what}")))
             .unwrap()
     }

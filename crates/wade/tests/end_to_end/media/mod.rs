@@ -10,14 +10,14 @@ use bytes::Bytes;
 use http::{Method, Response};
 use image::{DynamicImage, GenericImageView, ImageFormat};
 
-use crate::harness::{Answer, Client, escape, patiently};
+use crate::harness::{Answer, Client, escape, in_time};
 
 /// JSON that the server would rewrite if it took a file for JSON.
 pub(crate) const AWKWARD_JSON: &[u8] = br#"{"$serde_json::private::RawValue":1}"#;
 
 async fn send(client: &Client, method: Method, path: &str, kind: &str, bytes: &[u8]) -> Answer {
     let exchange = client.exchange(method, path, Some(kind), Bytes::copy_from_slice(bytes));
-    Answer::parse(patiently("the upload is answered", exchange).await.unwrap()).unwrap()
+    Answer::parse(in_time("the upload is answered", exchange).await.unwrap()).unwrap()
 }
 
 async fn try_upload(client: &Client, name: &str, kind: &str, bytes: &[u8]) -> Answer {
@@ -46,7 +46,7 @@ pub(crate) fn thumbnail_path(uri: &str, (width, height): (u32, u32), method: &st
 
 async fn fetch(client: &Client, path: &str) -> Response<Bytes> {
     let exchange = client.exchange(Method::GET, path, None, Bytes::new());
-    let response = patiently("the download is answered", exchange).await.unwrap();
+    let response = in_time("the download is answered", exchange).await.unwrap();
     assert_eq!(response.status(), 200, "{path}: {:?}", response.body());
     response
 }

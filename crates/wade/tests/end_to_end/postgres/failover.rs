@@ -13,7 +13,7 @@ use super::{
     traffic::Traffic,
 };
 use crate::{
-    harness::{Server, User, World, eventually, patiently},
+    harness::{Server, User, World, eventually, in_time},
     media::{download, upload},
 };
 
@@ -96,7 +96,7 @@ async fn a_paused_process_neither_writes_nor_answers_when_it_wakes_and_can_take_
         pair.active.signal(Signal::CONT);
         for mut stream in requests {
             let mut answer = String::new();
-            _ = patiently("the request ends", stream.read_to_string(&mut answer)).await;
+            _ = in_time("the request ends", stream.read_to_string(&mut answer)).await;
             assert!(answer.is_empty() || answer.starts_with("HTTP/1.1 503"), "{answer}");
         }
 

@@ -11,7 +11,7 @@ use http::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Client, User, escape, eventually, patiently, texts};
+use crate::harness::{Client, User, escape, eventually, in_time, texts};
 
 const SENDERS: usize = 4;
 const PAUSE: Duration = Duration::from_millis(20);
@@ -123,6 +123,6 @@ impl Traffic {
                 client
             })
         });
-        patiently("a process is ready", select_all(checks)).await.0
+        in_time("a process is ready", select_all(checks)).await.0
     }
 }

@@ -10,7 +10,7 @@ use tokio::{net::TcpListener, sync::mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Scene;
-use crate::harness::{Answer, User, World, eventually, patiently, texts};
+use crate::harness::{Answer, User, World, eventually, in_time, texts};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 
@@ -45,7 +45,7 @@ impl Gateway {
     }
 
     async fn call(&mut self) -> (Value, bool) {
-        patiently("the gateway is called", self.calls.recv()).await.unwrap()
+        in_time("the gateway is called", self.calls.recv()).await.unwrap()
     }
 
     async fn taken(&mut self) -> Value {

@@ -10,7 +10,7 @@ use crate::{
     joining::{Pen, converge, has_membership, pdu, promote, push, scroll_back},
 };
 
-/// A hub and one more member, with a third server that is yet to join and has little timeout.
+/// A hub and one more member, with a third server that is yet to join and has a short timeout.
 struct Scene {
     world: World,
     room: String,

@@ -18,7 +18,7 @@ use super::{
     attacker::{Member, event, push},
     credentials::Route,
 };
-use crate::harness::{Dialler, Puppet, Server, User, Victim, World, escape, patiently, x_matrix};
+use crate::harness::{Dialler, Puppet, Server, User, Victim, World, escape, in_time, x_matrix};
 
 /// Routes that give nothing of a room's events, or only what any server may have that its user is
 /// about to join or knock at. Paths are without `/_matrix/federation`.
@@ -356,7 +356,7 @@ async fn a_join_on_its_old_membership_gives_a_server_that_is_out_nothing() {
 async fn read_until(stream: &mut Listening, text: &str) -> String {
     let mut heard = String::new();
     while !heard.contains(text)
-        && let Some(chunk) = patiently("the stream goes on", stream.chunk()).await.unwrap()
+        && let Some(chunk) = in_time("the stream goes on", stream.chunk()).await.unwrap()
     {
         heard += str::from_utf8(&chunk).unwrap();
     }

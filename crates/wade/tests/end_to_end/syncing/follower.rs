@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use serde_json::{Value, json};
 
-use crate::harness::{User, escape, patiently};
+use crate::harness::{User, escape, in_time};
 
 pub(super) const PARTIAL: &str = "org.riverbendcommons.partial_state";
 pub(super) const WITHDRAWN: &str = "org.riverbendcommons.withdrawn";
@@ -75,7 +75,7 @@ impl Follower {
                 }
             }
         };
-        patiently("a follower gets what it waits for", syncing).await
+        in_time("a follower gets what it waits for", syncing).await
     }
 
     pub(super) async fn sync_with(&mut self, query: &str) -> Value {

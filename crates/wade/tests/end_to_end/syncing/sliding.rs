@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use wade_http::SLIDING_SYNC_PATH;
 
 use super::{follower::PARTIAL, partial::Scene};
-use crate::harness::{Answer, User, World, patiently, texts};
+use crate::harness::{Answer, User, World, in_time, texts};
 
 /// One connection, which repeats `body` with each request.
 pub(super) struct Slider<'u> {
@@ -55,7 +55,7 @@ impl<'u> Slider<'u> {
                 }
             }
         };
-        patiently("the room has what is expected", waiting).await
+        in_time("the room has what is expected", waiting).await
     }
 }
 
