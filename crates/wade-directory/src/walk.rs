@@ -57,12 +57,12 @@ struct Stop {
     room_id: OwnedRoomId,
     via: Vec<OwnedServerName>,
     depth: u64,
-    hearsay: Hearsay,
+    claim: Claim,
 }
 
 /// What the server that told us of a room's parent said about the room.
 #[derive(Clone)]
-enum Hearsay {
+enum Claim {
     Nothing,
     Inaccessible,
     /// It is not a space, so there is no more to ask.
@@ -72,9 +72,9 @@ enum Hearsay {
 impl Weighed for Walk {
     fn bytes(&self) -> usize {
         const ROOM: usize = 256;
-        let summaries = self.ahead.iter().map(|stop| match &stop.hearsay {
-            Hearsay::Leaf(summary) => serde_json::to_vec(&**summary).map_or(0, |json| json.len()),
-            Hearsay::Nothing | Hearsay::Inaccessible => 0,
+        let summaries = self.ahead.iter().map(|stop| match &stop.claim {
+            Claim::Leaf(summary) => serde_json::to_vec(&**summary).map_or(0, |json| json.len()),
+            Claim::Nothing | Claim::Inaccessible => 0,
         });
         ROOM * (self.ahead.len() + self.visited.len()) + summaries.sum::<usize>()
     }
@@ -83,7 +83,7 @@ impl Weighed for Walk {
 impl Walk {
     fn new(scope: Scope) -> Self {
         let room_id = scope.root.clone();
-        let root = Stop { room_id, via: Vec::new(), depth: 0, hearsay: Hearsay::Nothing };
+        let root = Stop { room_id, via: Vec::new(), depth: 0, claim: Claim::Nothing };
         Self { scope, ahead: vec![root], visited: HashSet::new() }
     }
 
@@ -98,16 +98,16 @@ impl Walk {
             room_id: child.room_id.clone(),
             via: child.via().take(SERVERS_ASKED + 1).collect(),
             depth: depth + 1,
-            hearsay: hearsay(found, &child.room_id),
+            claim: claim_about(found, &child.room_id),
         }));
     }
 }
 
-fn hearsay(parent: &Hierarchy, id: &OwnedRoomId) -> Hearsay {
+fn claim_about(parent: &Hierarchy, id: &OwnedRoomId) -> Claim {
     match parent.children.iter().map(|child| &child.summary).find(|it| it.room.room_id == *id) {
-        Some(it) if it.room.room_type != Some(RoomType::Space) => Hearsay::Leaf(it.clone().into()),
-        None if parent.inaccessible_children.contains(id) => Hearsay::Inaccessible,
-        _ => Hearsay::Nothing,
+        Some(it) if it.room.room_type != Some(RoomType::Space) => Claim::Leaf(it.clone().into()),
+        None if parent.inaccessible_children.contains(id) => Claim::Inaccessible,
+        _ => Claim::Nothing,
     }
 }
 
@@ -159,10 +159,10 @@ impl Directory {
             let theirs = self.ask_about(&stop.room_id, &via, suggested_only).await;
             return Ok(theirs.or(Some(alone(ours))));
         }
-        Ok(match &stop.hearsay {
-            Hearsay::Nothing => self.ask_about(&stop.room_id, &stop.via, suggested_only).await,
-            Hearsay::Inaccessible => None,
-            Hearsay::Leaf(summary) => {
+        Ok(match &stop.claim {
+            Claim::Nothing => self.ask_about(&stop.room_id, &stop.via, suggested_only).await,
+            Claim::Inaccessible => None,
+            Claim::Leaf(summary) => {
                 Some(alone(Parent { summary: (**summary).clone(), children_state: Vec::new() }))
             }
         })

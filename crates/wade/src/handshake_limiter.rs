@@ -10,7 +10,7 @@ use tokio::{sync::Semaphore, task};
 /// About as many as the other tasks that run between two turns. Fewer starve on a busy server.
 const AT_A_TIME: usize = 64;
 
-/// Clones are the same turnstile.
+/// Clones are the same limiter.
 #[derive(Clone)]
 pub(crate) struct HandshakeLimiter(Arc<Semaphore>);
 

@@ -60,7 +60,7 @@ const ATTEMPTS: u8 = 2;
 /// A delegate that reaches none of so many peers is cut off from them.
 const TOO_MANY_TO_MISS: usize = 8;
 
-/// Clones share their crews.
+/// Clones share the delegates of each room.
 #[derive(Clone)]
 pub(super) struct Delegates {
     us: OwnedServerName,
@@ -120,7 +120,7 @@ impl Delegates {
     }
 
     pub(super) fn dismiss(&self, room: &Room, delegate: &ServerName) {
-        tracing::warn!(room = %room.id(), %delegate, "peers lack what a carrier says they took");
+        tracing::warn!(room = %room.id(), %delegate, "peers lack what a delegate says they took");
         self.room_delegates(room, |room_delegates| {
             room_delegates.assignment.dismiss(Instant::now(), delegate)
         });

@@ -1,5 +1,5 @@
 //! In a large room Wade servers carry each other's events to its plain peers. Here any room counts
-//! as large, and the plain peers are puppets, which never ask for anything and cannot be tutored.
+//! as large, and the plain peers are puppets, which never ask for anything and take no part in repair.
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
@@ -104,7 +104,7 @@ impl Scene {
         };
         match any(answer) {
             Some(reports) => reports,
-            None => eventually("the carrier reports", ask).await,
+            None => eventually("the delegate reports", ask).await,
         }
     }
 
@@ -145,7 +145,7 @@ async fn a_delegate_that_stalls_costs_no_event() {
     scene.crowd.iter().for_each(|puppet| puppet.shut_out(scene.delegate.name()));
     scene.delegate.gate.falsify(DELEGATIONS, |answer| answer["reports"] = json!([]));
     scene.nothing_is_lost().await;
-    scene.hub.server.logs("a carrier did not report").await;
+    scene.hub.server.logs("a delegate did not report").await;
 }
 
 #[tokio::test]
@@ -153,7 +153,7 @@ async fn a_delegate_that_censors_and_lies_about_it_costs_no_event_and_is_dismiss
     let scene = Scene::new().await;
     scene.have_the_delegate_censor_and_lie();
     scene.nothing_is_lost().await;
-    scene.hub.server.logs("peers lack what a carrier says they took").await;
+    scene.hub.server.logs("peers lack what a delegate says they took").await;
 }
 
 #[tokio::test]
@@ -175,7 +175,7 @@ async fn peers_that_lack_a_plain_servers_event_too_lose_nothing_and_cost_no_dele
     scene.hub.user.say(&scene.room, "Late").await;
 
     scene.all_hear("Late").await;
-    assert!(!scene.hub.server.log().contains("peers lack what a carrier says they took"));
+    assert!(!scene.hub.server.log().contains("peers lack what a delegate says they took"));
 }
 
 #[tokio::test]

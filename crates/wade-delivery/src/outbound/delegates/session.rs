@@ -85,13 +85,13 @@ async fn converse(
         let request = Request::new(room.clone(), delegations);
         let reports = match transport.send_within(&delegate, request, LIMITS).await {
             Ok(answer) => answer.reports,
-            Err(error) => return tracing::debug!(%room, %delegate, %error, "a carrier failed"),
+            Err(error) => return tracing::debug!(%room, %delegate, %error, "a delegate failed"),
         };
         for Report { ticket, taken_by } in reports {
             open.remove(&ticket).map(|open| open.taken_by.send(taken_by));
         }
         if open.values().any(|open| open.deadline < Instant::now()) {
-            return tracing::debug!(%room, %delegate, "a carrier did not report");
+            return tracing::debug!(%room, %delegate, "a delegate did not report");
         }
     }
 }

@@ -26,7 +26,7 @@ fn plan(wade: &[OwnedServerName], lane: Lane, peers: &[OwnedServerName]) -> Vec<
     let mut plan =
         Vec::from_iter(shares.iter().flat_map(|(&by, all)| all.iter().map(move |at| (at, by))));
     plan.sort();
-    assert!(plan.iter().map(|(at, _)| **at).eq(0..peers.len()), "each peer has one carrier");
+    assert!(plan.iter().map(|(at, _)| **at).eq(0..peers.len()), "each peer has one delegate");
     plan.into_iter().map(|(_, delegate)| delegate.clone()).collect()
 }
 

@@ -117,7 +117,7 @@ fn a_false_report_is_found_out_even_after_a_restart() {
     assert_eq!(
         story.outbox(31, &["a"]),
         sent("a", 30..31),
-        "it is not left to carriers again soon"
+        "it is not left to delegates again soon"
     );
 }
 

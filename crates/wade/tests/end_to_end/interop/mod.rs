@@ -4,7 +4,7 @@
 //! servers. They need what `cargo xtask interop` installs, so a plain `cargo test` skips them.
 
 mod acme;
-mod carrying;
+mod delegates;
 mod encryption;
 mod ephemeral;
 mod hydrogen;

@@ -27,7 +27,7 @@ async fn a_message_reaches_the_servers_that_the_resident_did_not_list_though_the
 async fn the_end_of_a_resync_sends_a_message_to_those_that_a_stale_list_left_out() {
     let scene = Scene::new().await;
     let Scene { world, room, hub, wade, plain } = &scene;
-    // It tutors nobody and answers nobody, so the message can leave it only by being sent.
+    // It starts no repair round and answers nobody, so the message can leave it only by being sent.
     let newcomer = Member::new(world, Speaks::PlainMatrix).await;
     [hub, wade, plain].iter().for_each(|member| newcomer.gate.shut_out(member.name()));
     hub.gate.falsify("/send_join/", |answer| answer["servers_in_room"] = json!(["127.0.0.1:1"]));

@@ -28,7 +28,7 @@ impl Scene {
         let room = hub.user.create_public_room().await;
         sam.join(&room, hub.name()).await;
         converge(&sam, &hub.user, &room).await;
-        // Otherwise a tutor would push whatever is missing, in the end.
+        // Otherwise repair would push whatever is missing, in the end.
         gate.hold("/make_join/");
         Self { world, room, hub, sam, gate, _synapse: synapse }
     }
