@@ -29,7 +29,7 @@ const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(500);
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Download<'a> {
-    teller: &'a PeerClient,
+    source: &'a PeerClient,
     snapshot: u32,
     key: VerifyKey,
     timeout: Duration,
@@ -42,11 +42,11 @@ pub(super) struct Download<'a> {
 impl<'a> Download<'a> {
     /// The state source may be silent for `timeout`.
     pub(super) async fn new(
-        teller: &'a PeerClient,
+        source: &'a PeerClient,
         manifest: &Manifest,
         timeout: Duration,
     ) -> Result<Self> {
-        let PeerClient { clients, room, server, .. } = teller;
+        let PeerClient { clients, room, server, .. } = source;
         let key = match clients.keys.request_key(server, &manifest.key_id) {
             None => clients.keys.refresh_request_key(server, &manifest.key_id, None).await,
             held => held,
@@ -57,7 +57,7 @@ impl<'a> Download<'a> {
         let chunk_file = room.read(move |_| snapshots.stock_for(&id, snapshot)).await?;
         let seeders = Seeders::new(Instant::now(), manifest.seeders.clone()).into();
         Ok(Self {
-            teller,
+            source,
             snapshot,
             key,
             timeout,
@@ -74,19 +74,19 @@ impl<'a> Download<'a> {
             if let Some(needs) = self.ask_seeders(digest).await? {
                 return Ok(needs);
             }
-            match self.ask_teller(digest).await {
+            match self.ask_source(digest).await {
                 Err(busy) if busy.status() == Some(StatusCode::TOO_MANY_REQUESTS) => {
                     if Instant::now() > deadline {
-                        return Err(Failure::at(&self.teller.server)(wade_net::Error::TimedOut));
+                        return Err(Failure::at(&self.source.server)(wade_net::Error::TimedOut));
                     }
                     time::sleep(PAUSE_WHEN_BUSY).await;
                 }
                 // As for a chunk that would be too large. The state may still be had whole, unless
                 // the refusal is because we are no longer in the room.
-                Err(Failure::Peer(teller, wade_net::Error::Refused(refusal)))
+                Err(Failure::Peer(source, wade_net::Error::Refused(refusal)))
                     if refusal.status != StatusCode::FORBIDDEN =>
                 {
-                    return Err(Failure::bad_answer(&teller, format!("a chunk was {refusal}")));
+                    return Err(Failure::bad_answer(&source, format!("a chunk was {refusal}")));
                 }
                 outcome => return outcome,
             }
@@ -94,16 +94,16 @@ impl<'a> Download<'a> {
     }
 
     /// It packs one chunk at a time, so it is not late with this one while others keep coming.
-    async fn ask_teller(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
-        let (teller, mut since) = (&self.teller.server, Instant::now());
-        let mut answer = pin!(self.ask(teller, digest, BUSY_TIMEOUT.max(self.timeout)));
+    async fn ask_source(&self, digest: Digest) -> Result<Vec<KeyNeed>> {
+        let (source, mut since) = (&self.source.server, Instant::now());
+        let mut answer = pin!(self.ask(source, digest, BUSY_TIMEOUT.max(self.timeout)));
         loop {
             if let Ok(answer) = time::timeout_at(since + self.timeout, &mut answer).await {
                 return answer.inspect(|_| *self.heard.lock() = Instant::now());
             }
             let heard = *self.heard.lock();
             if heard <= mem::replace(&mut since, heard) {
-                return Err(Failure::at(teller)(wade_net::Error::TimedOut));
+                return Err(Failure::at(source)(wade_net::Error::TimedOut));
             }
         }
     }
@@ -135,7 +135,7 @@ impl<'a> Download<'a> {
         digest: Digest,
         timeout: Duration,
     ) -> Result<Vec<KeyNeed>> {
-        let PeerClient { clients, room, .. } = self.teller;
+        let PeerClient { clients, room, .. } = self.source;
         let (id, snapshot) = (room.id().to_owned(), self.snapshot);
         let request = Request::new(id.clone(), snapshot, EncodedDigest::from(digest).to_string());
         let limits = Limits { timeout, max_bytes: MAX_JSON_BYTES as u64 };

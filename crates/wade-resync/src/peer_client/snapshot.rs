@@ -43,14 +43,14 @@ const FIRST_WORDS: Duration = Duration::from_secs(1);
 impl PeerClient {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
     pub(super) async fn gather(&self, manifest: Manifest, timeout: Duration) -> Result<StateIds> {
-        let (room, teller) = (self.room.id(), &self.server);
+        let (room, source) = (self.room.id(), &self.server);
         let subtrees = manifest.subtrees();
-        let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(teller, "chunks overlap"))?;
+        let subtrees = subtrees.ok_or_else(|| Failure::bad_answer(source, "chunks overlap"))?;
         let earlier = self.room.gathered().await?.state();
         let (wanted, mut removed) =
             self.room.read(move |view| take_stock(view, earlier, &subtrees)).await?;
         let (chunks, seeders) = (wanted.len(), manifest.seeders.len());
-        tracing::info!(%room, %teller, chunks, seeders, "downloading the state");
+        tracing::info!(%room, %source, chunks, seeders, "downloading the state");
 
         if chunks >= MANY_CHUNKS {
             time::sleep(FIRST_WORDS).await;
@@ -63,7 +63,7 @@ impl PeerClient {
         let mut added =
             self.load_all(&download, wanted, &manifest.redacted, bulk_query, &way).await?;
         self.hold(self.clients.verifier.sift(&way, &self.room, manifest.pdus).await?).await?;
-        tracing::info!(%room, %teller, "stored the state");
+        tracing::info!(%room, %source, "stored the state");
 
         let hashes = |ids: Vec<OwnedEventId>| ids.into_iter().filter_map(|id| EventHash::of(&id));
         removed.extend(hashes(manifest.removed));
@@ -165,10 +165,10 @@ impl PeerClient {
         if !reader.has_more() {
             return Ok(None);
         }
-        let (room, teller) = (self.room.clone(), self.server.clone());
+        let (room, source) = (self.room.clone(), self.server.clone());
         let read = move || {
             let next = || reader.has_more().then(|| reader.next(room.version(), room.id()));
-            let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&teller)));
+            let events = iter::from_fn(next).map(|it| it.ok_or_else(|| malformed(&source)));
             let (new, members) = sort_out(&room.view(), events.take(BATCH))?;
             Ok::<_, Failure>((new, (members, reader)))
         };
@@ -185,8 +185,8 @@ struct Batch {
     rest: Reader,
 }
 
-fn malformed(teller: &ServerName) -> Failure {
-    Failure::bad_answer(teller, "a chunk is malformed")
+fn malformed(source: &ServerName) -> Failure {
+    Failure::bad_answer(source, "a chunk is malformed")
 }
 
 /// The subtrees that `earlier` lacks, and what another manifest left in it outside all of them.
@@ -195,7 +195,7 @@ fn take_stock(
     earlier: State,
     subtrees: &[Subtree],
 ) -> Result<(Vec<Subtree>, BTreeSet<EventHash>)> {
-    let (mut wanted, mut strays) = (Vec::new(), BTreeSet::new());
+    let (mut wanted, mut leftovers) = (Vec::new(), BTreeSet::new());
     for &subtree in subtrees {
         wanted.extend((!earlier.has(view, subtree)?).then_some(subtree));
     }
@@ -203,8 +203,8 @@ fn take_stock(
         let entry = entry?;
         let after = subtrees.partition_point(|subtree| subtree.prefix <= entry.slot.into());
         if subtrees[..after].last().is_none_or(|subtree| !subtree.prefix.contains(&entry.slot)) {
-            strays.insert(entry.hash);
+            leftovers.insert(entry.hash);
         }
     }
-    Ok((wanted, strays))
+    Ok((wanted, leftovers))
 }

@@ -99,14 +99,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_teller_cannot_fill_our_memory_with_the_names_of_keys() {
-        let teller = Identity::from_seed(owned_server_name!("teller"), "1".into(), &[1; 32]);
-        let name = Name { room: room_id!("!room:teller"), snapshot: 1, digest: Digest::default() };
+    fn a_state_source_cannot_fill_our_memory_with_the_names_of_keys() {
+        let source = Identity::from_seed(owned_server_name!("source"), "1".into(), &[1; 32]);
+        let name = Name { room: room_id!("!room:source"), snapshot: 1, digest: Digest::default() };
         let needs = |key_id: String| {
             let header = Header { keys: [((owned_server_name!("other"), key_id), 0)].into() };
             let payload = postcard::to_stdvec(&header).unwrap();
-            let signature = teller.key_pair.sign(&name.statement(&payload));
-            inspect(name, &[signature.as_bytes(), &payload].concat(), &teller.verify_key())
+            let signature = source.key_pair.sign(&name.statement(&payload));
+            inspect(name, &[signature.as_bytes(), &payload].concat(), &source.verify_key())
         };
         assert!(needs("ed25519:1".into()).is_some_and(|needs| needs.len() == 1));
         assert!(needs("x".repeat(1 << 20)).is_none());
