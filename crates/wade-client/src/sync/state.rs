@@ -25,11 +25,11 @@ impl StateUpdate {
         let mut plan = Plan::new(window, timeline)?;
         let ask = window.ask;
         let (start, end) = (window.start.followed(), window.end);
-        let same_stay =
+        let same_participation =
             start.filter(|start| start.log_end.participation() == end.log_end.participation());
         // Only then do the two states differ by what happened, and not by every omitted member.
         let is_comparable = match end.state.is_partial() {
-            true => same_stay.is_some_and(|start| start.state.is_partial()),
+            true => same_participation.is_some_and(|start| start.state.is_partial()),
             false => start.is_some_and(|start| !start.state.is_partial()),
         };
         let scope = if ask.is_lazy() { Prefix::NOT_MEMBERS } else { Prefix::ALL };
@@ -48,7 +48,7 @@ impl StateUpdate {
             }
             let mut wanted = Vec::from_iter(heroes);
             wanted.extend(ask.required_state.iter().flat_map(|required| required.members()));
-            if same_stay.is_none() || ask.full_state {
+            if same_participation.is_none() || ask.full_state {
                 *sent = SentInRoom::default();
                 wanted.push(Slot::member(&ask.session.user_id));
             }
@@ -129,9 +129,9 @@ impl<'w> Plan<'w> {
         if !start.state.is_partial() {
             return self.add_changes(base, Prefix::MEMBERS);
         }
-        let stay = LogIndex::start_of(start.log_end.participation())..start.log_end;
+        let rows = LogIndex::start_of(start.log_end.participation())..start.log_end;
         let mut suspects = Vec::new();
-        for (slot, event) in self.view.cited_members(stay)? {
+        for (slot, event) in self.view.cited_members(rows)? {
             // Where the partial state had an entry, the client was given that one.
             if base.get(self.view, slot)?.is_none() {
                 suspects.push((slot, event));

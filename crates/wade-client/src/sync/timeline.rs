@@ -35,9 +35,9 @@ impl Timeline {
             Start::Returning { shown_until, .. } => shown_until,
             _ => wanted_from,
         };
-        // Whatever happened between two stays is not in the log, so no timeline spans both.
-        let stay = end.log_end.participation();
-        let floor = shown_until.max(LogIndex::start_of(stay));
+        // Whatever happened between two participations is not in the log, so no timeline spans both.
+        let participation = end.log_end.participation();
+        let floor = shown_until.max(LogIndex::start_of(participation));
 
         let filter = &ask.filter.room.timeline;
         let limit = filter.limit.map_or(DEFAULT_LIMIT, |n| n.try_into().unwrap_or(MAX_LIMIT));
@@ -49,7 +49,7 @@ impl Timeline {
         let has_earlier = rest.is_some()
             || wanted_from < viewer.view.status().horizon.shown_from
             || wanted_from < floor
-                && (viewer.view.gap(stay)?.is_some()
+                && (viewer.view.gap(participation)?.is_some()
                     || !viewer
                         .view
                         .log(wanted_from..floor, direction, Display::Quiet, 1)?

@@ -133,8 +133,8 @@ fn survey(view: &View) -> Result<KeyHints> {
     }
     let signers = latest.into_iter().map(|((server, ids), at)| (server, ids, at));
 
-    let stay = LogIndex::start_of(status.log_end.participation())..status.log_end;
-    let recent = view.log(stay, Direction::Backward, Display::Live, RECENT_EVENTS)?;
+    let rows = LogIndex::start_of(status.log_end.participation())..status.log_end;
+    let recent = view.log(rows, Direction::Backward, Display::Live, RECENT_EVENTS)?;
     let mut speakers = Vec::from_iter(recent.iter().map(|e| e.event.sender().server_name().into()));
     speakers.sort();
     speakers.dedup();

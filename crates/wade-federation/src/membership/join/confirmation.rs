@@ -180,7 +180,7 @@ impl Remote {
         }
         tracing::warn!(room = %room.id(), ?deniers, "nobody has placed our join");
         room.refute_join(event).await?;
-        // The user's own choice of witnesses holds for the new stay too.
+        // The user's own choice of witnesses holds for the new participation too.
         let via = [&deniers, &*room.status().via].concat();
         let members = room.read(|view| view.members_on(&view.status().us, MAX_MEMBERS)).await?;
         let (mut joins, mut kept_out) = (Vec::new(), Vec::new());

@@ -115,7 +115,7 @@ async fn pour(
     room: &Room,
     resident: &OwnedServerName,
 ) -> wade_rooms::Result<()> {
-    let (stay, mut events) = (room.status().log_end.participation(), 0);
+    let (participation, mut events) = (room.status().log_end.participation(), 0);
     let source = peer_clients.source(room, resident.clone());
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
@@ -125,7 +125,7 @@ async fn pour(
         room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;
         if !history.events.is_empty() {
-            room.backfill(stay, history).await?;
+            room.backfill(participation, history).await?;
         }
     }
     tracing::info!(room = %room.id(), %resident, events, "the feed has ended");

@@ -96,7 +96,7 @@ async fn history_visibility_decides_what_a_newcomer_reads_on_either_server() {
 }
 
 #[tokio::test]
-async fn scrolling_back_fetches_what_came_before_the_join_and_between_two_stays() {
+async fn scrolling_back_fetches_what_came_before_the_join_and_between_two_participations() {
     let world = World::new();
     let (hub, other) = tokio::join!(world.wade(), world.wade());
     let (ada, bob) = (hub.user("ada").await, other.user("bob").await);
