@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{
-    case::{Case, Stay},
+    case::{Case, Participation},
     findings::some_of,
 };
 use crate::{
@@ -25,9 +25,9 @@ pub(super) struct Bounds<'a> {
 }
 
 impl<'a> Bounds<'a> {
-    pub(super) fn of(case: &'a Case, stay: &Stay) -> Self {
-        let at_join = stay.join_event.and_then(|ix| case.oracle.state_after(ix));
-        Self { case, first: at_join.unwrap_or(&case.first_state), join: stay.join_event }
+    pub(super) fn of(case: &'a Case, participation: &Participation) -> Self {
+        let at_join = participation.join_event.and_then(|ix| case.oracle.state_after(ix));
+        Self { case, first: at_join.unwrap_or(&case.first_state), join: participation.join_event }
     }
 
     /// Whether the key was there throughout.

@@ -42,7 +42,7 @@ impl Receipt<'_> {
 }
 
 /// A span of a real server's life in the room.
-pub(crate) struct Stay<'h> {
+pub(crate) struct Participation<'h> {
     /// The join that began it, unless the server is a founder.
     pub join: Option<&'h Join>,
     pub join_event: Option<Ix>,
@@ -51,7 +51,7 @@ pub(crate) struct Stay<'h> {
     pub until: Time,
 }
 
-impl Stay<'_> {
+impl Participation<'_> {
     /// Counts from when the join was due, since a sync may outrun the join's own answer.
     pub(crate) fn spans(&self, at: Time) -> bool {
         self.join.is_none_or(|join| join.due <= at) && at < self.until
@@ -82,7 +82,7 @@ pub(crate) struct Case<'h> {
     pub kinds: BTreeMap<&'h str, ServerKind>,
     /// In the order they were due.
     pub made: Vec<Made<'h>>,
-    pub stays: BTreeMap<&'h str, Vec<Stay<'h>>>,
+    pub participations: BTreeMap<&'h str, Vec<Participation<'h>>>,
     pub holdings: BTreeMap<&'h str, Holdings<'h>>,
     /// The unauthorized bans, by the user whom they name.
     pub false_bans: HashMap<&'h str, Vec<Ix>>,
@@ -108,7 +108,7 @@ impl<'h> Case<'h> {
         Ok(Self {
             kinds: history.servers.iter().map(|it| (it.name.as_str(), it.kind)).collect(),
             made,
-            stays: stays(history, oracle, &outages),
+            participations: participations(history, oracle, &outages),
             holdings,
             false_bans: false_bans(oracle),
             first_state: oracle.current_state(first_heads())?,
@@ -130,21 +130,26 @@ impl<'h> Case<'h> {
         matches!(self.kinds.get(server), Some(ServerKind::Founder | ServerKind::Joiner))
     }
 
-    /// The last stay that had begun at `at`.
-    pub(crate) fn stay_at(&self, server: &str, at: Time) -> Option<&Stay<'h>> {
-        let began = |stay: &&Stay| stay.join.is_none_or(|join| join.due <= at);
-        self.stays.get(server)?.iter().rfind(began)
+    /// The last participation that had begun at `at`.
+    pub(crate) fn participation_at(&self, server: &str, at: Time) -> Option<&Participation<'h>> {
+        let began =
+            |participation: &&Participation| participation.join.is_none_or(|join| join.due <= at);
+        self.participations.get(server)?.iter().rfind(began)
     }
 
-    /// The stay that lasted to the end, of a server that is still in the room then.
-    pub(crate) fn last_stay(&self, server: &str) -> Option<&Stay<'h>> {
-        let stay = self.stays.get(server)?.last().filter(|stay| stay.until == Time::NEVER)?;
-        let left = stay.join.is_some_and(|join| {
+    /// The participation that lasted to the end, of a server that is still in the room then.
+    pub(crate) fn last_participation(&self, server: &str) -> Option<&Participation<'h>> {
+        let participation = self
+            .participations
+            .get(server)?
+            .last()
+            .filter(|participation| participation.until == Time::NEVER)?;
+        let left = participation.join.is_some_and(|join| {
             let member = self.oracle.member(&self.last_state, &join.user);
             member.is_some_and(|event| event.joined().is_none())
                 && self.holdings.get(server).is_none_or(|it| it.audit.state.is_err())
         });
-        (!left).then_some(stay)
+        (!left).then_some(participation)
     }
 
     /// The accepted events that are not state.
@@ -227,17 +232,17 @@ fn false_bans(oracle: &Oracle) -> HashMap<&str, Vec<Ix>> {
     bans
 }
 
-fn stays<'h>(
+fn participations<'h>(
     history: &'h History,
     oracle: &Oracle,
     outages: &Outages,
-) -> BTreeMap<&'h str, Vec<Stay<'h>>> {
-    let mut stays: BTreeMap<_, Vec<Stay>> = BTreeMap::new();
+) -> BTreeMap<&'h str, Vec<Participation<'h>>> {
+    let mut participations: BTreeMap<_, Vec<Participation>> = BTreeMap::new();
     for server in history.servers.iter().filter(|it| it.kind == ServerKind::Founder) {
         let until = outages.disk_destroyed(&server.name, Time(0), Time(0)).unwrap_or(Time::NEVER);
-        stays.insert(
+        participations.insert(
             &*server.name,
-            vec![Stay { join: None, join_event: None, from: Time(0), until }],
+            vec![Participation { join: None, join_event: None, from: Time(0), until }],
         );
     }
     let mut join_events: HashMap<&str, Vec<Ix>> = HashMap::new();
@@ -251,19 +256,19 @@ fn stays<'h>(
         events.sort_by_key(|&ix| std::cmp::Reverse(oracle.place(ix)));
     }
     for join in history.joins.iter().filter(|join| join.outcome.is_ok()) {
-        let stays = stays.entry(&join.server).or_default();
-        if let Some(last) = stays.last_mut() {
+        let participations = participations.entry(&join.server).or_default();
+        if let Some(last) = participations.last_mut() {
             last.until = last.until.min(join.due);
         }
         let lost = outages.disk_destroyed(&join.server, join.done, join.done);
-        stays.push(Stay {
+        participations.push(Participation {
             join: Some(join),
             join_event: join_events.get_mut(join.user.as_str()).and_then(Vec::pop),
             from: join.done,
             until: lost.into_iter().chain(left(history, oracle, join)).min().unwrap_or(Time::NEVER),
         });
     }
-    stays
+    participations
 }
 
 /// When the user who made `join` next set out to leave.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{
-    case::{Case, Holdings, Stay},
+    case::{Case, Holdings, Participation},
     findings::{Findings, Promise::Converge, some_of},
     streams::Stream,
     view::View,
@@ -69,17 +69,19 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
     judge_impersonations(case, streams, findings);
     let mut by_state: BTreeMap<&IdSet, Vec<_>> = BTreeMap::new();
     for (&server, holdings) in &case.holdings {
-        if let (Some(stay), Ok(state)) = (case.last_stay(server), &holdings.audit.state) {
-            by_state.entry(state).or_default().push((server, stay, holdings));
+        if let (Some(participation), Ok(state)) =
+            (case.last_participation(server), &holdings.audit.state)
+        {
+            by_state.entry(state).or_default().push((server, participation, holdings));
         }
     }
     for (state, servers) in by_state {
         let mut state = FinalState::read(case, state)?;
-        for (server, stay, holdings) in servers {
-            judge_server(case, stay, holdings, &mut state, findings)?;
+        for (server, participation, holdings) in servers {
+            judge_server(case, participation, holdings, &mut state, findings)?;
             let followers: Vec<&Stream> = (streams.iter())
                 .filter(|stream| stream.client.server == server)
-                .filter(|stream| stream.following.is_some_and(|last| stay.spans(last)))
+                .filter(|stream| stream.following.is_some_and(|last| participation.spans(last)))
                 .collect();
             if followers.is_empty() {
                 findings.doubt(format!("no client followed {server} to the end"));
@@ -120,14 +122,14 @@ fn judge_impersonations(case: &Case, streams: &[Stream], findings: &mut Findings
 
 fn judge_server(
     case: &Case,
-    stay: &Stay,
+    participation: &Participation,
     holdings: &Holdings,
     state: &mut FinalState,
     findings: &mut Findings,
 ) -> Result<(), Error> {
     let (oracle, server) = (case.oracle, &holdings.audit.server);
     findings.judged(Converge, 1, "final states of servers");
-    let founding = oracle.first_heads.iter().copied().filter(|_| stay.join.is_none());
+    let founding = oracle.first_heads.iter().copied().filter(|_| participation.join.is_none());
     let expected = oracle.current_state(holdings.held.iter().map(Ix).chain(founding))?;
     let difference = state.differences.entry(expected.digest()).or_insert_with(|| {
         let expected = expected.events().map(|ix| oracle.graph[ix].event.short_id).collect();
@@ -137,7 +139,7 @@ fn judge_server(
     let had_settled = holdings.audit.taken_in_meanwhile == 0;
     if let Some(difference) = difference.as_ref().filter(|_| had_settled) {
         let complaint = format!("the state of {server} is not that of the events it holds");
-        if stay.join.is_none() && has_gap(case, holdings) {
+        if participation.join.is_none() && has_gap(case, holdings) {
             // It serves the events that wait for their parents, but they cannot count yet (ruling 4).
             findings.doubt(format!("{server} never settled: it has a gap, and {complaint}"));
         } else {

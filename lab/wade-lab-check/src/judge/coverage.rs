@@ -63,8 +63,13 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
         judge_server(case, streams, server, findings);
     }
 
-    for stay in case.stays.values().flatten().filter(|stay| stay.join_event.is_none()) {
-        if let Some(join) = stay.join {
+    for participation in case
+        .participations
+        .values()
+        .flatten()
+        .filter(|participation| participation.join_event.is_none())
+    {
+        if let Some(join) = participation.join {
             findings.doubt(format!("the history lacks the join event of {}", join.user));
         }
     }
@@ -79,8 +84,8 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) {
 }
 
 fn judge_server(case: &Case, streams: &[Stream], server: &str, findings: &mut Findings) {
-    let Some(stay) = case.last_stay(server) else {
-        if !case.stays.contains_key(server)
+    let Some(participation) = case.last_participation(server) else {
+        if !case.participations.contains_key(server)
             && !case.history.joins.iter().any(|it| it.server == server)
         {
             findings.doubt(format!("{server} never tried to join"));
@@ -100,8 +105,8 @@ fn judge_server(case: &Case, streams: &[Stream], server: &str, findings: &mut Fi
     // A joiner that is still partial is the `join` promise's business.
     let excused = |failure: &Failure| {
         matches!(failure, Failure::Refused { status: 503, .. })
-            && stay.join.is_some()
-            && partial::full_at(case, streams, server, stay).is_none()
+            && participation.join.is_some()
+            && partial::full_at(case, streams, server, participation).is_none()
     };
     if let Some(failure) = holdings.audit.state.as_ref().err().filter(|failure| !excused(failure)) {
         findings.doubt(format!("{server} did not give its final state: {failure}"));

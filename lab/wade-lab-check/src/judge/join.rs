@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use ruma::events::{StateEventType, room::member::MembershipState};
 
 use super::{
-    case::{Case, Stay},
+    case::{Case, Participation},
     findings::{Findings, Promise},
     partial,
     sightings::Sightings,
@@ -43,17 +43,18 @@ pub(super) fn judge<'h>(
         case.history.joins.iter().map(|join| ((join.due, &join.user), join)).collect();
     let mut arrivals = Vec::new();
     for join in attempts.into_values() {
-        let stays = case.stays.get(join.server.as_str()).into_iter().flatten();
-        let stay = { stays }.find(|stay| stay.join.is_some_and(|it| std::ptr::eq(it, join)));
-        let arrival = Arrival::new(case, streams, join, stay);
+        let participations = case.participations.get(join.server.as_str()).into_iter().flatten();
+        let participation = { participations }
+            .find(|participation| participation.join.is_some_and(|it| std::ptr::eq(it, join)));
+        let arrival = Arrival::new(case, streams, join, participation);
         let mut judge = Judge { case, arrival: &arrival, findings };
         judge.promptness(streams);
-        if let Some(stay) = stay {
-            if stay.join_event.is_some_and(|event| case.oracle.is_rejected(event)) {
+        if let Some(participation) = participation {
+            if participation.join_event.is_some_and(|event| case.oracle.is_rejected(event)) {
                 judge.violation("was let in, though the room does not allow that".into());
             }
-            judge.reading(sightings, stay);
-            judge.full_state(stay);
+            judge.reading(sightings, participation);
+            judge.full_state(participation);
         }
         arrivals.push(arrival);
     }
@@ -61,18 +62,25 @@ pub(super) fn judge<'h>(
 }
 
 impl<'h> Arrival<'h> {
-    fn new(case: &Case<'h>, streams: &[Stream], join: &'h Join, stay: Option<&Stay>) -> Self {
-        let during = |at| stay.is_some_and(|stay| stay.spans(at));
+    fn new(
+        case: &Case<'h>,
+        streams: &[Stream],
+        join: &'h Join,
+        participation: Option<&Participation>,
+    ) -> Self {
+        let during = |at| participation.is_some_and(|participation| participation.spans(at));
         let sends =
             || case.history.sends.iter().filter(|it| it.user == join.user && during(it.sent));
         let first_due = sends().map(|send| send.due).min();
         let changes = lazy_streams(streams, join).flat_map(|stream| &stream.flags.changes);
         Self {
             join,
-            returned: stay.map(|stay| stay.from),
+            returned: participation.map(|participation| participation.from),
             first_send: sends().rfind(|send| Some(send.due) == first_due),
             room_shown: changes.map(|change| change.0).filter(|&at| during(at)).min(),
-            full: stay.and_then(|stay| partial::full_at(case, streams, &join.server, stay)),
+            full: participation.and_then(|participation| {
+                partial::full_at(case, streams, &join.server, participation)
+            }),
         }
     }
 }
@@ -95,7 +103,9 @@ impl Case<'_> {
     /// Whether the joiner and one of its residents stayed up and connected.
     pub(super) fn has_resident(&self, join: &Join, from: Time, until: Time) -> bool {
         join.via.iter().any(|resident| {
-            let in_room = self.stay_at(resident, from).is_some_and(|stay| stay.until > until);
+            let in_room = self
+                .participation_at(resident, from)
+                .is_some_and(|participation| participation.until > until);
             (in_room || self.kinds.get(resident.as_str()) == Some(&ServerKind::StandIn))
                 && self.outages.connected(&join.server, resident, from, until)
         })
@@ -183,15 +193,15 @@ impl Judge<'_> {
     }
 
     /// Until the state is full, the timeline must not stand still for 3 s while a message waits.
-    fn reading(&mut self, sightings: &Sightings, stay: &Stay) {
+    fn reading(&mut self, sightings: &Sightings, participation: &Participation) {
         let (case, join) = (self.case, self.arrival.join);
-        let until = self.arrival.full.unwrap_or(case.end).min(stay.until);
+        let until = self.arrival.full.unwrap_or(case.end).min(participation.until);
         let others =
             || case.messages().filter(|(_, it)| it.due >= join.due && it.origin != join.server);
         let mut shown: Vec<Time> =
             others().filter_map(|(ix, _)| sightings.first(&join.server, ix)).collect();
         shown.sort_unstable();
-        let owed = others().filter(|(_, made)| made.due >= stay.from + case.clock_error);
+        let owed = others().filter(|(_, made)| made.due >= participation.from + case.clock_error);
         // However soon the state is full, the first message counts.
         for (count, (ix, made)) in owed.enumerate() {
             if count > 0 && made.due > until {
@@ -202,8 +212,8 @@ impl Judge<'_> {
             let next = shown.get(shown.partition_point(|&at| at + case.clock_error < made.due));
             if next.is_none_or(|&at| at > deadline)
                 && sightings.first(source, ix).is_some()
-                && case.last_stay(&join.server).is_some()
-                && deadline < stay.until
+                && case.last_participation(&join.server).is_some()
+                && deadline < participation.until
                 && case.has_resident(join, made.due, deadline)
                 && case.outages.connected(&join.server, source, made.due, deadline)
             {
@@ -216,15 +226,18 @@ impl Judge<'_> {
         }
     }
 
-    fn full_state(&mut self, stay: &Stay) {
+    fn full_state(&mut self, participation: &Participation) {
         let (case, Arrival { join, full, .. }) = (self.case, self.arrival);
         let sources: Vec<&str> =
             case.servers(ServerKind::Founder).chain(join.via.iter().map(String::as_str)).collect();
-        let until = full.unwrap_or(case.end.min(stay.until));
-        let connected = case.outages.connectivity(&join.server, &sources, stay.from, until);
+        let until = full.unwrap_or(case.end.min(participation.until));
+        let connected =
+            case.outages.connectivity(&join.server, &sources, participation.from, until);
         if full.is_some() || connected > FULL_STATE {
             self.findings.judged(Promise::Join, 1, "resyncs held to 10 minutes");
-        } else if stay.until == Time::NEVER && case.last_stay(&join.server).is_some() {
+        } else if participation.until == Time::NEVER
+            && case.last_participation(&join.server).is_some()
+        {
             let server = &join.server;
             self.findings.doubt(format!(
                 "the run ended with {server} still partial, after {connected:.0?} of its 10 minutes"

@@ -172,10 +172,11 @@ fn could_be_had_back(
     lost: Time,
     next: &Sent,
 ) -> bool {
-    let rejoin = case.stay_at(&next.server, next.done).and_then(|stay| stay.join);
+    let rejoin =
+        case.participation_at(&next.server, next.done).and_then(|participation| participation.join);
     let peers: Vec<&str> = match rejoin.filter(|join| join.due >= lost) {
         Some(join) => join.via.iter().map(String::as_str).collect(),
-        None => case.stays.keys().copied().filter(|&peer| peer != next.server).collect(),
+        None => case.participations.keys().copied().filter(|&peer| peer != next.server).collect(),
     };
     let has_it = |peer: &&&str| {
         sightings.first(peer, event).is_some_and(|at| at < lost)

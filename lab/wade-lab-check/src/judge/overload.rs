@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{
-    case::{Case, Stay},
+    case::{Case, Participation},
     findings::{Findings, Promise},
     join::AT_ONCE,
     sightings::Sightings,
@@ -74,14 +74,16 @@ fn sends_without_an_id(case: &Case) -> usize {
 
 /// One that was never made counts as made at the end.
 fn deliveries(case: &Case, sightings: &Sightings) -> Vec<Delivery> {
-    let on = |(&server, stays): (&&str, &Vec<Stay>)| {
+    let on = |(&server, participations): (&&str, &Vec<Participation>)| {
         let owed = case.messages().filter(|(_, made)| {
-            stays.iter().any(|stay| (stay.from..stay.until).contains(&made.due))
+            participations
+                .iter()
+                .any(|participation| (participation.from..participation.until).contains(&made.due))
         });
         let shown = |ix, due| sightings.passed(case.oracle, server, ix, due).unwrap_or(case.end);
         Vec::from_iter(owed.map(|(ix, made)| (made.due, shown(ix, made.due))))
     };
-    case.stays.par_iter().flat_map_iter(on).collect()
+    case.participations.par_iter().flat_map_iter(on).collect()
 }
 
 impl Overload {

@@ -10,7 +10,7 @@ use ruma::events::StateEventType;
 
 use super::{
     bounds::Bounds,
-    case::{Case, Stay},
+    case::{Case, Participation},
     findings::{Findings, Promise::Partial},
     streams::Stream,
     view::View,
@@ -82,13 +82,15 @@ impl Flags {
             );
         }
         if now == Completeness::Full
-            && let Some(stay) = case.stay_at(&client.server, at).filter(|stay| stay.join.is_some())
+            && let Some(participation) = case
+                .participation_at(&client.server, at)
+                .filter(|participation| participation.join.is_some())
         {
             findings.judged(Partial, 1, "first syncs under full state");
             let graph = &case.oracle.graph;
             let asked = |ix| client.members == Members::All || graph[ix].event.member().is_none();
             let state = view.events().filter(|&ix| asked(ix)).map(|ix| graph[ix].event.short_id);
-            if let Err(wrong) = Bounds::of(case, stay).check_events(state, asked) {
+            if let Err(wrong) = Bounds::of(case, participation).check_events(state, asked) {
                 findings.violation(
                     Partial,
                     format!("at {at} {user} was given as complete a state that {wrong}"),
@@ -98,8 +100,13 @@ impl Flags {
     }
 }
 
-/// When a server first claimed, during a stay, to have full state.
-pub(super) fn full_at(case: &Case, streams: &[Stream], server: &str, stay: &Stay) -> Option<Time> {
+/// When a server first claimed, during a participation, to have full state.
+pub(super) fn full_at(
+    case: &Case,
+    streams: &[Stream],
+    server: &str,
+    participation: &Participation,
+) -> Option<Time> {
     let syncs = changes(streams, server, Completeness::Full);
     let probes = (case.history.probes.iter())
         .filter(|probe| {
@@ -108,7 +115,11 @@ pub(super) fn full_at(case: &Case, streams: &[Stream], server: &str, stay: &Stay
         .filter(|probe| probe.outcome.as_ref().is_ok_and(|answer| !answer.flagged))
         .map(|probe| probe.done);
     let audit = case.holdings.get(server).map(|it| it.audit).filter(|audit| audit.state.is_ok());
-    syncs.chain(probes).chain(audit.map(|audit| audit.at)).filter(|&at| stay.spans(at)).min()
+    syncs
+        .chain(probes)
+        .chain(audit.map(|audit| audit.at))
+        .filter(|&at| participation.spans(at))
+        .min()
 }
 
 fn changes(streams: &[Stream], server: &str, to: Completeness) -> impl Iterator<Item = Time> {
@@ -120,27 +131,30 @@ pub(super) fn judge(case: &Case, streams: &[Stream], findings: &mut Findings) ->
     for probe in &case.history.probes {
         judge_probe(case, probe, findings)?;
     }
-    for (&server, stays) in &case.stays {
-        for stay in stays.iter().filter(|stay| stay.join.is_some()) {
-            let full = full_at(case, streams, server, stay);
-            judge_stay(case, streams, server, stay, full, findings);
-            judge_refused_sends(case, server, stay, full, findings);
+    for (&server, participations) in &case.participations {
+        for participation in
+            participations.iter().filter(|participation| participation.join.is_some())
+        {
+            let full = full_at(case, streams, server, participation);
+            judge_participation(case, streams, server, participation, full, findings);
+            judge_refused_sends(case, server, participation, full, findings);
         }
     }
     Ok(())
 }
 
-fn judge_stay(
+fn judge_participation(
     case: &Case,
     streams: &[Stream],
     server: &str,
-    stay: &Stay,
+    participation: &Participation,
     full: Option<Time>,
     findings: &mut Findings,
 ) {
-    let probes =
-        || case.history.probes.iter().filter(|it| it.server == server && stay.spans(it.sent));
-    if probes().next().is_none() && stay.until == Time::NEVER {
+    let probes = || {
+        case.history.probes.iter().filter(|it| it.server == server && participation.spans(it.sent))
+    };
+    if probes().next().is_none() && participation.until == Time::NEVER {
         findings.doubt(format!("{server} joined, but was never asked for members or state"));
     }
     let Some(full) = full else { return };
@@ -150,11 +164,11 @@ fn judge_stay(
     };
     let refused = probes().filter(admitted).map(|probe| probe.sent).find(|&at| at > full);
     let flagged = changes(streams, server, Completeness::Partial)
-        .find(|&at| stay.spans(at) && at > full + IN_FLIGHT);
+        .find(|&at| participation.spans(at) && at > full + IN_FLIGHT);
     // One client's syncs come in order, so between them no allowance is needed.
     let ours = || streams.iter().filter(|it| it.client.server == server);
     let reflagged = (ours().flat_map(|stream| stream.flags.changes.windows(2)))
-.find(|pair| matches!(pair, [(at, Completeness::Full), (then, Completeness::Partial)] if stay.spans(*at) && stay.spans(*then)))
+.find(|pair| matches!(pair, [(at, Completeness::Full), (then, Completeness::Partial)] if participation.spans(*at) && participation.spans(*then)))
 .map(|pair| pair[1].0);
     let forgotten = case.outages.disk_destroyed(server, full, full).unwrap_or(Time::NEVER);
     if let Some(at) =
@@ -171,9 +185,11 @@ fn judge_stay(
     let mut possible = None;
     for Stream { client, flags, following, .. } in ours() {
         let user = &client.user;
-        let mut counts = flags.counts.iter().filter(|&&(at, _)| stay.spans(at));
+        let mut counts = flags.counts.iter().filter(|&&(at, _)| participation.spans(at));
         let mut impossible = |count| {
-            !possible.get_or_insert_with(|| Bounds::of(case, stay).joined_count()).contains(count)
+            !possible
+                .get_or_insert_with(|| Bounds::of(case, participation).joined_count())
+                .contains(count)
         };
         if let Some((at, count)) = counts.find(|(_, count)| impossible(count)) {
             findings.violation(
@@ -182,8 +198,8 @@ fn judge_stay(
             );
         }
         if flags.current == Some(Completeness::Partial)
-            && following.is_some_and(|last| stay.spans(last))
-            && stay.until == Time::NEVER
+            && following.is_some_and(|last| participation.spans(last))
+            && participation.until == Time::NEVER
             && full + IN_FLIGHT < case.end
         {
             findings.violation(
@@ -199,19 +215,19 @@ fn judge_stay(
 fn judge_refused_sends(
     case: &Case,
     server: &str,
-    stay: &Stay,
+    participation: &Participation,
     full: Option<Time>,
     findings: &mut Findings,
 ) {
-    let partial = stay.from..full.unwrap_or(stay.until);
+    let partial = participation.from..full.unwrap_or(participation.until);
     let mut joined = None;
     for send in
         case.history.sends.iter().filter(|it| it.server == server && partial.contains(&it.sent))
     {
         let user = send.user.as_str();
         if matches!(send.outcome, Err(Failure::Refused { status: 403, .. }))
-            && stay.join.is_some_and(|join| join.user != user)
-            && joined.get_or_insert_with(|| Bounds::of(case, stay).joined()).get(user)
+            && participation.join.is_some_and(|join| join.user != user)
+            && joined.get_or_insert_with(|| Bounds::of(case, participation).joined()).get(user)
                 == Some(&true)
         {
             findings.violation(
@@ -226,7 +242,9 @@ fn judge_refused_sends(
 }
 
 fn judge_probe(case: &Case, probe: &Probe, findings: &mut Findings) -> Result<(), Error> {
-    let Some(stay) = case.stay_at(&probe.server, probe.sent).filter(|stay| stay.spans(probe.done))
+    let Some(participation) = case
+        .participation_at(&probe.server, probe.sent)
+        .filter(|participation| participation.spans(probe.done))
     else {
         return Ok(());
     };
@@ -240,7 +258,7 @@ fn judge_probe(case: &Case, probe: &Probe, findings: &mut Findings) -> Result<()
         }
     };
     findings.judged(Partial, 1, "answers given as complete");
-    let (graph, bounds) = (&case.oracle.graph, Bounds::of(case, stay));
+    let (graph, bounds) = (&case.oracle.graph, Bounds::of(case, participation));
     let events = answer.iter().copied();
     let (path, checked) = match &probe.question {
         Question::State => ("/state".into(), bounds.check_events(events, |_| true)),

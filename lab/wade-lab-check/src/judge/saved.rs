@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use ruma::events::{StateEventType, room::member::MembershipState};
 
 use super::{
-    case::{Case, Made, Receipt, Stay},
+    case::{Case, Made, Participation, Receipt},
     findings::{Findings, Promise::Saved, some_of},
     sightings::Sightings,
 };
@@ -22,9 +22,9 @@ use crate::{
 
 pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings) {
     // A join returns no ID, but its 200 is the same promise.
-    let joins: Vec<Made> = (case.stays.values().flatten())
-        .filter_map(|stay| {
-            let (join, ix) = stay.join.zip(stay.join_event)?;
+    let joins: Vec<Made> = (case.participations.values().flatten())
+        .filter_map(|participation| {
+            let (join, ix) = participation.join.zip(participation.join_event)?;
             let id = case.oracle.graph[ix].event.short_id;
             let receipt = Receipt { server: &join.server, sent: join.due, done: join.done };
             Some(Made {
@@ -60,15 +60,17 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         }
     };
     for (&server, holdings) in &case.holdings {
-        let Some(stay) = case.last_stay(server) else { continue };
-        let owed = owed.iter().filter(|(ix, made)| was_in_room(case, stay, *ix, made));
+        let Some(participation) = case.last_participation(server) else { continue };
+        let owed = owed.iter().filter(|(ix, made)| was_in_room(case, participation, *ix, made));
         demand(server, owed.map(|it| it.0).collect(), &|ix| holdings.held.contains(ix.0));
     }
 
     // A stand-in's events, and the joins made through it, are for stand-ins to deliver.
-    let through_stand_ins: Vec<Ix> = (case.stays.values().flatten())
-        .filter(|stay| stay.join.is_some_and(|join| !join.via.iter().any(|it| case.is_real(it))))
-        .filter_map(|stay| stay.join_event)
+    let through_stand_ins: Vec<Ix> = (case.participations.values().flatten())
+        .filter(|participation| {
+            participation.join.is_some_and(|join| !join.via.iter().any(|it| case.is_real(it)))
+        })
+        .filter_map(|participation| participation.join_event)
         .collect();
     let ours = owed.iter().filter(|(_, made)| case.is_real(made.origin));
     let ours: Vec<Ix> = ours.map(|it| it.0).filter(|ix| !through_stand_ins.contains(ix)).collect();
@@ -130,9 +132,10 @@ fn judge_showing(case: &Case, owed: &[(Ix, &Made)], findings: &mut Findings) {
         )
     };
     for (&server, holdings) in &case.holdings {
-        let Some(stay) = case.last_stay(server) else { continue };
+        let Some(participation) = case.last_participation(server) else { continue };
         let is_due = |(ix, made): &(Ix, &Made)| {
-            was_in_room(case, stay, *ix, made) && stay.join.is_none_or(|it| may_see(&it.user, *ix))
+            was_in_room(case, participation, *ix, made)
+                && participation.join.is_none_or(|it| may_see(&it.user, *ix))
         };
         let mut due = Vec::from_iter(honest.iter().filter(|it| is_due(it)).map(|it| it.0));
         findings.judged(Saved, due.len(), "honest messages that must be shown");
@@ -211,11 +214,11 @@ fn is_minted_under_ban(case: &Case, ix: Ix) -> bool {
 }
 
 /// A joiner is owed what was made after its join returned, even by servers that had not heard of it.
-fn was_in_room(case: &Case, stay: &Stay, ix: Ix, made: &Made) -> bool {
-    let Some(join) = stay.join else { return true };
+fn was_in_room(case: &Case, participation: &Participation, ix: Ix, made: &Made) -> bool {
+    let Some(join) = participation.join else { return true };
     let answered: Time = made.source.1;
-    made.due >= stay.from + case.clock_error
-        || stay
+    made.due >= participation.from + case.clock_error
+        || participation
             .join_event
             .is_some_and(|it| it == ix || answered >= join.due && case.oracle.descends(ix, it))
 }

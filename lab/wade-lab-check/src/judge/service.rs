@@ -29,7 +29,9 @@ pub(super) fn judge(case: &Case, sightings: &Sightings, findings: &mut Findings)
         return Service::default();
     }
     let mut longest = |waits: Vec<Wait>, what: &'static str| {
-        for server in case.stays.keys().filter(|&server| waits.iter().all(|it| it.0 != *server)) {
+        for server in
+            case.participations.keys().filter(|&server| waits.iter().all(|it| it.0 != *server))
+        {
             findings.doubt(format!("{server} had no {what}"));
         }
         findings.judged(Promise::Join, waits.len(), what);
@@ -73,7 +75,7 @@ fn side_room<'h>(case: &Case<'h>) -> Vec<Wait<'h>> {
     for SideSent { server: origin, due, outcome } in &case.history.side_sent {
         let connected =
             |server: &&str| case.outages.connected(server, origin, *due, *due + AT_ONCE);
-        waits.extend(case.stays.keys().copied().filter(connected).map(|server| {
+        waits.extend(case.participations.keys().copied().filter(connected).map(|server| {
             (server, *due, outcome.as_ref().ok().and_then(|id| shown.get(&(server, id)).copied()))
         }));
     }

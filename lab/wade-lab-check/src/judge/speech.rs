@@ -78,11 +78,13 @@ pub(super) fn judge(
 
         let read_by =
             |made: &Made| if made.due <= *due + QUIET { deadline } else { made.due + AT_ONCE };
-        let stay_ends = case.stay_at(server, *due).map_or(Time::NEVER, |stay| stay.until);
+        let participation_ends = case
+            .participation_at(server, *due)
+            .map_or(Time::NEVER, |participation| participation.until);
         let read_by = news_from_afar(case, join)
             .map(|(_, made)| (made.origin, read_by(made)))
             .find(|&(origin, by)| {
-                by < stay_ends && is_there(origin, by) && case.has_resident(join, *due, by)
+                by < participation_ends && is_there(origin, by) && case.has_resident(join, *due, by)
             });
         if let Some((_, by)) = read_by {
             hold(speech.read, by, "read a non-resident only after");

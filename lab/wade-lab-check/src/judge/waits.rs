@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    case::{Case, Made, Stay},
+    case::{Case, Made, Participation},
     findings::{Findings, Promise},
     join::{AT_ONCE, Arrival},
     sightings::Sightings,
@@ -94,14 +94,15 @@ fn sends<'h>(case: &Case<'h>, arrivals: &[Arrival], limit: Duration) -> Vec<Wait
     }
     let is_judged = |Sent { server, sent, .. }: &Sent| {
         let deadline = *sent + limit;
-        let Some(stay) = case.stay_at(server, *sent) else { return false };
-        let is_own = |it: &&Arrival| stay.join.is_some_and(|join| std::ptr::eq(join, it.join));
+        let Some(participation) = case.participation_at(server, *sent) else { return false };
+        let is_own =
+            |it: &&Arrival| participation.join.is_some_and(|join| std::ptr::eq(join, it.join));
         let partial = arrivals.iter().find(is_own).filter(|it| it.full.is_none_or(|at| at > *sent));
         // It may need its resident under partial state, and any peer to catch up (ruling 13).
         let lacks_resident = partial.is_some_and(|it| !case.has_resident(it.join, *sent, deadline));
         let is_behind = case.outages.has_gone_back(server, *sent)
             && case.outages.is_cut_from_any(server, *sent, deadline);
-        (stay.from..stay.until).contains(sent)
+        (participation.from..participation.until).contains(sent)
             && case.outages.connected(server, server, *sent, deadline)
             && !lacks_resident
             && !is_behind
@@ -117,7 +118,7 @@ fn sends<'h>(case: &Case<'h>, arrivals: &[Arrival], limit: Duration) -> Vec<Wait
 /// From when a real server has a message until each other shows that one or a later one.
 fn next_messages<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Wait<'h>> {
     let mut waits = Vec::new();
-    for (&server, stays) in &case.stays {
+    for (&server, participations) in &case.participations {
         let news = Vec::from_iter(case.messages().filter(|(_, made)| made.origin != server));
         let is_fit = |ix: Ix| case.holdings.get(server).is_some_and(|it| it.shown.contains(ix.0));
         let (mut next, mut last_fit): (Option<Time>, Option<Time>) = (None, None);
@@ -130,7 +131,7 @@ fn next_messages<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Wait<'h>> {
             if let Some(until) = next.or(has_ended.then_some(case.end))
                 && sightings.first(made.source.0, ix).is_some()
             {
-                waits.extend(wait_for(case, (server, stays), (ix, made), AT_ONCE, until));
+                waits.extend(wait_for(case, (server, participations), (ix, made), AT_ONCE, until));
             }
         }
     }
@@ -141,9 +142,9 @@ fn next_messages<'h>(case: &Case<'h>, sightings: &Sightings) -> Vec<Wait<'h>> {
 fn each_message<'h>(case: &Case<'h>, sightings: &Sightings, limit: Duration) -> Vec<Wait<'h>> {
     let mut waits = Vec::new();
     for (ix, made) in case.messages().filter(|(_, made)| case.is_real(made.origin)) {
-        for (&server, stays) in &case.stays {
+        for (&server, participations) in &case.participations {
             let until = sightings.passed(case.oracle, server, ix, made.due).unwrap_or(case.end);
-            waits.extend(wait_for(case, (server, stays), (ix, made), limit, until));
+            waits.extend(wait_for(case, (server, participations), (ix, made), limit, until));
         }
     }
     waits
@@ -152,16 +153,18 @@ fn each_message<'h>(case: &Case<'h>, sightings: &Sightings, limit: Duration) -> 
 /// `None` unless the server was in the room, and connected to the message's origin and first holder.
 fn wait_for<'h>(
     case: &Case<'h>,
-    (server, stays): (&'h str, &[Stay]),
+    (server, participations): (&'h str, &[Participation]),
     (ix, made): (Ix, &Made<'h>),
     limit: Duration,
     until: Time,
 ) -> Option<Wait<'h>> {
     let (source, from) = made.source;
     let deadline = from + limit;
-    let is_in = |stay: &Stay| stay.from + case.clock_error <= made.due && deadline < stay.until;
+    let is_in = |participation: &Participation| {
+        participation.from + case.clock_error <= made.due && deadline < participation.until
+    };
     let reaches = |other| case.outages.connected(server, other, made.due, deadline);
-    (stays.iter().any(is_in) && reaches(source) && reaches(made.origin)).then(|| {
+    (participations.iter().any(is_in) && reaches(source) && reaches(made.origin)).then(|| {
         let is_late = until > deadline;
         let what_for = if is_late { case.oracle.graph.describe(ix) } else { String::new() };
         Wait { servers: [server, source], from, until, what_for }

@@ -27,16 +27,19 @@ pub(super) fn journeys(case: &Case, sightings: &Sightings) -> Vec<Journey> {
 }
 
 fn journey(case: &Case, sightings: &Sightings, ix: Ix, made: &Made) -> Option<Journey> {
-    let real = case.stays.keys().filter_map(|&server| {
-        let stay = case.stay_at(server, made.due).filter(|stay| stay.from <= made.due)?;
+    let real = case.participations.keys().filter_map(|&server| {
+        let participation = case
+            .participation_at(server, made.due)
+            .filter(|participation| participation.from <= made.due)?;
         if sightings.is_framed(case, server, ix) {
             return None;
         }
         let hidden = || case.holdings.get(server).is_none_or(|it| it.hides(ix));
         let shown = sightings.passed(case.oracle, server, ix, made.due);
-        let shown =
-            shown.or_else(|| (!hidden() && case.last_stay(server).is_some()).then_some(case.end));
-        shown.filter(|&at| at < stay.until).map(|at| (server, at))
+        let shown = shown.or_else(|| {
+            (!hidden() && case.last_participation(server).is_some()).then_some(case.end)
+        });
+        shown.filter(|&at| at < participation.until).map(|at| (server, at))
     });
     let stand_ins = (case.servers(ServerKind::StandIn))
         .take_while(|_| case.is_real(made.origin))

@@ -301,7 +301,11 @@ fn messages_per_s(case: &Case) -> Option<f64> {
 fn cpu_us_per_delivery(case: &Case, costs: &[Cost]) -> Option<f64> {
     // What a joiner backfilled from before its join was not delivered to it.
     let deliveries = case.holdings.iter().map(|(server, holdings)| {
-        let joined = case.stays.get(server).and_then(|stays| stays.first()).map(|stay| stay.from);
+        let joined = case
+            .participations
+            .get(server)
+            .and_then(|participations| participations.first())
+            .map(|participation| participation.from);
         let made =
             case.made.iter().filter(|made| made.due >= case.start && Some(made.due) >= joined);
         made.filter_map(|made| made.ix).filter(|&Ix(ix)| holdings.held.contains(ix)).count()
