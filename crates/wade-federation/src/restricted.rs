@@ -17,7 +17,7 @@ pub const AUTHORISER: &str = "join_authorised_via_users_server";
 #[derive(PartialEq, Eq)]
 pub(super) enum Entitlement {
     /// The room is not restricted, or the user is invited or in it. The auth rules decide alone.
-    NotOursToJudge,
+    NotOursToDecide,
     /// The user is in one of the rooms that the join rules name, which only we can attest.
     OnOurWord,
 }
@@ -30,7 +30,7 @@ pub async fn vouch_for(
     us: &ServerName,
 ) -> wade_http::Result<CanonicalJsonObject> {
     Ok(match entitlement(rooms, room, user).await? {
-        Entitlement::NotOursToJudge => [].into(),
+        Entitlement::NotOursToDecide => [].into(),
         Entitlement::OnOurWord => {
             [(AUTHORISER.to_owned(), authoriser(room, us).await?.as_str().into())].into()
         }
@@ -41,7 +41,7 @@ pub async fn vouch_for(
 pub(super) async fn entitlement(rooms: &Rooms, room: &Room, user: &UserId) -> Result<Entitlement> {
     let applicant = user.to_owned();
     let Some(allowed) = room.read(move |view| rooms_that_admit(view, &applicant)).await? else {
-        return Ok(Entitlement::NotOursToJudge);
+        return Ok(Entitlement::NotOursToDecide);
     };
     let mut is_certain = true;
     for id in allowed {

@@ -36,7 +36,7 @@ static DEFAULT_JOIN_RULES: LazyLock<Box<RawValue>> = LazyLock::new(|| {
 #[error("{0}")]
 pub struct Unauthorized(pub String);
 
-/// The few state events against which one event is judged.
+/// The few state events against which one event is authorized.
 #[derive(Clone, Debug, Default)]
 pub struct AuthEvents(Vec<Arc<Event>>);
 

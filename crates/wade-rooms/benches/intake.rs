@@ -1,4 +1,4 @@
-//! How fast one server takes in the Riverbend room's traffic: parsed, verified, judged and on disk,
+//! How fast one server takes in the Riverbend room's traffic: parsed, verified, authorized and on disk,
 //! in full transactions and without HTTP. Then how fast it reviews all that after a late surprise.
 //!
 //!     taskset -c 0,1 cargo bench -p wade-rooms --bench intake [-- SERVERS [MESSAGES_PER_CHANGE]]

@@ -25,7 +25,7 @@ use wade_rooms::{Error, Rooms};
 use super::{Aliases, Memberships, Successors, content_from, send::check_state_kind};
 use crate::{session::Session, settings::Settings};
 
-/// Every other room's creation waits while these are signed and judged.
+/// Every other room's creation waits while these are signed and authorized.
 const MAX_EVENTS: usize = 1000;
 
 pub(crate) async fn create(

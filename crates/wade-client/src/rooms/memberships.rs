@@ -1,4 +1,4 @@
-//! Changing who is in a room: here when we can judge it, and otherwise through other servers.
+//! Changing who is in a room: here when we can authorize it, and otherwise through other servers.
 
 use std::time::Duration;
 
@@ -266,7 +266,7 @@ fn member_content(profile: Profile, reason: Option<String>) -> CanonicalJsonObje
     ])
 }
 
-/// Whether we can judge a newcomer ourselves. A partial state may have omitted their ban.
+/// Whether we can authorize a newcomer ourselves. A partial state may have omitted their ban.
 fn is_resident(room: &Room) -> bool {
     let status = room.status();
     status.local_members > 0 && !status.state.is_partial()

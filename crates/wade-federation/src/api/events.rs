@@ -107,7 +107,7 @@ pub(crate) async fn backfill(
 
 /// The held events among `from` and their ancestors, the deepest first, never passing one in `seen`.
 ///
-/// Rejected ones are included: others cite them, so the peer must judge them too.
+/// Rejected ones are included: others cite them, so the peer must authorize them too.
 pub(super) fn walk_back(
     view: &View,
     from: &[OwnedEventId],

@@ -39,12 +39,12 @@ fn encode(scalar: Scalar, torsion: usize) -> [u8; 32] {
     (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION[torsion]).compress().0
 }
 
-struct Judges {
+struct Verifiers {
     key: VerifyKey,
     tables: [Multiples; 3],
 }
 
-impl Judges {
+impl Verifiers {
     fn of(signer: &Signer) -> Self {
         let key = signer.key();
         Self { key, tables: [4, 6, 8].map(|width| Multiples::of(key.negated, width)) }
@@ -84,10 +84,10 @@ fn components_of_small_order_pass_only_where_they_cancel() {
     let mut random = StdRng::seed_from_u64(2);
     for in_key in 0..8 {
         let signer = Signer::new(7, in_key);
-        let judges = Judges::of(&signer);
+        let verifiers = Verifiers::of(&signer);
         let accepted = (0..256).filter(|round| {
             let nonce = scalar(&mut random);
-            judges.accept(b"{}", &signer.sign(b"{}", nonce, encode(nonce, round % 8)))
+            verifiers.accept(b"{}", &signer.sign(b"{}", nonce, encode(nonce, round % 8)))
         });
         assert!((12..64).contains(&accepted.count()), "about one in eight");
     }
@@ -99,10 +99,10 @@ fn a_key_or_a_nonce_of_small_order_never_passes() {
     for in_key in 0..8 {
         let (weak, strong) = (Signer::with_secret(Scalar::ZERO, in_key), Signer::new(7, in_key));
         for (signer, nonce) in [(weak, scalar(&mut random)), (strong, Scalar::ZERO)] {
-            let judges = Judges::of(&signer);
+            let verifiers = Verifiers::of(&signer);
             for round in 0..64 {
                 let signature = signer.sign(&[round], nonce, encode(nonce, (round % 8).into()));
-                assert!(!judges.accept(&[round], &signature));
+                assert!(!verifiers.accept(&[round], &signature));
             }
         }
     }
@@ -111,14 +111,14 @@ fn a_key_or_a_nonce_of_small_order_never_passes() {
 #[test]
 fn a_signature_has_one_spelling() {
     let (signer, nonce) = (Signer::new(7, 0), Scalar::from(5_u8));
-    let (judges, good) = (Judges::of(&signer), signer.sign(b"{}", nonce, encode(nonce, 0)));
-    assert!(judges.accept(b"{}", &good));
-    assert!(!judges.accept(b"{}", &good[..63]));
-    assert!(!judges.accept(b"{}", &[&good[..], &[0]].concat()));
+    let (verifiers, good) = (Verifiers::of(&signer), signer.sign(b"{}", nonce, encode(nonce, 0)));
+    assert!(verifiers.accept(b"{}", &good));
+    assert!(!verifiers.accept(b"{}", &good[..63]));
+    assert!(!verifiers.accept(b"{}", &[&good[..], &[0]].concat()));
     for bit in 0..512 {
         let mut flipped = good.clone();
         flipped[bit / 8] ^= 1 << (bit % 8);
-        assert!(!judges.accept(b"{}", &flipped));
+        assert!(!verifiers.accept(b"{}", &flipped));
     }
 
     let mut plus_the_order = good;
@@ -127,10 +127,10 @@ fn a_signature_has_one_spelling() {
         let sum = u16::from(*byte) + u16::from(addend) + carry;
         (*byte, carry) = (sum as u8, sum >> 8);
     }
-    assert!(!judges.accept(b"{}", &plus_the_order));
+    assert!(!verifiers.accept(b"{}", &plus_the_order));
 
     // The identity, as 2^255 - 18 in place of 1.
     let mut unreduced = [0xff; 32];
     (unreduced[0], unreduced[31]) = (0xee, 0x7f);
-    assert!(!judges.accept(b"{}", &signer.sign(b"{}", Scalar::ZERO, unreduced)));
+    assert!(!verifiers.accept(b"{}", &signer.sign(b"{}", Scalar::ZERO, unreduced)));
 }

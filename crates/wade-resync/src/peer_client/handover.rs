@@ -11,7 +11,7 @@ use super::PeerClient;
 use crate::failure::Result;
 
 impl PeerClient {
-    /// The server judges them like any events that are pushed to it, so this gives whoever made
+    /// The server authorizes them like any events that are pushed to it, so this gives whoever made
     /// them nothing that it could not have had by pushing them itself.
     pub async fn hand_over(&self, events: Vec<EventIndex>) -> Result<()> {
         if events.is_empty() {

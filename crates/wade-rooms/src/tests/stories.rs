@@ -323,7 +323,7 @@ fn a_soft_failed_event_is_hidden_but_counts_in_the_state() {
 /// ruma would refuse Mallory's change, on receipt and in every merge, because the default of the
 /// absent `ban` is above her level. Synapse accepts it, and ruling 2 follows Synapse.
 #[test]
-fn adding_an_absent_level_is_judged_as_synapse_judges_it() {
+fn adding_an_absent_level_is_authorized_as_in_synapse() {
     let mut story = story();
     let mut content = json!({"users": {MALLORY: 40}, "events": {"m.room.power_levels": 40}});
     let fork = story.model.add(draft(FOUNDER, "m.room.power_levels", Some(""), content.clone()));

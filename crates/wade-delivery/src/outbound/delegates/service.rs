@@ -2,7 +2,7 @@
 //!
 //! Events are passed on while we take them in, not after, since a newcomer's key is three round
 //! trips away and each peer checks for itself. A server whose events then prove bad is turned away.
-//! One whose events we are too busy to judge is not.
+//! One whose events we are too busy to authorize is not.
 
 use std::{
     collections::HashSet,

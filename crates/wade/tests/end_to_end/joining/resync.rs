@@ -117,7 +117,7 @@ async fn a_topic_from_a_banned_user_does_not_survive_the_resync() {
 }
 
 #[tokio::test]
-async fn an_event_that_forks_from_before_the_join_is_judged_by_the_state_there() {
+async fn an_event_that_forks_from_before_the_join_is_authorized_by_the_state_there() {
     let world = World::new();
     let ((hub, gate), newcomer, rogue) =
         tokio::join!(world.gated_wade(), world.wade(), Puppet::new(&world));

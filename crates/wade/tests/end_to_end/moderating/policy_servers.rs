@@ -47,7 +47,7 @@ async fn a_newcomer_has_its_events_signed_from_the_first_and_nobody_asks_twice()
     depths.sort();
     assert!(depths.is_sorted_by(|a, b| a < b), "{depths:?}");
 
-    // Memberships are judged too, whichever way they come.
+    // Memberships are checked too, whichever way they come.
     bob.put(&format!("/profile/{}/displayname", bob.id), json!({ "displayname": "spam" }))
         .await
         .ok();
