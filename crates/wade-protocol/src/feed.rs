@@ -45,7 +45,7 @@ pub struct Response {
 pub struct Page {
     /// To be taken as if they were pushed. Parents come first.
     pub news: Vec<Box<RawValue>>,
-    /// To be held: edges, history, and the member events that any of these cite.
+    /// To be held: boundary events, history, and the member events that any of these cite.
     pub support: Vec<Box<RawValue>>,
     /// The last events before the join, on the first page.
     pub history: Vec<OwnedEventId>,

@@ -1,6 +1,6 @@
 //! `POST /_matrix/federation/unstable/org.riverbendcommons.states/{roomId}`: the states before many
 //! events, each as its difference from one that both servers have. A join in a busy room has about
-//! a hundred edges, and between them only a few different states.
+//! a hundred boundary events, and between them only a few different states.
 
 use ruma::{
     OwnedEventId, OwnedRoomId,

@@ -86,7 +86,7 @@ fn page(view: &View, server: &ServerName, join: &EventId, from: usize) -> Result
         if event.index == join.index || event.prev_events().iter().any(|p| after_join.contains(p)) {
             after_join.insert(event.id().to_owned());
             builders.insert(event.sender().server_name().to_owned());
-        } else if !walk.is_edge(&event) && !view.meta(event.index)?.is_rejected() {
+        } else if !walk.is_boundary_event(&event) && !view.meta(event.index)?.is_rejected() {
             walk.news(event)?;
         }
     }
@@ -107,7 +107,7 @@ fn start(view: &View, join: &Event, place: LogIndex) -> Result<LogIndex> {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Role {
     Held,
-    /// It will want this one's parents too, unless it is an edge.
+    /// It will want this one's parents too, unless it is a boundary event.
     Parent,
 }
 
@@ -130,7 +130,7 @@ impl<'a> Walk<'a> {
         Self { view, server, join, carried, parents, is_for_this_page: false, page, bytes: 0 }
     }
 
-    fn is_edge(&self, event: &Event) -> bool {
+    fn is_boundary_event(&self, event: &Event) -> bool {
         JoinBoundary::at(self.join).is_after(event)
             || self.join.prev_events().iter().any(|parent| parent == event.id())
     }
@@ -159,7 +159,7 @@ impl<'a> Walk<'a> {
         while self.carried.len() < limit
             && let Some((event, role)) = needed.pop()
         {
-            if role == Role::Parent && !self.is_edge(&event) {
+            if role == Role::Parent && !self.is_boundary_event(&event) {
                 needed.extend(self.parents_of(&event)?);
             }
             if !self.carried.insert(event.index) {

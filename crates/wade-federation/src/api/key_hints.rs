@@ -33,7 +33,7 @@ use super::{Api, peer::Peer};
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const MAX_ROOMS: usize = 64;
 
-/// About as many as the edges of a join in the busiest room.
+/// About as many as the boundary events of a join in the busiest room.
 const RECENT_EVENTS: usize = 128;
 
 /// A server that asks for a template, and whose key we may still be fetching.

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 /// The two never wait for each other.
 #[derive(Clone, Copy)]
 pub(super) enum ReadKind {
-    /// A short gap, or the states at some edges. Live events may be waiting for it.
+    /// A short gap, or the states at some boundary events. Live events may be waiting for it.
     Small,
     /// A page of a backlog.
     Large,

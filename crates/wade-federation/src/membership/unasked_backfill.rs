@@ -1,6 +1,6 @@
 //! Backfill that no user asked for.
 //!
-//! An edge is an event that *claims* to be older than our join. If a clock is wrong, it and its
+//! A boundary event is an event that *claims* to be older than our join. If a clock is wrong, it and its
 //! ancestors may be newer, and so owed to us. Only the graph can tell, so its branch is followed
 //! until it meets the join's (journal/the-join-boundary.md).
 
@@ -13,7 +13,7 @@ use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
 
-/// A plain peer expects no such request sooner (ruling 10), and by then most edges are in.
+/// A plain peer expects no such request sooner (ruling 10), and by then most boundary events are in.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_mins(10));
 
 impl Remote {

@@ -25,7 +25,7 @@ pub enum Heard {
     InPart,
 }
 
-/// The state that was last learned in a room, with its list. A busy room has dozens of edges, for
+/// The state that was last learned in a room, with its list. A busy room has dozens of boundary events, for
 /// each of which a plain server lists nearly the same events (journal/the-join-boundary.md). Clones share it.
 #[derive(Clone, Default)]
 pub struct Precedent(Arc<Mutex<Option<Learned>>>);

@@ -84,7 +84,7 @@ struct Walk {
 }
 
 impl Walk {
-    /// The next events, newest first, down to the edges of the join.
+    /// The next events, newest first, down to the boundary events of the join.
     async fn next_page(mut self) -> Option<(Vec<Unverified>, Self)> {
         self.unseen.retain(|(_, id)| !self.seen.contains(id));
         let deepest = self.unseen.iter().rev().map(|(_, id)| id.clone());

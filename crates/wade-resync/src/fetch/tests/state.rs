@@ -6,7 +6,7 @@ use super::{Sources, event, server, sources};
 use crate::fetch::state::{search::*, *};
 
 struct Story {
-    edges: StateSearches,
+    searches: StateSearches,
     sources: Sources,
     now: Instant,
 }
@@ -14,7 +14,7 @@ struct Story {
 impl Story {
     fn new(sources: Sources) -> Self {
         Self {
-            edges: StateSearches::new(|server| server.as_str().starts_with("wade")),
+            searches: StateSearches::new(|server| server.as_str().starts_with("wade")),
             sources,
             now: Instant::now(),
         }
@@ -40,23 +40,23 @@ impl Story {
 
     fn with_the_first_state() -> Self {
         let mut story = Self::just_joined();
-        story.edge("parent", "resident");
+        story.boundary_event("parent", "resident");
         story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied));
         story
     }
 
     fn step(&mut self, input: Input) -> Vec<Effect> {
-        self.edges.step(self.now, input, &mut self.sources)
+        self.searches.step(self.now, input, &mut self.sources)
     }
 
-    fn edge(&mut self, name: &str, origin: &str) -> Vec<Effect> {
+    fn boundary_event(&mut self, name: &str, origin: &str) -> Vec<Effect> {
         self.step(Input::Needed { event: event(name), origin: server(origin) })
     }
 
     /// Waits until the machine does something.
     fn wait(&mut self) -> Vec<Effect> {
         loop {
-            self.now = self.now.max(self.edges.next_due().expect("it has given up"));
+            self.now = self.now.max(self.searches.next_due().expect("it has given up"));
             let effects = self.step(Input::Woke);
             if !effects.is_empty() {
                 return effects;
@@ -92,15 +92,15 @@ fn ask(name: &str, of: &str) -> Effect {
 #[test]
 fn a_resync_is_one_question_to_the_resident_about_the_joins_parent() {
     let mut story = Story::just_joined();
-    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+    assert_eq!(story.boundary_event("parent", "resident"), [ask("parent", "resident")]);
     assert_eq!(story.step(Input::Ended(request("parent", "resident"), Outcome::Supplied)), []);
-    assert_eq!(story.edges.next_due(), None);
+    assert_eq!(story.searches.next_due(), None);
 }
 
 #[test]
 fn a_resync_goes_round_every_server_and_never_gives_up() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
+    story.boundary_event("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
 
     let effects = story.frustrate(Duration::from_hours(24), Outcome::Failed);
@@ -111,14 +111,14 @@ fn a_resync_goes_round_every_server_and_never_gives_up() {
         assert!(lately.contains(&ask("parent", server)), "{server} is no longer asked");
     }
     assert!(!effects.contains(&Effect::SetAside(event("parent"))));
-    assert!(story.edges.next_due().unwrap() <= story.now + LONGEST_PAUSE);
+    assert!(story.searches.next_due().unwrap() <= story.now + LONGEST_PAUSE);
 }
 
 #[test]
-fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
+fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_boundary_event() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
-    story.edge("other", "origin");
+    story.boundary_event("parent", "resident");
+    story.boundary_event("other", "origin");
     story.now += PARENTS_MAY_COME;
 
     let effects = story.step(Input::Ended(request("parent", "resident"), Outcome::Failed));
@@ -129,7 +129,7 @@ fn a_resident_that_has_failed_once_is_not_waited_for_again_at_every_edge() {
 #[test]
 fn a_server_that_runs_out_of_time_makes_us_give_the_next_one_longer() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
+    story.boundary_event("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::TimedOut));
 
     let timeout = 2 * FIRST_TIMEOUT;
@@ -147,17 +147,17 @@ fn when_the_joins_parent_never_comes_the_join_itself_is_asked_about() {
 #[test]
 fn when_nobody_knows_the_state_at_the_joins_parent_the_join_itself_is_asked_about() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
+    story.boundary_event("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::Denied));
     assert!(story.frustrate(2 * DENYING, Outcome::Denied).contains(&ask("join", "resident")));
 }
 
 #[test]
-fn further_edges_wait_for_the_first_state_and_then_go_a_few_at_a_time() {
+fn further_boundary_events_wait_for_the_first_state_and_then_go_a_few_at_a_time() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
-    for edge in 0..10 {
-        assert_eq!(story.edge(&edge.to_string(), "origin"), []);
+    story.boundary_event("parent", "resident");
+    for number in 0..10 {
+        assert_eq!(story.boundary_event(&number.to_string(), "origin"), []);
     }
     story.now += PARENTS_MAY_COME;
     assert_eq!(story.step(Input::Woke), []);
@@ -167,22 +167,22 @@ fn further_edges_wait_for_the_first_state_and_then_go_a_few_at_a_time() {
 }
 
 #[test]
-fn an_edge_whose_parents_arrive_is_no_longer_asked_about() {
+fn a_boundary_event_whose_parents_arrive_is_no_longer_asked_about() {
     let mut story = Story::with_the_first_state();
-    story.edge("quick", "origin");
+    story.boundary_event("quick", "origin");
     story.step(Input::Closed(event("quick")));
-    assert_eq!(story.edges.next_due(), None);
+    assert_eq!(story.searches.next_due(), None);
 
-    story.edge("slow", "origin");
+    story.boundary_event("slow", "origin");
     assert_eq!(story.wait(), [ask("slow", "resident")]);
     assert_eq!(story.step(Input::Closed(event("slow"))), [Effect::Cancel(event("slow"))]);
 }
 
 #[test]
-fn a_witness_is_asked_about_its_own_edge_once_the_others_have_denied_it() {
+fn a_witness_is_asked_about_its_own_boundary_event_once_the_others_have_denied_it() {
     let mut story = Story::with_the_first_state();
     story.sources.set_witnesses([server("origin")].iter());
-    story.edge("old", "origin");
+    story.boundary_event("old", "origin");
 
     let effects = story.frustrate(DENYING, Outcome::Denied);
 
@@ -191,9 +191,9 @@ fn a_witness_is_asked_about_its_own_edge_once_the_others_have_denied_it() {
 }
 
 #[test]
-fn an_edge_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
+fn a_boundary_event_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
     let mut story = Story::with_the_first_state();
-    story.edge("forged", "origin");
+    story.boundary_event("forged", "origin");
     let set_aside = Effect::SetAside(event("forged"));
 
     let early = story.frustrate(DENYING / 2, Outcome::Denied);
@@ -204,30 +204,30 @@ fn an_edge_that_only_its_sender_knows_is_set_aside_without_asking_the_sender() {
 }
 
 #[test]
-fn an_edges_sender_is_believed_when_there_is_nobody_else() {
+fn a_boundary_events_sender_is_believed_when_there_is_nobody_else() {
     let mut alone = Story::new(sources(&[], &["origin"]));
-    alone.edge("edge", "origin");
-    assert_eq!(alone.wait(), [ask("edge", "origin")]);
+    alone.boundary_event("boundary", "origin");
+    assert_eq!(alone.wait(), [ask("boundary", "origin")]);
 
     let mut among_the_dead = Story::new(sources(&[], &["dead", "origin"]));
-    among_the_dead.edge("edge", "origin");
+    among_the_dead.boundary_event("boundary", "origin");
     let effects = among_the_dead.frustrate(DENYING, Outcome::Failed);
-    assert_eq!(effects[0], ask("edge", "dead"));
-    assert!(effects.contains(&ask("edge", "origin")));
+    assert_eq!(effects[0], ask("boundary", "dead"));
+    assert!(effects.contains(&ask("boundary", "origin")));
 }
 
 #[test]
-fn a_later_edge_whose_state_never_verifies_is_set_aside_and_holds_up_nothing_else() {
+fn a_later_boundary_event_whose_state_never_verifies_is_set_aside_and_holds_up_nothing_else() {
     let mut story = Story::with_the_first_state();
-    story.edge("edge", "origin");
+    story.boundary_event("boundary", "origin");
     let effects = story.frustrate(2 * DENYING, Outcome::Unusable);
-    assert!(effects.contains(&Effect::SetAside(event("edge"))));
+    assert!(effects.contains(&Effect::SetAside(event("boundary"))));
 }
 
 #[test]
 fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_set_aside() {
     let mut story = Story::just_joined();
-    story.edge("parent", "resident");
+    story.boundary_event("parent", "resident");
     story.step(Input::Ended(request("parent", "resident"), Outcome::Unusable));
     let effects = story.frustrate(Duration::from_hours(1), Outcome::Unusable);
     assert!(effects.contains(&ask("join", "via")));
@@ -237,7 +237,7 @@ fn a_state_that_never_verifies_is_sought_at_the_join_too_but_the_join_is_never_s
 #[test]
 fn a_resident_that_first_gave_us_parents_is_still_the_first_to_be_asked_for_the_state() {
     let mut story = Story::just_joined();
-    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+    assert_eq!(story.boundary_event("parent", "resident"), [ask("parent", "resident")]);
 
     story.step(Input::Ended(request("parent", "resident"), Outcome::GaveParents));
 
@@ -247,7 +247,7 @@ fn a_resident_that_first_gave_us_parents_is_still_the_first_to_be_asked_for_the_
 #[test]
 fn every_wade_server_is_asked_before_any_plain_one_and_again_while_a_plain_one_is_answering() {
     let mut story = Story::joined_through(&["wade1", "via"], &["a", "wade2"]);
-    let (began, mut effects) = (story.now, story.edge("parent", "wade1"));
+    let (began, mut effects) = (story.now, story.boundary_event("parent", "wade1"));
     let mut asked = Vec::new();
     let mut fail = |story: &mut Story, effects: Vec<Effect>| {
         let [Effect::Ask(request)] = &effects[..] else { panic!("{effects:?}") };
@@ -276,8 +276,8 @@ fn every_wade_server_is_asked_before_any_plain_one_and_again_while_a_plain_one_i
 #[test]
 fn a_wade_server_that_is_slowly_answering_is_not_joined_by_a_plain_one() {
     let mut story = Story::joined_through(&["wade1"], &["a"]);
-    assert_eq!(story.edge("parent", "wade1"), [ask("parent", "wade1")]);
-    story.edge("other", "origin");
+    assert_eq!(story.boundary_event("parent", "wade1"), [ask("parent", "wade1")]);
+    story.boundary_event("other", "origin");
 
     story.now += Duration::from_mins(5);
 
@@ -290,7 +290,7 @@ fn a_wade_server_that_is_slowly_answering_is_not_joined_by_a_plain_one() {
 fn a_plain_resident_is_asked_first_and_a_wade_server_too_if_it_takes_long() {
     let mut story = Story::joined_through(&["resident"], &["wade1"]);
     let began = story.now;
-    assert_eq!(story.edge("parent", "resident"), [ask("parent", "resident")]);
+    assert_eq!(story.boundary_event("parent", "resident"), [ask("parent", "resident")]);
 
     assert_eq!(story.wait(), [ask("parent", "wade1")]);
     assert_eq!(story.now - began, HEAD_START_FOR_THE_FIRST_STATE);
@@ -299,7 +299,7 @@ fn a_plain_resident_is_asked_first_and_a_wade_server_too_if_it_takes_long() {
 #[test]
 fn a_plain_server_is_asked_about_an_event_that_every_wade_server_has_denied() {
     let mut story = Story::new(sources(&[], &["a", "wade1", "origin"]));
-    assert_eq!(story.edge("old", "origin"), [ask("old", "wade1")]);
+    assert_eq!(story.boundary_event("old", "origin"), [ask("old", "wade1")]);
     story.step(Input::Ended(request("old", "wade1"), Outcome::Denied));
 
     assert!(story.frustrate(2 * PARENTS_MAY_COME, Outcome::Denied).contains(&ask("old", "a")));

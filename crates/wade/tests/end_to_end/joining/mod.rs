@@ -1,8 +1,8 @@
 //! Wade as the server that joins, and that must then keep up with the room.
 
+mod boundary_events;
 mod crashes;
 mod doors;
-mod edges;
 mod false_keys;
 mod fast_join;
 mod history;

@@ -83,7 +83,7 @@ async fn a_ban_in_flight_beside_the_join_is_a_small_difference_between_wade_serv
 }
 
 #[tokio::test]
-async fn a_ban_in_flight_counts_though_the_resident_says_that_all_edges_are_alike() {
+async fn a_ban_in_flight_counts_though_the_resident_says_that_all_boundary_events_are_alike() {
     a_ban_in_flight_beside_the_join(Speaks::Wade, |answer| {
         for state in answer.get_mut("states").and_then(Value::as_array_mut).into_iter().flatten() {
             state["difference"] = json!({ "removed": [], "added": [] });
