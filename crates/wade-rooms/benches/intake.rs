@@ -98,7 +98,7 @@ async fn main() -> Result<()> {
     let intake = async {
         taken.buffered(IN_FLIGHT).try_collect::<()>().await?;
         let after = room.until(|status| status.pending == 0).await.log_end;
-        ensure!(after.0 - before.0 == EVENTS as u64, "some events were not placed");
+        ensure!(after.0 - before.0 == EVENTS as u64, "some events were not added to the graph");
         Ok(())
     };
     measure("intake", intake).await?;

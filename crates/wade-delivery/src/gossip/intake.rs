@@ -122,11 +122,11 @@ impl Worker {
             // They reach the room's writer in this order, and together.
             join_all(checked.into_iter().map(|run| self.hand_over(run))).await;
             let tick = (began.elapsed() * TICK_TO_WORK).clamp(SHORTEST_TICK, LONGEST_TICK);
-            let placed = self.log_end().0.saturating_sub(log_end.0) as usize;
-            if tick == LONGEST_TICK && placed >= STRAINING.max(count / 2) {
+            let added = self.log_end().0.saturating_sub(log_end.0) as usize;
+            if tick == LONGEST_TICK && added >= STRAINING.max(count / 2) {
                 self.parts.peer_clients.overload.note(&self.room);
             }
-            self.room.record_batch(placed as u64, began.elapsed());
+            self.room.record_batch(added as u64, began.elapsed());
             time::sleep_until(began + tick).await;
         }
     }

@@ -63,7 +63,7 @@ pub(crate) async fn missing_events(
 ) -> wade_http::Result<missing::Response> {
     let missing::Request { room_id, limit, min_depth, earliest_events, latest_events, .. } =
         request;
-    delegate_service.has_placed(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
+    delegate_service.until_in_graph(&latest_events[..latest_events.len().min(MAX_EVENTS)]).await;
     let read = move |view: &View, server: &_, removal: Option<Removal>| {
         latest_events
             .iter()

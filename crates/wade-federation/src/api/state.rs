@@ -164,7 +164,7 @@ pub(super) fn held(view: &View, id: &EventId) -> Result<Arc<Event>> {
 }
 
 pub(super) fn state_before(view: &View, event: EventIndex) -> Result<FullState> {
-    // A state that a peer told us is passed on only once the room has checked it.
+    // A state that a peer supplied is passed on only once the room has checked it.
     if view.status().state.is_partial() {
         return Err(Error::PartialState.into());
     }

@@ -71,7 +71,7 @@ impl PeerClient {
     }
 
     /// The oldest of the events that a Wade server has and we lack. It may have none of our heads,
-    /// so we also name those of its `last` page that we have placed.
+    /// so we also name those of its `last` page that are in our graph.
     pub async fn missed(&self, last: Vec<Box<RawValue>>) -> Result<missed::Response> {
         let list = move |view: &View| -> Result<_> {
             let mut known = [view.head_ids(MAX_HEADS)?, view.milestones()?].concat();

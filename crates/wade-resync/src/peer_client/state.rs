@@ -136,21 +136,21 @@ impl PeerClient {
         Ok(improved)
     }
 
-    /// Has the room compare the server's word on the state before `anchor` with what it was told.
+    /// Has the room compare the server's word on the state before `event` with the one that was supplied.
     pub(crate) async fn compare_state(
         &self,
-        anchor: &Event,
+        event: &Event,
         state: Arc<StateIds>,
         trust: Trust,
         timeout: Duration,
     ) -> Result<(Comparison, Heard)> {
-        let compare = |state| self.room.compare(anchor.index, state, trust);
-        let outcome = self.supply_some(anchor.id(), state.clone(), timeout, compare).await?;
-        let index = anchor.index;
+        let compare = |state| self.room.compare(event.index, state, trust);
+        let outcome = self.supply_some(event.id(), state.clone(), timeout, compare).await?;
+        let index = event.index;
         let ours = self.room.read(move |view| view.meta(index)).await?.supplied();
         match ours.filter(|_| trust == Trust::Vouched) {
             Some(ours) if self.reject_unproven_outside(ours, state.clone()).await? => {
-                self.supply_some(anchor.id(), state, timeout, compare).await
+                self.supply_some(event.id(), state, timeout, compare).await
             }
             _ => Ok(outcome),
         }

@@ -124,7 +124,7 @@ impl Graph {
         node
     }
 
-    /// Remembers a placed event, as every state event must be.
+    /// Remembers an event of the graph, as every state event must be.
     pub(crate) fn keep(&mut self, event: Event) -> Index {
         let index = Index(self.events.len());
         let replaced = event.key.clone().and_then(|key| self.newest.insert(key, index));

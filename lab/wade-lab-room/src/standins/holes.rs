@@ -1,8 +1,8 @@
 //! What a stand-in does about events that its shard has and it was not given: what Synapse does.
 //!
-//! Given a child without its parents, it asks the bearer for ten missing events, and for the
+//! Given a child without its parents, it asks the server that pushed it for ten missing events, and for the
 //! parents of those. Whatever lies further back stays missing, and no longer shows in its heads.
-//! If the bearer does not answer, the child is not placed, and the heads stay before the hole.
+//! If that server does not answer, the child is not added, and the heads stay before the hole.
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -73,12 +73,12 @@ impl Intake {
             |it: Index| graph[it].prev_events.iter().any(|&id| arrears.lacks(via.to.rank, id));
         events.retain(|&id| graph.find(id).is_none_or(follows_hole));
         if !events.is_empty() {
-            via.to.tasks.spawn(self.clone().mend(events, via.clone()));
+            via.to.tasks.spawn(self.clone().fill(events, via.clone()));
         }
     }
 
     /// Synapse would ask at once. Waiting spares thousands of requests for what is on its way.
-    async fn mend(self: Arc<Self>, children: Vec<Id>, via: Handover) {
+    async fn fill(self: Arc<Self>, children: Vec<Id>, via: Handover) {
         sleep(OVERDUE).await;
         for child in children {
             let hole = self.hole_before(child, via.to.rank);
@@ -92,21 +92,21 @@ impl Intake {
     /// Its heads, unless they are the shard's.
     pub(super) fn heads_of(&self, stand_in: &StandIn, graph: &Graph) -> Option<Vec<Id>> {
         self.pull_from_neighbours(stand_in, graph);
-        let (mut unplaced, later) = self.overdue(stand_in.rank, graph)?;
+        let (mut left_out, later) = self.overdue(stand_in.rank, graph)?;
         let mut heads = BTreeSet::from_iter(
             graph.frontier.heads().iter().filter_map(|head| graph.find(head.id)),
         );
         let mut cited = HashSet::<Index>::new();
         for index in later {
             let parents = graph[index].prev_events.iter().filter_map(|&id| graph.find(id));
-            if unplaced.contains(&index) || parents.clone().any(|it| unplaced.contains(&it)) {
-                unplaced.insert(index);
+            if left_out.contains(&index) || parents.clone().any(|it| left_out.contains(&it)) {
+                left_out.insert(index);
                 heads.extend(parents);
             } else {
                 cited.extend(parents);
             }
         }
-        let heads = heads.iter().rev().filter(|it| !unplaced.contains(it) && !cited.contains(it));
+        let heads = heads.iter().rev().filter(|it| !left_out.contains(it) && !cited.contains(it));
         Some(heads.take(CITED).map(|&head| graph[head].node.id).collect())
     }
 
@@ -144,7 +144,7 @@ impl Intake {
         graph.find(child).map(hole).unwrap_or_default()
     }
 
-    /// `None` if the child cannot be placed.
+    /// `None` if the child cannot be added to the graph.
     async fn pull(&self, child: Id, hole: &Hole, via: &Handover) -> Option<()> {
         let room = self.replica.read().graph.room_id().clone();
         let uri = format!("/_matrix/federation/v1/get_missing_events/{room}");

@@ -39,8 +39,8 @@ pub struct DelegateService {
     delegates: Delegates,
     inbox: Inbox,
     quotas: Arc<Mutex<Quotas>>,
-    /// Events that we have passed on and not yet placed.
-    unplaced: watch::Sender<Vec<OwnedEventId>>,
+    /// Events that we have passed on and not yet added to the graph.
+    outstanding: watch::Sender<Vec<OwnedEventId>>,
 }
 
 /// What our own room has made of some payload.
@@ -55,7 +55,7 @@ enum Reception {
 impl DelegateService {
     pub(in crate::outbound) fn new(delegates: Delegates, inbox: Inbox) -> Self {
         let quotas = Arc::new(Mutex::new(Quotas::new(Instant::now())));
-        Self { delegates, inbox, quotas, unplaced: watch::Sender::default() }
+        Self { delegates, inbox, quotas, outstanding: watch::Sender::default() }
     }
 
     /// Starts the jobs, and gives the reports on `origin`'s earlier ones that have ended.
@@ -78,10 +78,11 @@ impl DelegateService {
     }
 
     /// Waits until we can say what lies behind any of `events` that we have passed on.
-    pub async fn has_placed(&self, events: &[OwnedEventId]) {
-        let mut unplaced = self.unplaced.subscribe();
-        let placed = unplaced.wait_for(|unplaced| !events.iter().any(|it| unplaced.contains(it)));
-        time::timeout(TIMEOUT, placed).await.ok();
+    pub async fn until_in_graph(&self, events: &[OwnedEventId]) {
+        let mut outstanding = self.outstanding.subscribe();
+        let added =
+            outstanding.wait_for(|outstanding| !events.iter().any(|it| outstanding.contains(it)));
+        time::timeout(TIMEOUT, added).await.ok();
     }
 
     async fn work(self, room: Room, origin: OwnedServerName, job: Job, mut turn: QueuePlace) {
@@ -125,7 +126,7 @@ impl DelegateService {
         self.quotas.lock().file(Instant::now(), &origin, room.id(), report);
     }
 
-    /// Gives `payload` to the room. It counts as unplaced from this call on.
+    /// Gives `payload` to the room. It counts as outstanding from this call on.
     fn take_in(
         &self,
         room: &Room,
@@ -133,7 +134,7 @@ impl DelegateService {
         payload: &Payload,
     ) -> impl Future<Output = Reception> {
         let ids = Vec::from_iter(payload.iter().map(|(hash, _)| hash.event_id()));
-        self.unplaced.send_modify(|unplaced| unplaced.extend_from_slice(&ids));
+        self.outstanding.send_modify(|outstanding| outstanding.extend_from_slice(&ids));
         async move {
             let taking = async {
                 let pdus = payload.iter().map(|(_, json)| json.clone()).collect();
@@ -151,7 +152,7 @@ impl DelegateService {
                 }
             };
             let outcome = time::timeout(TIMEOUT, taking).await.ok().and_then(Result::ok);
-            self.unplaced.send_modify(|unplaced| unplaced.retain(|id| !ids.contains(id)));
+            self.outstanding.send_modify(|outstanding| outstanding.retain(|id| !ids.contains(id)));
             outcome.unwrap_or(Reception::Undecided)
         }
     }

@@ -1,4 +1,5 @@
-//! Making sure that the room has placed our join, and joining again if it never will (journal/lost-disks.md).
+//! Making sure that the room's servers have our join in their graphs, and joining again if they never will
+//! (journal/lost-disks.md).
 //!
 //! Nobody may take our word for the state at our own join (ruling 9). So if the resident loses the
 //! events before it, the join and all that follows it count for nobody but us.
@@ -37,8 +38,8 @@ const NOT_LET_IN: &str = "The other servers in the room have not accepted the jo
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Testimony {
-    Placed,
-    Unplaced,
+    InGraph,
+    NotInGraph,
     Abstains,
 }
 
@@ -83,13 +84,14 @@ impl Remote {
             let is_partial = room.status().state.is_partial();
             let is_overdue = is_partial && began.elapsed() >= timeout;
             let test = if is_overdue { Test::KnowsTheState } else { Test::CountsIt };
-            let Ok((placed, deniers)) = self.canvass(room, event, test).await else { continue };
+            let Ok((confirmers, deniers)) = self.canvass(room, event, test).await else { continue };
 
             // A resident that is only cut off will pass our join on, and must be given time to.
-            let is_denied = placed == 0 && !deniers.is_empty();
+            let is_denied = confirmers == 0 && !deniers.is_empty();
             denied_since = is_denied.then(|| denied_since.unwrap_or_else(Instant::now));
             let denied_for = denied_since.map(|since| since.elapsed());
-            let is_confirmed = placed >= ENOUGH || placed > 0 && began.elapsed() >= WATCH * timeout;
+            let is_confirmed =
+                confirmers >= ENOUGH || confirmers > 0 && began.elapsed() >= WATCH * timeout;
             let outcome = if denied_for.is_some_and(|time| time >= timeout) {
                 self.join_afresh(room, event, deniers.clone()).await
             } else if is_confirmed && deniers.is_empty() && !is_partial {
@@ -107,7 +109,7 @@ impl Remote {
         }
     }
 
-    /// How many servers have placed `event`, and those that have not.
+    /// How many servers have `event` in their graphs, and those that have not.
     async fn canvass(
         &self,
         room: &Room,
@@ -121,16 +123,16 @@ impl Remote {
         let (event, panel) = room.read(prepare).await?;
         let heard =
             join_all(panel.iter().map(|server| self.hear(server, room, &event, test))).await;
-        let (mut placed, mut deniers) = (0, Vec::new());
+        let (mut confirmers, mut deniers) = (0, Vec::new());
         for (server, testimony) in iter::zip(panel, heard) {
             match testimony? {
-                Testimony::Placed => placed += 1,
-                Testimony::Unplaced => deniers.push(server),
+                Testimony::InGraph => confirmers += 1,
+                Testimony::NotInGraph => deniers.push(server),
                 Testimony::Abstains => {}
             }
         }
-        tracing::debug!(room = %room.id(), event = %event.id(), placed, ?deniers, "asked who has placed it");
-        Ok((placed, deniers))
+        tracing::debug!(room = %room.id(), event = %event.id(), confirmers, ?deniers, "asked who has it in their graph");
+        Ok((confirmers, deniers))
     }
 
     async fn hear(
@@ -147,7 +149,7 @@ impl Remote {
             MembershipAtPeer::Welcome(terms) if test == Test::CountsIt => {
                 let event = event.clone();
                 if room.read(move |view| rests_on(view, &terms, &event)).await? {
-                    return Ok(Testimony::Placed);
+                    return Ok(Testimony::InGraph);
                 }
             }
             MembershipAtPeer::Welcome(_) | MembershipAtPeer::Barred => {}
@@ -155,9 +157,9 @@ impl Remote {
         // Only the status is read.
         let request = state_ids::Request::new(event.id().to_owned(), room.id().to_owned());
         Ok(match self.peer_clients.bulk.begin(server, request, FIRST_BYTE).await {
-            Ok(_) => Testimony::Placed,
+            Ok(_) => Testimony::InGraph,
             Err(failure) => match failure.status().map(u16::from) {
-                Some(403 | 404) => Testimony::Unplaced,
+                Some(403 | 404) => Testimony::NotInGraph,
                 _ => Testimony::Abstains,
             },
         })
@@ -178,7 +180,7 @@ impl Remote {
             tracing::warn!(room = %room.id(), "no witness is among those that deny our join");
             return Ok(());
         }
-        tracing::warn!(room = %room.id(), ?deniers, "nobody has placed our join");
+        tracing::warn!(room = %room.id(), ?deniers, "nobody has our join in their graph");
         room.refute_join(event).await?;
         // The user's own choice of witnesses holds for the new participation too.
         let via = [&deniers, &*room.status().via].concat();

@@ -38,20 +38,20 @@ const LONGEST_FORK: u64 = 2000;
 pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
 
 impl Engine {
-    /// [`Self::derive_states`] for a page of history, going on from any state that we know or have
-    /// been `told`.
+    /// [`Self::derive_states`] for a page of history, going on from any state that we know or that a peer has
+    /// `supplied`.
     pub(crate) fn derive_page(
         &mut self,
         auth: &mut BackfillAuth,
         page: Vec<Arc<Event>>,
-        told: &HashMap<OwnedEventId, Option<FullState>>,
+        supplied: &HashMap<OwnedEventId, Option<FullState>>,
     ) -> Result<()> {
         let is_derived =
             |meta: &EventMeta| meta.under_full_state.is_some() && meta.supplied_state.is_none();
         let events = self.with_ancestors(page, is_derived)?;
         self.derive_states(auth, &events, |event, meta| {
             let known = meta.state_before().and_then(RoomState::full);
-            known.or(*told.get(event.id())?)
+            known.or(*supplied.get(event.id())?)
         })
     }
 

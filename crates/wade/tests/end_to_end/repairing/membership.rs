@@ -71,7 +71,7 @@ impl Scene {
         other.server.kill();
         [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.release());
 
-        home.server.logs("nobody has placed our join").await;
+        home.server.logs("nobody has our join in their graph").await;
         has_membership(&hub.user, room, &home.user, "join").await;
         converge(&home.user, &hub.user, room).await;
         hub.gets(room, &home.user.say(room, "Here I am").await).await;
@@ -131,7 +131,7 @@ async fn a_user_whose_join_nobody_can_add_and_who_is_banned_meanwhile_does_not_s
 
     [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.release());
 
-    home.server.logs("nobody has placed our join").await;
+    home.server.logs("nobody has our join in their graph").await;
     has_left(&home.user, room).await;
 }
 
@@ -147,7 +147,7 @@ async fn a_user_who_leaves_while_a_denier_takes_its_time_is_not_joined_again() {
     hub.gate.hold("quitter");
     [&hub.gate, &home.gate].into_iter().for_each(|gate| gate.shut_out_nobody());
 
-    home.server.logs("nobody has placed our join").await;
+    home.server.logs("nobody has our join in their graph").await;
     hub.gate.is_asked("quitter").await;
     quitter.leave(room).await;
     hub.gate.release();
