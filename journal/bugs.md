@@ -52,7 +52,7 @@ a test. The commit is the one that records the mending. Where no test is named, 
 | simulator, 7 of 500 seeds with forgeries and quarrels | A moderator edited the power levels that partial state showed, and so signed a forger's changes. An edit now waits until its original is confirmed. | `a_moderator_does_not_make_forged_power_levels_valid_by_editing_them` | |
 | simulator, 6 of 9,000 seeds | A server that was out named its heads to peers that no longer follow them up, and kept the only copy of an event. | `a_server_that_was_kicked_hands_over_a_head_that_only_it_has` | |
 | simulator, 3 of 9,000 seeds | A branch that a lost event had cut off never reached a plain server that joined later. | `a_branch_that_a_lost_event_has_cut_off_reaches_a_server_that_joins_later` | |
-| simulator, with quarrels | An author's copy without content was final, though it had only counted us out for a kick that was then undone. | `a_message_gets_its_words_though_its_own_server_first_withholds_them` | |
+| simulator, with quarrels | An author's copy without content was final, though it had only counted us out for a kick that was then undone. | `a_message_gets_its_content_though_its_own_server_first_withholds_it` | |
 | simulator, 4 of 1,500 seeds with deaths | A reminder of our own restricted join needed the key of its authoriser, who was gone. | `it_is_reminded_of_a_restricted_join_though_the_authoriser_is_gone` | |
 | simulator, with forgeries | What partial state had rejected stayed hidden if we joined again before the state was full. | `a_message_that_forged_power_levels_kept_out_is_shown_after_a_rejoin` | |
 | the same | What full state had rejected was accepted by the partial state of a later join, and never withdrawn. | `what_full_state_has_rejected_is_not_shown_after_a_rejoin` | |

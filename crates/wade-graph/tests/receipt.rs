@@ -90,7 +90,7 @@ fn events_that_are_checked_together_each_get_their_own_verdict() {
 }
 
 #[test]
-fn altered_content_leaves_a_stripped_copy_with_the_same_id() {
+fn altered_content_leaves_a_redacted_copy_with_the_same_id() {
     let mut altered = message("hello");
     altered["content"]["body"] = json!("goodbye");
     let copy = verify(parse(&altered).unwrap(), Some(identity(1).verify_key())).unwrap();
@@ -148,8 +148,8 @@ fn a_third_party_invite_that_is_no_object_is_redacted_away() {
     assert_eq!(whole.redacted(RoomVersion::V11).content().get(), r#"{"membership":"join"}"#);
 
     join["content"] = json!({"membership": "join"});
-    let stripped = verify(parse(&join).unwrap(), Some(identity(1).verify_key())).unwrap();
-    assert_eq!(stripped.id(), whole.id());
+    let redacted = verify(parse(&join).unwrap(), Some(identity(1).verify_key())).unwrap();
+    assert_eq!(redacted.id(), whole.id());
 }
 
 #[test]

@@ -33,7 +33,7 @@ impl Store {
         self.tickets("SELECT hash, origin, room_id, since FROM parked")
     }
 
-    pub fn stripped(&self) -> Result<Vec<Ticket>> {
+    pub fn redacted_copies(&self) -> Result<Vec<Ticket>> {
         self.tickets("SELECT hash, origin, room_id, since FROM stripped")
     }
 
@@ -67,14 +67,14 @@ impl Batch {
         self.push(sql, params![ticket.event, &*ticket.origin]);
     }
 
-    pub fn note_stripped(&mut self, Ticket { event, origin, room, since }: &Ticket) {
+    pub fn note_redacted_copy(&mut self, Ticket { event, origin, room, since }: &Ticket) {
         self.push(
             "INSERT INTO stripped VALUES (?1, ?2, ?3, ?4) ON CONFLICT (hash, origin) DO NOTHING",
             params![*event, &**origin, &**room, u64::from(since.0)],
         );
     }
 
-    pub fn forget_stripped(&mut self, ticket: &Ticket) {
+    pub fn forget_redacted_copy(&mut self, ticket: &Ticket) {
         let sql = "DELETE FROM stripped WHERE hash = ?1 AND origin = ?2";
         self.push(sql, params![ticket.event, &*ticket.origin]);
     }

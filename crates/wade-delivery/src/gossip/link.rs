@@ -90,16 +90,16 @@ impl Link {
         }
         let events = copies.iter().filter_map(|(_, event)| event.as_ref());
         self.find_keys(events.flat_map(KeyNeed::of).collect()).await;
-        let is_stripped = |(_, event): &mut (_, Option<Unverified>)| {
+        let is_redacted = |(_, event): &mut (_, Option<Unverified>)| {
             event.as_ref().is_some_and(|event| event.body() == Body::Redacted)
         };
-        let stripped = copies.extract_if(.., is_stripped).filter_map(|(_, event)| event);
-        let stripped = Vec::from_iter(stripped.map(|event| event.json().to_owned()));
+        let redacted = copies.extract_if(.., is_redacted).filter_map(|(_, event)| event);
+        let redacted = Vec::from_iter(redacted.map(|event| event.json().to_owned()));
         // The inbox looks for better copies first. What it has no room for is left to repair.
-        if !stripped.is_empty() {
+        if !redacted.is_empty() {
             let (inbox, room) = (self.parts.inbox.clone(), self.room.id().to_owned());
             let neighbour = self.neighbour.clone();
-            spawn(async move { inbox.take(Route::Gossip, room, stripped, &neighbour).await });
+            spawn(async move { inbox.take(Route::Gossip, room, redacted, &neighbour).await });
         }
         self.intake.offer(&self.neighbour, copies).await;
         Ok(())

@@ -170,7 +170,7 @@ impl Remote {
             let Some(server) =
                 next.filter(|_| !lacking.is_empty() && asked.len() < MAX_ASKED_FOR_CONTENT)
             else {
-                join_all(lacking.iter().map(|event| source.note_stripped(event.hash()))).await;
+                join_all(lacking.iter().map(|event| source.note_redacted_copy(event.hash()))).await;
                 return Ok(());
             };
             let from = lacking.iter().map(|event| event.id().to_owned());

@@ -187,7 +187,7 @@ impl Remote {
         };
         enter.await.map_err(blame)?;
         tracing::info!(room = %room.id(), user = %join.sender(), %resident, "joined");
-        spawn(self.peer_clients.source(&room, resident.clone()).mend_settings());
+        spawn(self.peer_clients.source(&room, resident.clone()).recover_settings());
         if room.status().state.is_partial() {
             spawn(server_list::complete(self.peer_clients.clone(), room.clone(), resident.clone()));
         }

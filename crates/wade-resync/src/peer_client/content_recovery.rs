@@ -1,6 +1,6 @@
 //! Getting the content of an event that was given to us without it (journal/redacted-copies.md).
 //!
-//! It may have stripped it to censor it, or because it could not tell whether we may see it. The
+//! It may have redacted it to censor it, or because it could not tell whether we may see it. The
 //! event's own server can tell, but only once it agrees with us that we are in the room, so its
 //! answer is final only after a while. Any other server's intact copy will do, since the hash proves it.
 
@@ -53,7 +53,7 @@ impl Recoveries {
 
 impl PeerClients {
     pub async fn resume_content_recovery(&self, rooms: &Rooms) -> wade_store::Result<()> {
-        for ticket in self.recoveries.store.read(Store::stripped).await? {
+        for ticket in self.recoveries.store.read(Store::redacted_copies).await? {
             if let Some(room) = rooms.get(&ticket.room) {
                 self.source(&room, ticket.origin.clone()).attend(ticket);
             }
@@ -64,7 +64,7 @@ impl PeerClients {
 
 impl PeerClient {
     /// What to give the room for a `copy` that this server has pushed. Clients are shown an event
-    /// once, and a stripped ACL shuts everybody out, so news is not left to be mended later.
+    /// once, and a redacted ACL shuts everybody out, so news is not left to be recovered later.
     pub async fn best_copy(&self, copy: Verified) -> Verified {
         let Some(author) = self.better_source(&copy) else {
             self.recover_content_later(&copy).await;
@@ -105,13 +105,13 @@ impl PeerClient {
     /// `copy` is what this server gave us, and the room is yet to take it.
     pub async fn recover_content_later(&self, copy: &Verified) {
         if copy.body() == Body::Redacted {
-            self.note_stripped(copy.hash()).await;
+            self.note_redacted_copy(copy.hash()).await;
         }
     }
 
     /// For a resident's state. Members are too many, and lose no more than their names.
-    pub async fn mend_settings(self) {
-        let stripped = |view: &View| -> Result<_> {
+    pub async fn recover_settings(self) {
+        let redacted = |view: &View| -> Result<_> {
             let mut found = Vec::new();
             for entry in view.status().state.known().entries(view, Prefix::NOT_MEMBERS) {
                 let entry = entry?;
@@ -121,22 +121,22 @@ impl PeerClient {
             }
             Ok(found)
         };
-        for event in usable(self.room.read(stripped).await).unwrap_or_default() {
+        for event in usable(self.room.read(redacted).await).unwrap_or_default() {
             if self.is_third_party_to(event.sender().server_name()) {
-                self.note_stripped(event.hash()).await;
+                self.note_redacted_copy(event.hash()).await;
             }
         }
     }
 
     /// Has the content of `event` sought in the background.
-    pub async fn note_stripped(&self, event: EventHash) {
+    pub async fn note_redacted_copy(&self, event: EventHash) {
         let Recoveries { store, places, .. } = &self.clients.recoveries;
         if !places.lock().has_room_for(&self.room, &self.server, [event]) {
-            return tracing::debug!(giver = %self.server, "it has stripped too many events to mend");
+            return tracing::debug!(giver = %self.server, "it has given too many redacted copies to recover");
         }
         let (ticket, mut batch) =
             (Ticket::new(event, &self.server, self.room.id()), Batch::default());
-        batch.note_stripped(&ticket);
+        batch.note_redacted_copy(&ticket);
         // A disk that fails here will not take the copy either.
         if store.commit(batch).await.is_ok() {
             self.clients.source(&self.room, self.server.clone()).attend(ticket);
@@ -157,7 +157,7 @@ impl PeerClient {
                 pause = RETRIES.after(pause);
             }
             let mut batch = Batch::default();
-            batch.forget_stripped(&ticket);
+            batch.forget_redacted_copy(&ticket);
             self.clients.recoveries.store.commit(batch).await.ok();
             self.clients.recoveries.places.lock().give_up(&ticket);
         });

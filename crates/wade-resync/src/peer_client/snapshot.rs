@@ -38,7 +38,7 @@ const AWAITING_KEYS_AT_ONCE: usize = 256;
 /// In the second after a join, a large room's servers all come for our key and are brought our
 /// first message. So many chunks would take our link and the state source's from that, and save little.
 const MANY_CHUNKS: usize = 32;
-const FIRST_WORDS: Duration = Duration::from_secs(1);
+const FIRST_MESSAGE: Duration = Duration::from_secs(1);
 
 impl PeerClient {
     /// The state that `manifest` describes. The room then holds all of its members that verify.
@@ -53,7 +53,7 @@ impl PeerClient {
         tracing::info!(%room, %source, chunks, seeders, "downloading the state");
 
         if chunks >= MANY_CHUNKS {
-            time::sleep(FIRST_WORDS).await;
+            time::sleep(FIRST_MESSAGE).await;
         }
         let witnesses = Witnesses::of(&self.room).await?;
         let way = self.way_in();

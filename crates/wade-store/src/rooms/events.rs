@@ -246,7 +246,7 @@ impl Batch {
         );
     }
 
-    /// Swaps a stripped copy of an event for the intact one.
+    /// Swaps a redacted copy of an event for the intact one.
     pub fn restore_event(&mut self, room: RoomNumber, event: &Event) {
         self.note_changed_event(room, event.hash());
         self.changes.put(

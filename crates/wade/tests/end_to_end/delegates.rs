@@ -121,15 +121,15 @@ async fn each_plain_peer_is_pushed_each_event_once_in_order_and_some_by_the_dele
     let scene = Scene::new().await;
     scene.nothing_is_lost().await;
 
-    let mut bearers = Vec::new();
+    let mut pushers = Vec::new();
     for puppet in &scene.crowd {
         let pushed = puppet.is_pushed(saying("19")).await;
         let numbers =
             pushed.iter().filter_map(|it| it["content"]["body"].as_str()?.parse::<u8>().ok());
         assert_eq!(Vec::from_iter(numbers), Vec::from_iter(0..20));
-        bearers.extend(puppet.bearers_of(saying("19")));
+        pushers.extend(puppet.pushers_of(saying("19")));
     }
-    assert!(bearers.iter().any(|bearer| bearer == scene.delegate.name()));
+    assert!(pushers.iter().any(|pusher| pusher == scene.delegate.name()));
 }
 
 #[tokio::test]
@@ -218,7 +218,7 @@ async fn a_newcomer_that_can_reach_everybody_itself_does_not_rely_on_its_residen
 
     scene.all_hear("Hello").await;
     for puppet in &scene.crowd {
-        assert_eq!(puppet.bearers_of(saying("Hello")), [newcomer.name()]);
+        assert_eq!(puppet.pushers_of(saying("Hello")), [newcomer.name()]);
     }
 }
 
@@ -253,7 +253,7 @@ async fn a_delegate_serves_only_members_and_pushes_only_to_those_that_are_entitl
     let answer = delegation(&asker, &scene.hub, &event, &destinations).await.ok();
     let reports = scene.reports(&asker, answer).await;
     assert_eq!(reports, json!([{ "ticket": 7, "taken_by": [member.name()] }]));
-    let pushes = [&outsider, member, kicked].map(|it| it.bearers_of(saying("Hello")).len());
+    let pushes = [&outsider, member, kicked].map(|it| it.pushers_of(saying("Hello")).len());
     assert_eq!(pushes, [0, 1, 0]);
 }
 
@@ -293,23 +293,23 @@ async fn no_delegate_gets_the_chance_to_strip_a_setting_of_the_room() {
     let is_it = |event: &Value| event["type"] == "m.room.server_acl";
     for puppet in &scene.crowd {
         puppet.is_pushed(is_it).await;
-        assert_eq!(puppet.bearers_of(is_it), [scene.hub.name()]);
+        assert_eq!(puppet.pushers_of(is_it), [scene.hub.name()]);
     }
 }
 
 /// One short request has a coordinator reach the whole room, and Synapse keeps the first copy it gets.
 #[tokio::test]
-async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadcast_nor_stripped() {
+async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadcast_nor_redacted() {
     let scene = Scene::new().await;
     let [asker, author, peer, ..] = &scene.crowd[..] else { unreachable!() };
     let broadcast = async |event: &Value| {
         entrust(asker, &scene.hub, event, Task::ShareOutAllBut(Vec::new())).await.status
     };
     let theirs = json!(scene.unsent(author, "Theirs").await.json());
-    let mut stripped = theirs.clone();
-    stripped["content"] = json!({});
+    let mut redacted = theirs.clone();
+    redacted["content"] = json!({});
     assert_eq!(broadcast(&theirs).await, 403);
-    delegation(asker, &scene.hub, &stripped, &[peer.name()]).await.ok();
+    delegation(asker, &scene.hub, &redacted, &[peer.name()]).await.ok();
 
     let own = json!(scene.unsent(asker, "Once").await.json());
     for event in [&own, &own, &json!(scene.unsent(asker, "Last").await.json())] {
@@ -318,7 +318,7 @@ async fn a_member_has_nothing_broadcast_twice_and_anothers_event_neither_broadca
 
     for puppet in &scene.crowd[1..] {
         puppet.is_pushed(saying("Last")).await;
-        assert_eq!(puppet.bearers_of(saying("Once")).len(), 1);
-        assert!(puppet.bearers_of(|event| *event == stripped).is_empty());
+        assert_eq!(puppet.pushers_of(saying("Once")).len(), 1);
+        assert!(puppet.pushers_of(|event| *event == redacted).is_empty());
     }
 }

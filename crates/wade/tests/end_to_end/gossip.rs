@@ -169,7 +169,7 @@ async fn a_burst_that_came_by_a_stream_goes_on_by_streams() {
 
 /// A relay is often quicker than the event's own server, and clients are shown an event only once.
 #[tokio::test]
-async fn a_member_that_is_first_with_a_copy_cannot_leave_out_the_words() {
+async fn a_member_that_is_first_with_a_copy_cannot_leave_out_the_content() {
     for way in [STREAMS, PUSHES] {
         let scene = Scene::new(2, &[STREAMS]).await;
         let (censor, room) = (scene.puppet().await, &scene.room);

@@ -67,7 +67,7 @@ pub(crate) struct PagedEvent {
 }
 
 impl PagedEvent {
-    /// The lab redacts nothing, so an empty message is one whose server lost the words.
+    /// The lab redacts nothing, so an empty message is one whose server lost the content.
     pub(crate) fn has_content(&self) -> bool {
         !self.content.is_empty()
     }

@@ -53,7 +53,7 @@ impl Job {
         delegations: Vec<Delegation>,
     ) -> Result<Vec<Self>> {
         let status = view.status();
-        // A peer asks the bearer of an event for whatever it lacks, the state included.
+        // A peer asks the server that pushed an event for whatever it lacks, the state included.
         if status.state.is_partial() {
             return Err(Error::PartialState.into());
         } else if status.local_members == 0 {

@@ -38,7 +38,7 @@ pub(crate) struct Puppet {
 struct Inbox {
     events: Vec<Value>,
     /// The server that pushed each of them.
-    bearers: Vec<String>,
+    pushers: Vec<String>,
     edus: Vec<Value>,
     is_down: bool,
     shut_out: Option<String>,
@@ -214,9 +214,9 @@ impl Puppet {
     }
 
     /// The server behind each push so far of an event that is `wanted`.
-    pub(crate) fn bearers_of(&self, wanted: impl Fn(&Value) -> bool) -> Vec<String> {
-        let Inbox { events, bearers, .. } = &*self.inbox.borrow();
-        events.iter().zip(bearers).filter(|(it, _)| wanted(it)).map(|(_, by)| by.clone()).collect()
+    pub(crate) fn pushers_of(&self, wanted: impl Fn(&Value) -> bool) -> Vec<String> {
+        let Inbox { events, pushers, .. } = &*self.inbox.borrow();
+        events.iter().zip(pushers).filter(|(it, _)| wanted(it)).map(|(_, by)| by.clone()).collect()
     }
 
     /// What it has been asked, other than for its key, for its stream and to take a transaction.
@@ -299,7 +299,7 @@ async fn receive(
         } else {
             inbox.events.extend(transaction["pdus"].as_array().into_iter().flatten().cloned());
             inbox.edus.extend(transaction["edus"].as_array().into_iter().flatten().cloned());
-            inbox.bearers.resize(inbox.events.len(), origin);
+            inbox.pushers.resize(inbox.events.len(), origin);
         }
     });
     (status, Json(json!({ "pdus": {} })))

@@ -185,7 +185,7 @@ async fn a_second_join_goes_to_everyone_but_the_resident_that_took_it() {
     cat.join(&room, hub.name()).await;
     let is_join = |pdu: &Value| pdu["state_key"] == cat.id;
     let is_pushed =
-        async || peer.bearers_of(is_join).contains(&newcomer.name().into()).then_some(());
+        async || peer.pushers_of(is_join).contains(&newcomer.name().into()).then_some(());
     eventually("the join is pushed to the others", is_pushed).await;
     assert_eq!(transactions(), before);
     ada.sees(&room, &cat.say(&room, "Hello").await).await;

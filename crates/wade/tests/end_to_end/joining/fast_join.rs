@@ -93,7 +93,7 @@ async fn a_feed_that_is_silent_or_forged_keeps_nothing_from_the_newcomer() {
     }
 }
 
-/// Gives a message other words and the right hash for them, so that only its signature is wrong.
+/// Gives a message other content and the right hash for it, so that only its signature is wrong.
 fn forge(event: &mut Value) {
     event["content"]["body"] = json!("Forged");
     let hash = ruma::signatures::content_hash(&serde_json::from_value(event.clone()).unwrap());
@@ -180,7 +180,7 @@ async fn a_page_of_the_feed_is_small_however_heavy_the_members_that_it_rests_on(
 }
 
 #[tokio::test]
-async fn a_message_that_the_feed_strips_gets_its_words_from_its_own_server() {
+async fn a_message_that_the_feed_redacts_gets_its_content_from_its_own_server() {
     let world = World::new();
     let ((hub, gate), author, newcomer) =
         tokio::join!(world.gated_wade(), world.wade(), world.wade());
@@ -204,5 +204,5 @@ async fn a_message_that_the_feed_strips_gets_its_words_from_its_own_server() {
     let (_, beside) = tokio::join!(bob.join(&room, hub.name()), speak);
 
     let body = async || bob.event(&room, &escape(&beside)).await.body["content"]["body"].take();
-    eventually("the words are there", async || (body().await == "Beside").then_some(())).await;
+    eventually("the content is there", async || (body().await == "Beside").then_some(())).await;
 }

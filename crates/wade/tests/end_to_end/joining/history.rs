@@ -110,7 +110,7 @@ async fn a_wade_peer_says_which_of_its_history_it_rejected() {
 }
 
 #[tokio::test]
-async fn a_message_that_waits_for_its_parent_is_not_passed_on_without_its_words() {
+async fn a_message_that_waits_for_its_parent_is_not_passed_on_without_its_content() {
     let world = World::new();
     let (hub, author, asker) = tokio::join!(world.wade(), Puppet::new(&world), Puppet::new(&world));
     let (ada, room) = public_room(&hub).await;

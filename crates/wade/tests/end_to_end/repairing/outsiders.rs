@@ -41,7 +41,7 @@ async fn a_server_that_is_out_gets_nothing_from_after_its_farewell() {
 }
 
 #[tokio::test]
-async fn words_after_a_rejoin_follow_a_leave_that_the_resident_had_not_heard_of() {
+async fn a_message_after_a_rejoin_follows_a_leave_that_the_resident_had_not_heard_of() {
     let Scene { world, room, hub, wade, plain } = &Scene::new().await;
     let peer = Puppet::new(world).await;
     peer.join(room, hub.name()).await;
@@ -55,6 +55,6 @@ async fn words_after_a_rejoin_follow_a_leave_that_the_resident_had_not_heard_of(
     wade.user.say(room, "Back again").await;
 
     let is_it = |event: &Value| event["content"]["body"] == "Back again";
-    let words = peer.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
-    assert!(words["prev_events"].as_array().unwrap().contains(&json!(leave)), "{words}");
+    let message = peer.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
+    assert!(message["prev_events"].as_array().unwrap().contains(&json!(leave)), "{message}");
 }

@@ -119,7 +119,7 @@ async fn a_member_that_names_thousands_of_signers_does_not_fill_the_key_store() 
     assert!(victim.refusals("kept_keys").await > 0.0);
 
     let newcomer = Member::join(&victim).await;
-    let words = newcomer.message(&victim.room, slice::from_ref(&newcomer.join), "Hello");
-    push(&newcomer.server, victim.server.name(), [words.clone()]).await.ok();
-    victim.ada.sees(&victim.room, &words.0).await;
+    let message = newcomer.message(&victim.room, slice::from_ref(&newcomer.join), "Hello");
+    push(&newcomer.server, victim.server.name(), [message.clone()]).await.ok();
+    victim.ada.sees(&victim.room, &message.0).await;
 }

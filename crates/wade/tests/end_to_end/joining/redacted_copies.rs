@@ -11,10 +11,10 @@ use tokio::sync::Notify;
 use super::{Pen, converge, pdu, public_room, push};
 use crate::harness::{Gate, Puppet, Server, Speaks, User, World, escape, eventually};
 
-/// Bob's server has a message of Cleo's without its words, and can reach only the hub.
+/// Bob's server has a message of Cleo's without its content, and can reach only the hub.
 struct Scene {
     room: String,
-    words: String,
+    message: String,
     bob: User,
     home: Server,
     authors_gate: Gate,
@@ -23,7 +23,7 @@ struct Scene {
 }
 
 impl Scene {
-    /// The hub strips other servers' events, as Synapse does while its state is partial.
+    /// The hub redacts other servers' events, as Synapse does while its state is partial.
     async fn new() -> Self {
         let world = World::new();
         let plain = || world.gated(Speaks::PlainMatrix);
@@ -46,35 +46,35 @@ impl Scene {
         homes_gate.shut_out(author.name());
         [&authors_gate, &bystanders_gate].iter().for_each(|gate| gate.shut_out(home.name()));
 
-        let words = cleo.say(&room, "Mark my words").await;
-        tokio::join!(ada.sees(&room, &words), dan.sees(&room, &words));
+        let message = cleo.say(&room, "Mark my words").await;
+        tokio::join!(ada.sees(&room, &message), dan.sees(&room, &message));
         bob.sees(&room, &ada.say(&room, "I will").await).await;
         let _rest = (world, [hub, author, bystander], [gate, homes_gate]);
-        let scene = Self { room, words, bob, home, authors_gate, bystanders_gate, _rest };
+        let scene = Self { room, message, bob, home, authors_gate, bystanders_gate, _rest };
         assert_eq!(scene.content().await, json!({}));
         scene
     }
 
     async fn content(&self) -> Value {
-        self.bob.event(&self.room, &escape(&self.words)).await.ok()["content"].take()
+        self.bob.event(&self.room, &escape(&self.message)).await.ok()["content"].take()
     }
 
-    async fn the_words_come(&self) {
+    async fn the_content_comes(&self) {
         let is_whole = async || (self.content().await["body"] == "Mark my words").then_some(());
-        eventually("the words are there", is_whole).await;
+        eventually("the content is there", is_whole).await;
     }
 }
 
 #[tokio::test]
-async fn a_message_that_could_only_be_had_without_its_words_gets_them_from_its_own_server() {
+async fn a_message_that_could_only_be_had_without_its_content_gets_it_from_its_own_server() {
     let scene = Scene::new().await;
     scene.authors_gate.release();
-    scene.the_words_come().await;
+    scene.the_content_comes().await;
 }
 
 /// As it does for a server that it counts out, until resolution undoes the kick.
 #[tokio::test]
-async fn a_message_gets_its_words_though_its_own_server_first_withholds_them() {
+async fn a_message_gets_its_content_though_its_own_server_first_withholds_it() {
     let scene = Scene::new().await;
     let (is_withholding, refusals) = (Arc::new(AtomicBool::new(true)), Arc::new(Notify::new()));
     let (withholds, refused) = (is_withholding.clone(), refusals.clone());
@@ -90,26 +90,26 @@ async fn a_message_gets_its_words_though_its_own_server_first_withholds_them() {
 
     is_withholding.store(false, Relaxed);
 
-    scene.the_words_come().await;
+    scene.the_content_comes().await;
 }
 
 #[tokio::test]
-async fn a_message_without_its_words_gets_them_after_a_crash() {
+async fn a_message_without_its_content_gets_it_after_a_crash() {
     let mut scene = Scene::new().await;
     scene.home.crash_and_restart().await;
     scene.authors_gate.release();
-    scene.the_words_come().await;
+    scene.the_content_comes().await;
 }
 
 #[tokio::test]
-async fn a_message_without_its_words_gets_them_from_another_server_if_its_own_is_gone() {
+async fn a_message_without_its_content_gets_it_from_another_server_if_its_own_is_gone() {
     let scene = Scene::new().await;
     scene.bystanders_gate.release();
-    scene.the_words_come().await;
+    scene.the_content_comes().await;
 }
 
 #[tokio::test]
-async fn a_resident_cannot_leave_a_newcomer_with_a_setting_stripped() {
+async fn a_resident_cannot_leave_a_newcomer_with_a_setting_redacted() {
     let world = World::new();
     let (founder, (resident, gate), newcomer) =
         tokio::join!(world.wade(), world.gated(Speaks::PlainMatrix), world.wade());
@@ -136,7 +136,7 @@ async fn a_resident_cannot_leave_a_newcomer_with_a_setting_stripped() {
 
 /// In a large room a plain resident is asked for the events beside the join by the hundred.
 #[tokio::test]
-async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_stripped_it() {
+async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_redacted_it() {
     let world = World::new();
     let ((hub, gate), (home, homes_gate), puppet) = tokio::join!(
         world.gated(Speaks::PlainMatrix),
@@ -153,25 +153,25 @@ async fn a_message_beside_the_join_is_not_shown_as_the_residents_backfill_stripp
 
     let beside = async {
         home.logs("sending the join").await;
-        let words = ada.say(&room, "Mark my words").await;
-        let answer = [pdu(&pen.message("I will", &words))];
+        let message = ada.say(&room, "Mark my words").await;
+        let answer = [pdu(&pen.message("I will", &message))];
         let let_in = async {
             homes_gate.is_asked("/send/").await;
             gate.stop_holding("/send_join/");
         };
         tokio::join!(push(&puppet, &home, &answer), let_in).0.ok();
-        words
+        message
     };
-    let (_, words) = tokio::join!(bob.join(&room, hub.name()), beside);
+    let (_, message) = tokio::join!(bob.join(&room, hub.name()), beside);
     home.logs("a page of the events beside the join").await;
     gate.release();
 
-    bob.sees(&room, &words).await;
-    assert_eq!(bob.event(&room, &escape(&words)).await.ok()["content"]["body"], "Mark my words");
+    bob.sees(&room, &message).await;
+    assert_eq!(bob.event(&room, &escape(&message)).await.ok()["content"]["body"], "Mark my words");
 }
 
 #[tokio::test]
-async fn a_stripped_copy_that_has_waited_for_its_key_is_not_the_one_that_stays() {
+async fn a_redacted_copy_that_has_waited_for_its_key_is_not_the_one_that_stays() {
     let world = World::new();
     let ((hub, gate), (mut author, authors_gate), censor) = tokio::join!(
         world.gated(Speaks::PlainMatrix),
@@ -188,7 +188,7 @@ async fn a_stripped_copy_that_has_waited_for_its_key_is_not_the_one_that_stays()
     authors_gate.hold("/key/");
     gate.shut_out(author.name());
     author.start().await;
-    let words = cleo.say(&room, "Mark my words").await;
+    let message = cleo.say(&room, "Mark my words").await;
     let is_it = |event: &Value| event["content"]["body"] == "Mark my words";
     let mut copy = censor.is_pushed(is_it).await.into_iter().find(is_it).unwrap();
     copy["content"] = json!({});
@@ -196,7 +196,7 @@ async fn a_stripped_copy_that_has_waited_for_its_key_is_not_the_one_that_stays()
     push(&censor, &hub, &[copy]).await.ok();
     authors_gate.release();
 
-    let body = async || ada.event(&room, &escape(&words)).await.body["content"]["body"].take();
-    eventually("the words are there", async || (body().await == "Mark my words").then_some(()))
+    let body = async || ada.event(&room, &escape(&message)).await.body["content"]["body"].take();
+    eventually("the content is there", async || (body().await == "Mark my words").then_some(()))
         .await;
 }
