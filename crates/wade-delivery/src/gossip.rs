@@ -1,8 +1,9 @@
 //! Passing a large room's events on among its Wade servers (journal/gossip.md).
 //!
 //! Each server has a few [`neighbours`], drawn at random, and streams them its log. A log has
-//! parents first, so every stream has too, and the first copy of an event can always be added to the graph.
-//! Each event comes by several paths, so a neighbour that dies or censors is not even noticed.
+//! parents first, so every stream has too, and the first copy of an event can always be added to
+//! the graph. Each event comes by several paths, so a neighbour that dies or censors is not even
+//! noticed.
 //!
 //! In each room a [`driver`] keeps the neighbours and writes the [`tail`] of the log to them. A
 //! [`link`] reads one neighbour's stream, and the [`intake`] gives the room what is new in any of

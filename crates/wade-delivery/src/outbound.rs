@@ -76,7 +76,8 @@ pub struct Parts {
 }
 
 impl Delivery {
-    /// Resumes from the cursors in the store. The delegate service takes what others have us deliver.
+    /// Resumes from the cursors in the store. The delegate service takes what others have us
+    /// deliver.
     pub async fn start(parts: Parts) -> wade_store::Result<(Self, DelegateService)> {
         let Parts { us, store, rooms, transport, digests, gossip, rosters, inbox, edus, .. } =
             parts;

@@ -1,5 +1,6 @@
-//! How fast one server takes in the Riverbend room's traffic: parsed, verified, authorized and on disk,
-//! in full transactions and without HTTP. Then how fast it reviews all that after a late surprise.
+//! How fast one server takes in the Riverbend room's traffic: parsed, verified, authorized and on
+//! disk, in full transactions and without HTTP. Then how fast it reviews all that after a late
+//! surprise.
 //!
 //!     taskset -c 0,1 cargo bench -p wade-rooms --bench intake [-- SERVERS [MESSAGES_PER_CHANGE]]
 //!

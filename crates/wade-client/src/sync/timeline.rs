@@ -35,7 +35,8 @@ impl Timeline {
             Start::Returning { shown_until, .. } => shown_until,
             _ => wanted_from,
         };
-        // Whatever happened between two participations is not in the log, so no timeline spans both.
+        // Whatever happened between two participations is not in the log, so no timeline spans
+        // both.
         let participation = end.log_end.participation();
         let floor = shown_until.max(LogIndex::start_of(participation));
 

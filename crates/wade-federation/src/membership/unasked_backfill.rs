@@ -1,8 +1,8 @@
 //! Backfill that no user asked for.
 //!
-//! A boundary event is an event that *claims* to be older than our join. If a clock is wrong, it and its
-//! ancestors may be newer, and so owed to us. Only the graph can tell, so its branch is followed
-//! until it meets the join's (journal/the-join-boundary.md).
+//! A boundary event is an event that *claims* to be older than our join. If a clock is wrong, it
+//! and its ancestors may be newer, and so owed to us. Only the graph can tell, so its branch is
+//! followed until it meets the join's (journal/the-join-boundary.md).
 
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use wade_tasks::{Backoff, spawn_worker};
 
 use super::Remote;
 
-/// A plain peer expects no such request sooner (ruling 10), and by then most boundary events are in.
+/// A plain peer expects no such request sooner (ruling 10), and by then most boundary events are
+/// in.
 const BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_mins(10));
 
 impl Remote {

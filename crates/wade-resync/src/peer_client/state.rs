@@ -25,8 +25,9 @@ pub enum Heard {
     InPart,
 }
 
-/// The state that was last learned in a room, with its list. A busy room has dozens of boundary events, for
-/// each of which a plain server lists nearly the same events (journal/the-join-boundary.md). Clones share it.
+/// The state that was last learned in a room, with its list. A busy room has dozens of boundary
+/// events, for each of which a plain server lists nearly the same events
+/// (journal/the-join-boundary.md). Clones share it.
 #[derive(Clone, Default)]
 pub struct Precedent(Arc<Mutex<Option<Learned>>>);
 
@@ -136,7 +137,8 @@ impl PeerClient {
         Ok(improved)
     }
 
-    /// Has the room compare the server's word on the state before `event` with the one that was supplied.
+    /// Has the room compare the server's word on the state before `event` with the one that was
+    /// supplied.
     pub(crate) async fn compare_state(
         &self,
         event: &Event,

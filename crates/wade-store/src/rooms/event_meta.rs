@@ -20,10 +20,10 @@ pub struct EventMeta {
     /// It is shallower than our join, so it may have descendants that we do not have. It counts in
     /// the state through its descendants, and never as a head.
     pub below_join: bool,
-    /// The result of authorizing it under partial state. It is kept beside the final one, so that the room can
+    /// The judgement under partial state. It is kept beside the final one, so that the room can
     /// go on using partial states until the last provisional event is settled.
     pub provisional: Option<Provisional>,
-    /// The result of authorizing it under full state.
+    /// The judgement under full state.
     pub under_full_state: Option<AuthResult>,
     /// The row at which it was added to the graph.
     pub log_index: Option<LogIndex>,

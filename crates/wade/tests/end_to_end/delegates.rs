@@ -1,5 +1,6 @@
 //! In a large room Wade servers carry each other's events to its plain peers. Here any room counts
-//! as large, and the plain peers are puppets, which never ask for anything and take no part in repair.
+//! as large, and the plain peers are puppets, which never ask for anything and take no part in
+//! repair.
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};

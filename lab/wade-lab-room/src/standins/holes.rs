@@ -1,8 +1,9 @@
 //! What a stand-in does about events that its shard has and it was not given: what Synapse does.
 //!
-//! Given a child without its parents, it asks the server that pushed it for ten missing events, and for the
-//! parents of those. Whatever lies further back stays missing, and no longer shows in its heads.
-//! If that server does not answer, the child is not added, and the heads stay before the hole.
+//! Given a child without its parents, it asks the server that pushed it for ten missing events, and
+//! for the parents of those. Whatever lies further back stays missing, and no longer shows in its
+//! heads. If that server does not answer, the child is not added, and the heads stay before the
+//! hole.
 
 use std::{
     collections::{BTreeSet, HashSet},

@@ -138,7 +138,8 @@ impl Intake {
         Ok(keys)
     }
 
-    /// Offers an event to the room, and asks the server that pushed it for whatever it cites that does not come.
+    /// Offers an event to the room, and asks the server that pushed it for whatever it cites that
+    /// does not come.
     pub(super) fn admit(self: &Arc<Self>, event: Arc<Received>, handover: &Handover) -> Admission {
         self.admit_then_wait(event, handover, GRACE)
     }

@@ -1,5 +1,5 @@
-//! Making sure that the room's servers have our join in their graphs, and joining again if they never will
-//! (journal/lost-disks.md).
+//! Making sure that the room's servers have our join in their graphs, and joining again if they
+//! never will (journal/lost-disks.md).
 //!
 //! Nobody may take our word for the state at our own join (ruling 9). So if the resident loses the
 //! events before it, the join and all that follows it count for nobody but us.

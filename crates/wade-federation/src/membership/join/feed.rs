@@ -120,7 +120,8 @@ async fn pour(
     while let Some(Checked { news, support, history }) = pages.next().await {
         events += news.len() + support.len();
         tracing::debug!(news = news.len(), support = support.len(), "a page of the feed");
-        // Where history is not shared they are all redacted, and the join must not wait for authors.
+        // Where history is not shared they are all redacted, and the join must not wait for
+        // authors.
         join_all(news.iter().map(|copy| source.recover_content_later(copy))).await;
         room.store_outliers(support).await?;
         room.receive(news, resident.clone(), Arrival::Pushed).await?;

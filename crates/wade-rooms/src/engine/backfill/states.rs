@@ -38,8 +38,8 @@ const LONGEST_FORK: u64 = 2000;
 pub(crate) type Derived = Result<State, (OwnedEventId, Stop)>;
 
 impl Engine {
-    /// [`Self::derive_states`] for a page of history, going on from any state that we know or that a peer has
-    /// `supplied`.
+    /// [`Self::derive_states`] for a page of history, going on from any state that we know or that
+    /// a peer has `supplied`.
     pub(crate) fn derive_page(
         &mut self,
         auth: &mut BackfillAuth,
